@@ -36,13 +36,13 @@ type runner interface {
 var editions = [Edition + 1]struct {
 	runner func(*host.Base) runner
 	// takeOver converts an opening state of the edition before. It is nil if package frozen writes this one's.
-	takeOver func(*host.Base)
+	takeOver func(*host.Base, Setup)
 }{
 	0: {runner: frozenRunner},
 	1: {runner: frozenRunner},
 	2: {
 		runner:   func(base *host.Base) runner { return rules.NewHost(base) },
-		takeOver: func(base *host.Base) { rules.NewHost(base).TakeOver() },
+		takeOver: func(base *host.Base, setup Setup) { rules.NewHost(base).TakeOver(setup.Width) },
 	},
 }
 
@@ -87,7 +87,7 @@ func Open(store *state.Store, setup Setup, accounts iter.Seq[OpeningAccount]) (S
 		return Summary{}, err
 	}
 	for _, later := range editions[first.Edition+1 : setup.Edition+1] {
-		later.takeOver(host.On(store, nil))
+		later.takeOver(host.On(store, nil), setup)
 	}
 	return summary, nil
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange/decoded"
 	"github.com/tidewell/quayside/internal/core/exchange/host"
+	"github.com/tidewell/quayside/internal/core/exchange/opening"
 	"github.com/tidewell/quayside/internal/core/exchange/rules"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/state"
@@ -65,6 +66,32 @@ func (h *Host) ExecuteTx(tx *frame.Tx, height uint64) {
 // TryDecoded is [Host.ExecuteTx] for each of some transactions, which have been decoded. Paid is the ledger's payout cursor.
 func (h *Host) TryDecoded(f *decoded.Frame, txs []frame.Tx, height, paid uint64) {
 	h.runner(h.inForce()).Try(f, txs, height, paid)
+}
+
+// TryTurn is [rules.Host.TryTurn]. If the chain allows no turns, it keeps the order and finds none.
+func (h *Host) TryTurn(f *decoded.Frame, txs []frame.Tx, height, paid uint64, order []int) (_ []int, turn int) {
+	if h.Width() > 1 {
+		return h.runner(Edition).(*rules.Host).TryTurn(f, txs, height, paid, order)
+	}
+	h.TryDecoded(f, txs, height, paid)
+	for i := range txs {
+		order = append(order, i)
+	}
+	return order, 0
+}
+
+// Width is [View.Width].
+func (h *Host) Width() uint32 { return rules.NewView(h.State).Width() }
+
+// The limits of a turn.
+const (
+	LeastSpan = rules.LeastSpan
+	MaxWidth  = opening.MaxWidth
+)
+
+// SpanOf is [rules.SpanOf].
+func SpanOf(width uint32, txs []frame.Entry, turn frame.Turn) (span, work uint32) {
+	return rules.SpanOf(width, txs, turn)
 }
 
 // SignerKey finds the public key that a transaction names, before its frame is executed.

@@ -1,6 +1,6 @@
-// Package execute runs many frames in order, while helpers decode those to come.
+// Package execute runs many frames in order, while helpers decode those to come, and share the tasks of each turn.
 //
-// No helper is ever needed, since the caller decodes whatever none has started.
+// No helper is ever needed, since the caller does whatever none has started.
 package execute
 
 import (
@@ -8,14 +8,17 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/exchange/decoded"
+	"github.com/tidewell/quayside/internal/core/exchange/rules"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/state"
 )
 
-// MaxCores is the most that an executor can use. Two decoders are faster than the rules.
-const MaxCores = 3
+// MaxCores is the most that an executor can use.
+const MaxCores = rules.MaxHosts
 
 const (
+	// serialCores are all that frames with no turn can use. Two decoders are faster than the rules.
+	serialCores = 3
 	// stageFrames are decoded ahead, at most.
 	stageFrames = 64
 	// Helpers are woken for wakingWork. Decoding bytesPerWork takes about as long as a unit.
@@ -33,40 +36,74 @@ type Executor struct {
 	writer *state.Writer
 	frames [stageFrames]decoded.Frame
 	crew   crew
+
+	newLane     func() *state.Writer // nil if the store has none, and turns then run on one core
+	turns       *turns
+	leastShared int // the work for which they are shared
 }
 
 // New returns an executor that leaves a store's roots and clones cheap. It records no waves.
 func New(store *state.Store) *Executor { return newOn(store, store.Writer()) }
 
 // NewLaned returns an executor that writes through [state.Store.Lane].
-func NewLaned(store *state.Store) *Executor { return newOn(store, store.Lane()) }
+func NewLaned(store *state.Store) *Executor { return newOnLanes(store, store.Lane) }
 
 // NewUnrecorded is [NewLaned] for a caller that wants only the state. It is the fastest, and returns no pieces.
-func NewUnrecorded(store *state.Store) *Executor { return newOn(store, store.UnrecordedLane()) }
+func NewUnrecorded(store *state.Store) *Executor { return newOnLanes(store, store.UnrecordedLane) }
 
 func newOn(store *state.Store, writer *state.Writer) *Executor {
-	return &Executor{host: exchange.NewHostOn(store, writer), writer: writer}
+	return &Executor{host: exchange.NewHostOn(store, writer), writer: writer, leastShared: wakingWork}
+}
+
+func newOnLanes(store *state.Store, newLane func() *state.Writer) *Executor {
+	x := newOn(store, newLane())
+	x.newLane = newLane
+	return x
 }
 
 // Useful returns how many of some cores it would keep busy. A caller that shares out cores need give it no more.
-func (*Executor) Useful(cores int) int { return min(cores, 2) }
+func (x *Executor) Useful(cores int) int { return min(cores, 2*int(x.host.Width()), MaxCores) }
 
 // Run applies frames, given the verdicts on their signatures, and appends what happened
 // to recorder, which may be nil. An executor from [NewLaned] returns the change, in pieces
 // that the caller must append to a journal or discard. A cell may be in several.
 func (x *Executor) Run(frames []frame.Placed, authentic []bool, recorder *exchange.Recorder) (pieces []*state.Wave) {
 	x.host.Recorder = recorder
-	for first := 0; first < len(frames); first += stageFrames {
-		some, authentic := frames[first:min(first+stageFrames, len(frames))], authentic[first:]
+	for first := 0; first < len(frames); {
+		count, shared := x.nextStage(frames[first:min(first+stageFrames, len(frames))])
+		some, authentic := frames[first:][:count], authentic[first:]
+		if first += count; shared {
+			pieces = appendPiece(pieces, x.team().run(some, authentic, x.frames[:], recorder))
+			continue
+		}
 		decode := func(i int) { x.frames[i].Decode(&some[i], authentic[i]) }
 		x.perform(len(some), weightOf(some), decode, func(i int) { x.host.ApplyDecoded(&x.frames[i], &some[i], authentic[i]) })
-		pieces = x.cut(pieces)
+		pieces = appendPiece(pieces, x.writer.Cut())
 	}
 	return pieces
 }
 
-func (x *Executor) cut(pieces []*state.Wave) []*state.Wave {
-	if piece := x.writer.Cut(); !piece.IsEmpty() {
+// nextStage returns how many of some frames run next, and whether they are for [turns].
+func (x *Executor) nextStage(frames []frame.Placed) (count int, shared bool) {
+	if x.Cores < 2 || x.newLane == nil || x.host.Width() == 1 {
+		return len(frames), false
+	}
+	shared = frames[0].Kind == frame.Sequenced
+	for count = 1; count < len(frames) && (frames[count].Kind == frame.Sequenced) == shared && !frames[count].First; {
+		count++
+	}
+	return count, shared && weightOf(frames[:count])*int(x.host.Width()) >= x.leastShared
+}
+
+func (x *Executor) team() *turns {
+	if workers := min(x.Cores, MaxCores); x.turns == nil || len(x.turns.lanes) != workers {
+		x.turns = newTurns(&x.crew, x.host.State, x.newLane, workers)
+	}
+	return x.turns
+}
+
+func appendPiece(pieces []*state.Wave, piece *state.Wave) []*state.Wave {
+	if !piece.IsEmpty() {
 		return append(pieces, piece)
 	}
 	return pieces
@@ -97,14 +134,24 @@ func (x *Executor) Try(txs []frame.Tx, height, paid uint64, recorder *exchange.R
 		decode := func(i int) { x.frames[i].DecodeTxs(groups[i]) }
 		x.perform(len(groups), weight, decode, func(i int) { x.host.TryDecoded(&x.frames[i], groups[i], height, paid) })
 	}
-	return x.cut(nil)
+	return appendPiece(nil, x.writer.Cut())
+}
+
+// TryTurn is [Executor.Try] for the transactions of one frame, and an executor that records no waves. It puts first those that
+// get the same outcomes in a turn, and keeps the order of each account's. It returns their places in the order in which it ran and
+// recorded them, and how many a turn may have. So may a shorter turn, but not one that starts later.
+func (x *Executor) TryTurn(txs []frame.Tx, height, paid uint64, recorder *exchange.Recorder) (order []int, turn int) {
+	x.host.Recorder = recorder
+	x.host.NewBlock()
+	x.frames[0].DecodeTxs(txs)
+	return x.host.TryTurn(&x.frames[0], txs, height, paid, make([]int, 0, len(txs)))
 }
 
 // perform decodes and runs up to stageFrames frames. Only the caller's goroutine runs them.
 func (x *Executor) perform(frames, weight int, decode, run func(frame int)) {
 	d := &decoding{frames: frames, decode: decode}
 	if weight >= wakingWork {
-		x.crew.post(d, min(x.Cores, MaxCores, frames)-1)
+		x.crew.post(&job{min(x.Cores, serialCores, frames), decoderPatience, d.work})
 		defer x.crew.rest()
 	}
 	for i := range frames {

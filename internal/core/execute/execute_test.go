@@ -11,6 +11,8 @@ import (
 	"github.com/tidewell/quayside/internal/core/state"
 )
 
+const testCores = 4
+
 // twin is an executor on the opening state of a venue, with a second store that follows its waves.
 type twin struct {
 	*Executor
@@ -21,7 +23,7 @@ type twin struct {
 func newTwin(v *venue) *twin {
 	store := v.opening.Copy()
 	x := &twin{Executor: NewLaned(store), store: store, patched: v.opening.Clone()}
-	x.Cores = MaxCores
+	x.Cores, x.leastShared = testCores, 0
 	return x
 }
 
@@ -74,7 +76,7 @@ func againstOneThread(t *testing.T, seed uint64, waves int) *traffic {
 				g.endWave()
 			}
 		}
-		x.Cores = g.random.IntN(MaxCores + 2)
+		x.Cores = g.random.IntN(testCores + 2)
 		x.catchUp(t, g.venue)
 	}
 	return g
@@ -85,6 +87,7 @@ func TestWavesGiveTheResultOfSingleFrames(t *testing.T) {
 	for seed := range uint64(36) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			g := againstOneThread(t, seed, 30)
+			require.Equal(t, g.Width() > 1, g.turns > 50, "%d turns", g.turns)
 			for _, outcome := range g.record.Outcomes {
 				outcomes[outcome] = true
 			}
@@ -111,7 +114,7 @@ func TestExecutorsThatRecordNoWaves(t *testing.T) {
 	for _, open := range []func(*state.Store) *Executor{New, NewUnrecorded} {
 		store := g.opening.Copy()
 		x := open(store)
-		x.Cores = MaxCores
+		x.Cores = testCores
 		var record exchange.Recorder
 		require.Empty(t, x.Run(g.frames, g.authentic, &record))
 		require.Equal(t, g.host.State.Root(), store.Root())
@@ -136,7 +139,7 @@ func TestTryIsExecuteTxInOrder(t *testing.T) {
 				require.NoError(t, err)
 				g.host.ExecuteTx(&txs[i], g.height)
 			}
-			x.Cores = g.random.IntN(MaxCores + 2)
+			x.Cores = g.random.IntN(testCores + 2)
 			x.follow(t, x.Try(txs, g.height, 0, &x.record))
 			x.requireSame(t, g.venue)
 		}

@@ -100,18 +100,23 @@ func (v *venue) forget() { v.frames, v.authentic, v.counts, v.roots = nil, nil, 
 // traffic is random frames among few accounts, some of them poor.
 type traffic struct {
 	*venue
+	tb                testing.TB
 	random            *rand.Rand
 	accounts, markets int
 	rarity            int // one choice in about so many is an odd one
+	turns             int // that were applied
 }
 
 func newTraffic(tb testing.TB, seed uint64) *traffic {
 	random := rand.New(rand.NewPCG(seed, 0))
-	g := &traffic{random: random, accounts: 2 + random.IntN(30), markets: 1 + random.IntN(1<<random.IntN(7)), rarity: 8 << random.IntN(8)}
+	g := &traffic{tb: tb, random: random, accounts: 2 + random.IntN(30), markets: 1 + random.IntN(1<<random.IntN(7)), rarity: 8 << random.IntN(8)}
 	setup := exchange.Setup{
 		Edition: exchange.Edition, Assets: testAssets, DayBlocks: 1, ReferenceRoom: 50,
 		Fees: exchange.Fees{OpenAccount: 7, AddKey: 5, Withdrawal: 3},
 		Room: exchange.Room{NewKeys: 40, Orders: uint32(g.markets) << (3 + random.IntN(10)), CrowdFee: 50, Outbox: 100},
+	}
+	if seed%2 == 0 {
+		setup.Width = 2 + uint32(seed/2%(exchange.MaxWidth-1))
 	}
 	if seed%8 == 7 {
 		setup.Edition = 0
@@ -173,7 +178,9 @@ func (g *traffic) ops() []frame.Op {
 	return ops
 }
 
-func (g *traffic) randomTx() []byte {
+func (g *traffic) randomTx() []byte { return g.txOf(g.ops()) }
+
+func (g *traffic) txOf(ops []frame.Op) []byte {
 	key, lastBlock := uint64(g.random.IntN(g.accounts)), uint64(0)
 	if g.rarely() {
 		key = g.random.Uint64N(g.KeyCount())
@@ -183,13 +190,14 @@ func (g *traffic) randomTx() []byte {
 	}
 	if g.rarely() {
 		k, _ := g.Key(key)
-		return unsigned(key, k.NextSequence+g.random.Uint64N(4)-1, lastBlock, g.ops()...)
+		return unsigned(key, k.NextSequence+g.random.Uint64N(4)-1, lastBlock, ops...)
 	}
-	return unsigned(key, g.nextSequence(key), lastBlock, g.ops()...)
+	return unsigned(key, g.nextSequence(key), lastBlock, ops...)
 }
 
 func (g *traffic) addFrame() {
 	var p frame.Placed
+	var hasTurn bool
 	switch roll := g.random.IntN(200); {
 	case roll < 10:
 		item := frame.DepositItem{Account: g.below(g.accounts), Asset: uint16(g.below(testAssets)), Amount: 1 + g.below(1<<16)}
@@ -203,6 +211,10 @@ func (g *traffic) addFrame() {
 			item.Image = retired.Images()[1].Hash
 		}
 		p = frame.Placed{Kind: frame.Upgrade, First: true, Bytes: item.Append(nil)}
+	case roll < 25 && g.Width() > 1:
+		p = g.setFees()
+	case roll >= 80 && g.Width() > 1:
+		p, hasTurn = g.turnFrame(), true
 	default:
 		txs, work := make([][]byte, 1+g.random.IntN(1<<g.random.IntN(7))), uint32(frame.MaxFrameWork)
 		for i := range txs {
@@ -218,4 +230,7 @@ func (g *traffic) addFrame() {
 	}
 	p.First, p.Paid = p.First || g.random.IntN(10) == 0, uint64(len(g.record.Withdrawals)/2)
 	g.add(p, !g.rarely())
+	if hasTurn && g.record.Frames[len(g.record.Frames)-1].Verdict == exchange.Applied {
+		g.turns++
+	}
 }

@@ -115,6 +115,11 @@ func (c *cursor) body(tx *Entry) {
 			break
 		}
 		more = c.op(&op)
+		if desk := op.desk(); tx.Ops == 0 {
+			tx.Desk = desk
+		} else if desk != tx.Desk {
+			tx.Desk = NoDesk
+		}
 		switch op.Kind {
 		case Transfer:
 			if op.HasReference() {

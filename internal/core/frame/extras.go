@@ -27,6 +27,9 @@ func (c *cursor) extras(count int) {
 // ReadExtras sets Extra in all the entries of a frame that [Reader.Done] has found well formed.
 func (r *Reader) ReadExtras(entries []Entry) {
 	c := cursor{data: r.cursor.data, at: entries[len(entries)-1].End + PointSize}
+	if r.turn.Txs != 0 {
+		c.turn(&r.turn, len(entries))
+	}
 	for i := range entries {
 		entries[i].Extra = 0
 		if c.at < len(c.data) {
@@ -37,8 +40,13 @@ func (r *Reader) ReadExtras(entries []Entry) {
 
 // AppendDeclared appends a sequenced frame that has no extras, with these and that work in all. The frame must have room for them.
 func AppendDeclared(dst, data []byte, work uint32, extras []uint32) []byte {
+	return AppendTurn(dst, data, work, Turn{}, extras)
+}
+
+// AppendTurn is [AppendDeclared] for a frame that starts with a turn, and so declares its span.
+func AppendTurn(dst, data []byte, work uint32, turn Turn, extras []uint32) []byte {
 	start := len(dst)
-	dst = append(dst, data[:len(data)-ScalarSize]...)
+	dst = turn.append(append(dst, data[:len(data)-ScalarSize]...))
 	bare, sum := len(dst), uint32(0)
 	for _, extra := range extras {
 		dst, sum = binary.AppendUvarint(dst, uint64(extra)), sum+extra

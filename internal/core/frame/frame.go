@@ -4,7 +4,7 @@
 //	body        = varint key index ‖ varint sequence ‖ [0x89 ‖ varint last block] ‖ [0x8a ‖ 8 bytes of salt] ‖ 1 to 256 operations
 //	message     = domain ‖ chain id ‖ body               signed, and hashed for the id
 //	transaction = body ‖ R ‖ s                           what a client sends
-//	frame       = header ‖ (body ‖ R)* ‖ [extra*] ‖ s    what the operator posts
+//	frame       = header ‖ (body ‖ R)* ‖ [turn] ‖ [extra*] ‖ s   what the operator posts
 //
 // A frame's signatures are half-aggregated: each transaction keeps its R, and
 // all share one s. A transfer of 1,250 units of asset 0 from key 7 to account

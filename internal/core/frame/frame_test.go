@@ -209,6 +209,7 @@ func FuzzDecode(f *testing.F) { // fault V4
 		f.Add([]byte(v.Transaction))
 		f.Add(frame.AppendFrame(nil, [][]byte{v.Transaction, v.Transaction}, new([32]byte), 1))
 		f.Add(frame.AppendDeclared(nil, frame.AppendFrame(nil, [][]byte{v.Transaction}, new([32]byte), 0), 1, []uint32{200}))
+		f.Add(frame.AppendTurn(nil, frame.AppendFrame(nil, [][]byte{v.Transaction}, new([32]byte), 0), 1, frame.Turn{Txs: 1, Spare: 8}, []uint32{200}))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, err := frame.ParseTx(data)
@@ -220,7 +221,7 @@ func FuzzDecode(f *testing.F) { // fault V4
 		if txs, ok = reencode(frame.Sequenced, data); ok {
 			_, work := frame.Cost(frame.Sequenced, data)
 			extras, _, _ := readExtras(data)
-			require.Equal(t, data, frame.AppendDeclared(nil, frame.AppendFrame(nil, txs, frame.S(data), 0), work, extras))
+			require.Equal(t, data, frame.AppendTurn(nil, frame.AppendFrame(nil, txs, frame.S(data), 0), work, turnOf(data), extras))
 		}
 	})
 }

@@ -9,6 +9,7 @@ type Entry struct {
 	Ops        int    // how many operations it has
 	Start, End int    // the body is data[Start:End], and R follows it
 	Extra      uint32 // see [Reader.ReadExtras]
+	Desk       Desk
 	Counts
 	opsAt int
 }
@@ -52,6 +53,7 @@ type Reader struct {
 	cursor cursor
 	left   int
 	extras int // how many the frame may have
+	turn   Turn
 }
 
 // NewReader returns a reader of data, which may be any bytes. A deposit holds
@@ -80,7 +82,9 @@ func (r *Reader) Next(tx *Entry) bool {
 	r.cursor.body(tx)
 	whole := r.cursor.skip(PointSize) && r.cursor.flaw == flawNone
 	if whole && r.left == 0 && r.cursor.at < len(r.cursor.data) {
-		r.cursor.extras(r.extras)
+		if r.cursor.turn(&r.turn, r.extras); r.cursor.at < len(r.cursor.data) {
+			r.cursor.extras(r.extras)
+		}
 	}
 	return whole
 }

@@ -36,6 +36,8 @@ type Changes struct {
 	OpenAccountFee, AddKeyFee, WithdrawalFee, CrowdFee uint64
 	// The rooms, which only rise. Keys counts the opening ones too.
 	Keys, Orders, Outbox uint64
+	// Width is how many times its span the work of a [Turn] may be. It only rises.
+	Width uint64
 }
 
 const changeSize = 1 + 8

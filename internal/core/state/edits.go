@@ -8,9 +8,11 @@ type edits struct {
 	indexes []Index
 	// cells are as they were before an edit, and once cut old XOR new.
 	cells []Cell
+	marks []mark
 
 	home      chan *edits
-	underused int // times running
+	underused int      // times running
+	_         [40]byte // so that no two lanes' share a line of the cache
 }
 
 func (e *edits) keep(i Index, old *Cell) {
@@ -37,7 +39,7 @@ func (e *edits) reset() {
 	if e.underused == manyUses {
 		e.indexes, e.cells, e.underused = nil, nil, 0
 	}
-	e.indexes, e.cells = e.indexes[:0], e.cells[:0]
+	e.indexes, e.cells, e.marks = e.indexes[:0], e.cells[:0], e.marks[:0]
 }
 
 func (e *edits) release() {
@@ -48,18 +50,25 @@ func (e *edits) release() {
 	}
 }
 
-func (w *Writer) renew() {
+func (w *Writer) renew() { w.edits = takeEdits(w.spare) }
+
+func takeEdits(spare chan *edits) *edits {
 	select {
-	case w.edits = <-w.spare:
+	case e := <-spare:
+		return e
 	default:
-		w.edits = &edits{home: w.spare}
+		return &edits{home: spare}
 	}
 }
 
 // Cut ends a wave, and returns what has been edited since the last. That is empty unless the writer records.
 func (w *Writer) Cut() *Wave {
 	e := w.edits
-	if e == nil || len(e.indexes) == 0 {
+	if e == nil {
+		return new(Wave)
+	}
+	if len(e.indexes) == 0 {
+		e.marks = e.marks[:0]
 		return new(Wave)
 	}
 	w.compare(e)
@@ -72,7 +81,7 @@ func (w *Writer) Cut() *Wave {
 		}
 	}
 	w.renew()
-	return &Wave{e}
+	return &Wave{edits: e}
 }
 
 // compare turns the old cells into old XOR new. It is the costly part of a cut.

@@ -13,11 +13,12 @@ const placeBits = 64 - Depth
 // Wave is what a writer changed between two cuts, as it left it. Any
 // goroutine may turn it into a journal, which is most of the work.
 type Wave struct {
-	edits *edits // of two entries for a cell, the first counts
+	edits *edits   // of two entries for a cell, the first counts
+	parts []*edits // in place of edits, after [Join]
 }
 
 // IsEmpty reports whether nothing was edited.
-func (w *Wave) IsEmpty() bool { return w.edits == nil }
+func (w *Wave) IsEmpty() bool { return w.edits == nil && w.parts == nil }
 
 func xorCell(to, from *Cell) {
 	t, f := (*[cellWords]uint64)(unsafe.Pointer(to)), (*[cellWords]uint64)(unsafe.Pointer(from))
@@ -36,13 +37,19 @@ func (w *Wave) Discard() {
 	if w.edits != nil {
 		w.edits.release()
 	}
-	w.edits = nil
+	for _, part := range w.parts {
+		part.release()
+	}
+	w.edits, w.parts = nil, nil
 }
 
 // AppendTo adds the wave's net change to a journal, and frees the wave.
 func (w *Wave) AppendTo(j Journal) Journal {
 	if w.IsEmpty() {
 		return j
+	}
+	if w.parts != nil {
+		w.merge()
 	}
 	defer w.Discard()
 	s := keySorters.Get().(*keySorter)

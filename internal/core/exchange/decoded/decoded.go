@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/hint"
 )
 
 // Frame is a decoded frame. It can be used again, and keeps its memory.
@@ -13,7 +14,8 @@ type Frame struct {
 	FirstOps   []uint32 // where each entry's operations start
 	Edition    uint32   // the first that can read it
 	WellFormed bool
-	Work       uint32 // the most that it may use
+	Work       uint32 // that it declares
+	Turn       frame.Turn
 
 	ops  []packedOp
 	long []frame.Op // those that do not pack
@@ -56,6 +58,7 @@ func (f *Frame) Decode(p *frame.Placed, authentic bool) {
 		return
 	}
 	reader.ReadExtras(f.Entries)
+	f.Turn = reader.Turn()
 	if !authentic && !frame.IsOperators(p.Kind, f.Entries) {
 		return
 	}
@@ -102,6 +105,13 @@ func (f *Frame) OpAt(n uint32, op *frame.Op) {
 		p.unpack(op)
 	} else {
 		*op = f.long[p.id]
+	}
+}
+
+// WillRead starts to fetch the first operation of each of some transactions.
+func (f *Frame) WillRead(txs []uint8) {
+	for _, i := range txs {
+		hint.WillRead(f.ops[f.FirstOps[i]:][:1])
 	}
 }
 

@@ -17,6 +17,8 @@ type Setup struct {
 	// DayBlocks is how many blocks make a day, and ReferenceRoom how many
 	// references can be remembered at once. For either, 0 means the default.
 	DayBlocks, ReferenceRoom uint32
+	// Width is how many times its span a turn's work may be, from edition 2 on. With 0 or 1 there are no turns.
+	Width uint32
 }
 
 // The defaults of a [Setup].
@@ -48,6 +50,9 @@ func (s Setup) Validate() error {
 	if r := cmp.Or(s.Room, DefaultRoom()); min(r.Orders, r.Outbox) < 1 || max(r.NewKeys, r.Orders, r.Outbox) > MaxRoom {
 		return fmt.Errorf("there is room for %d new keys, %d orders and %d withdrawals: the last two must be at least 1, and none over %d",
 			r.NewKeys, r.Orders, r.Outbox, MaxRoom)
+	}
+	if s.Width > MaxWidth {
+		return fmt.Errorf("the width is %d, and the limit is %d", s.Width, MaxWidth)
 	}
 	if s.ReferenceRoom > MaxRoom {
 		return fmt.Errorf("there is room for %d references, and the limit is %d", s.ReferenceRoom, MaxRoom)

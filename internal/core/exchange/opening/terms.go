@@ -35,3 +35,6 @@ type Fees struct {
 	AddKey      uint64
 	Withdrawal  uint64
 }
+
+// MaxWidth bounds what one account can ask of one core in a turn, which its span does not count.
+const MaxWidth = 8

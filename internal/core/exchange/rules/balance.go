@@ -69,7 +69,12 @@ func (x *exchange) availableIn(p purse) uint64 {
 	return get[walletCell](x.host, p.index)[p.slot&3].available
 }
 
+// available is asked in a turn only of the signer.
 func (x *exchange) available(account uint32, asset uint16) uint64 {
+	if x.draw != nil {
+		x.host.Commit()
+		return *x.draw.of(asset)
+	}
 	amount := x.availableIn(x.findPurse(account, asset))
 	x.host.Commit()
 	return amount
@@ -78,6 +83,14 @@ func (x *exchange) available(account uint32, asset uint16) uint64 {
 // adjust adds to a balance's two parts, and returns their new sum. Adding -n
 // subtracts n; the caller has checked that n is there.
 func (x *exchange) adjust(account uint32, asset uint16, available, held uint64) uint64 {
+	if x.draw != nil {
+		if account == x.account {
+			*x.draw.of(asset) += available
+		}
+		if x.host.postsAdjustment(account, asset, available, held) {
+			return 0
+		}
+	}
 	p := x.findPurse(account, asset)
 	if p.index == 0 {
 		p = x.newPurse(account, asset)
@@ -99,6 +112,13 @@ func (x *exchange) adjustIn(p purse, available, held uint64) uint64 {
 
 // debit takes an amount that is not 0 from an account's available balance, if there is enough.
 func (x *exchange) debit(account, other uint32, asset uint16, amount uint64, why Reason) bool {
+	if x.draw != nil {
+		enough := *x.draw.of(asset) >= amount
+		if enough {
+			x.host.recordBalance(Debited, account, other, asset, amount, x.adjust(account, asset, -amount, 0), why)
+		}
+		return enough
+	}
 	p := x.findPurse(account, asset)
 	if x.availableIn(p) < amount {
 		x.host.Commit()

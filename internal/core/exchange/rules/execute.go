@@ -24,6 +24,7 @@ type exchange struct {
 	revoked, limited bool // its key's
 	forced           bool
 	work             meter
+	draw             *draw // nil outside a turn
 	// mayPassOutbox lets a forced transaction make one withdrawal, however full the outbox is.
 	mayPassOutbox bool
 }
@@ -89,24 +90,23 @@ func Execute(h *Host, scratch *Scratch, p *frame.Placed, authentic bool) {
 	h.recordFrame(verdict)
 }
 
-// transaction runs one well-signed transaction, and returns the work that it used.
-func (x *exchange) transaction(tx *frame.Entry, forced bool, ops *opReader, spare uint32) (Status, uint32) {
-	status := x.signIn(tx, forced)
+// transaction runs one that has signed in with that status, and returns the work that it used.
+func (x *exchange) transaction(tx *frame.Entry, status Status, ops *opReader, spare uint32) uint32 {
 	if status != Executed {
-		return status, 0
+		return 0
 	}
 	x.work.start(tx, spare)
 	if x.expired(tx) {
 		for range tx.Ops {
 			x.host.recordOutcome(Expired)
 		}
-		return Executed, 0
+		return 0
 	}
 	var op frame.Op
 	for ops.Next(&op) {
 		x.host.recordOutcome(x.operation(&op))
 	}
-	return Executed, x.work.used
+	return x.work.used
 }
 
 func (x *exchange) expired(tx *frame.Entry) bool { return tx.LastBlock != 0 && x.height > tx.LastBlock }

@@ -24,17 +24,29 @@ func (x *exchange) signedFrame(scratch *Scratch, kind frame.Kind, data []byte, a
 	if verdict != Applied {
 		return verdict
 	}
-	for i := range entries {
-		tx := &entries[i]
-		fixed := x.fixedWork(tx)
-		spare += tx.Extra
-		x.host.BeginTx(i)
-		ops := scratch.operations(i, data)
-		status, used := x.transaction(tx, kind == frame.Forced, &ops, drawable(fixed, spare))
-		x.host.recordTx(tx, x.account, status, used)
-		spare -= max(used, fixed) - fixed
+	if turn := scratch.Turn.Txs; turn != 0 {
+		x.runTurn(scratch, entries[:turn], data, spare)
 	}
+	x.runTail(scratch, entries, data, kind == frame.Forced, spare)
 	return Applied
+}
+
+// runTail runs the transactions that are in no turn.
+func (x *exchange) runTail(scratch *Scratch, entries []frame.Entry, data []byte, forced bool, spare uint32) {
+	for i := scratch.Turn.Txs; i < len(entries); i++ {
+		x.host.BeginTx(i)
+		spare = x.runKept(scratch, entries, i, data, x.signIn(&entries[i], forced), spare)
+	}
+}
+
+// runKept runs a transaction on the work that is kept for it and some spare, and returns the spare that is left.
+func (x *exchange) runKept(scratch *Scratch, entries []frame.Entry, i int, data []byte, status Status, spare uint32) uint32 {
+	tx, ops := &entries[i], scratch.operations(i, data)
+	fixed := x.fixedWork(tx)
+	spare += tx.Extra
+	used := x.transaction(tx, status, &ops, drawable(fixed, spare))
+	x.host.recordTx(tx, x.account, status, used)
+	return spare - (max(used, fixed) - fixed)
 }
 
 // unlimited leaves a transaction's own allowance as its only limit.
@@ -48,7 +60,7 @@ func drawable(fixed, spare uint32) uint32 {
 	return spare
 }
 
-// checkFrame changes nothing. For a frame that is to be applied, it returns the transactions and the work that is kept for none of them.
+// checkFrame changes nothing. For a frame that is to be applied, it returns the transactions and their spare work.
 func (x *exchange) checkFrame(scratch *Scratch, kind frame.Kind, data []byte, authentic bool) ([]frame.Entry, uint32, Verdict) {
 	entries, edition, wellFormed := scratch.transactions(kind, data)
 	if !wellFormed || edition > Edition {
@@ -60,7 +72,11 @@ func (x *exchange) checkFrame(scratch *Scratch, kind frame.Kind, data []byte, au
 		kept, newest = kept+x.fixedWork(&entries[i])+entries[i].Extra, max(newest, entries[i].Key)
 	}
 	signatures, work := frame.Cost(kind, data)
-	if work < kept {
+	turn := scratch.Turn
+	if turn.Txs != 0 {
+		kept, wellFormed = x.checkTurn(scratch, entries, turn)
+	}
+	if !wellFormed || work < kept {
 		return nil, 0, Malformed
 	}
 	if frame.IsOperators(kind, entries) {
@@ -78,6 +94,9 @@ func (x *exchange) checkFrame(scratch *Scratch, kind frame.Kind, data []byte, au
 		if !x.hasKey(entries[i].Key) {
 			return nil, 0, NotAuthentic
 		}
+	}
+	if turn.Txs != 0 {
+		return entries, turn.Spare, Applied
 	}
 	return entries, work - kept, Applied
 }

@@ -16,6 +16,7 @@ type Host struct {
 	scout   scout
 	founded uint16 // markets
 	market  market
+	post    post
 }
 
 // NewHost returns one over base.
@@ -30,11 +31,12 @@ func (h *Host) Apply(f *decoded.Frame, p *frame.Placed, authentic bool) {
 	Execute(h, &h.scratch, p, authentic)
 }
 
-// TakeOver converts a state of edition 1, as an upgrade's frame does.
-func (h *Host) TakeOver() {
+// TakeOver converts a state of edition 1, as an upgrade's frame with that width does.
+func (h *Host) TakeOver(width uint32) {
 	var x exchange
 	x.begin(h, false)
 	x.takeOver()
+	x.widen(uint64(width))
 	x.end()
 }
 
@@ -63,7 +65,8 @@ func (x *exchange) try(s *Scratch, i int, tx *frame.Tx) {
 	x.account = NoAccount
 	if x.canTry(tx) {
 		ops := s.operations(i, nil)
-		status, work = x.transaction(&tx.Entry, false, &ops, unlimited)
+		status = x.signIn(&tx.Entry, false)
+		work = x.transaction(&tx.Entry, status, &ops, unlimited)
 	}
 	x.host.recordTx(&tx.Entry, x.account, status, work)
 	x.host.recordFrame(Applied)

@@ -96,7 +96,8 @@ type terms struct {
 	skips                    uint32 // how often account numbers have been skipped
 	held                     bool   // by the operator, so that no sequenced order trades
 	upgraded                 bool   // the chain has had an edition before 2
-	Unused                   [2]byte
+	width                    uint8  // of a turn, or 0 if there may be none
+	Unused                   uint8
 	opened                   uint64 // the time that open_account has used up, in 86,400ths of a block; see [exchange.tooSoon]
 }
 

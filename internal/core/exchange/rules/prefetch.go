@@ -18,7 +18,6 @@ type scout struct {
 	branches int
 	work     uint32 // of the frame, that its operations so far may have left
 	assets   uint16 // the founding ones
-	tx       int    // the last that was looked at
 
 	makersLeft   [frame.MaxMarkets][2]uint8 // fills until a side's makers are fetched again
 	layer, below []link
@@ -161,6 +160,9 @@ func (h *Host) follow(l link, g goal, market uint16, key uint64) {
 func (h *Host) scoutBalance(account uint64, asset uint16) { h.scoutBalances(account, asset, 0) }
 
 func (h *Host) scoutBalances(account uint64, one, other uint16) {
+	if h.isAtDesk() {
+		return
+	}
 	one, other = h.scoutHolding(account, one), h.scoutHolding(account, other)
 	if one|other == 0 {
 		h.fetch(accountIndex(account))
@@ -287,37 +289,70 @@ func (h *Host) prefetch(s *Scratch) {
 		h.fetch(keyRegion | s.Entries[i].Key%MaxKeys)
 	}
 	h.finishScouting()
-	h.scout.work, h.scout.tx, h.scout.assets = s.Work, 0, uint16(as[params](h.Peek(paramsIndex)).assets)
-	s.scout, s.scouted = h, 0
+	h.scout.assets = uint16(as[params](h.Peek(paramsIndex)).assets)
+	work := s.Work
+	if s.Turn.Txs != 0 {
+		work *= uint32(as[terms](h.Peek(termsIndex)).width)
+	}
+	h.scoutOnly(s, Places(0, len(s.Entries)), work)
 }
 
-// scoutRange fetches what some operations will use.
-func (h *Host) scoutRange(s *Scratch, first, end uint32) {
+// scoutOnly says which transactions run next, in rising order, and with how much work.
+func (h *Host) scoutOnly(s *Scratch, txs []uint8, work uint32) {
+	s.scout, s.scouted, s.ahead, h.scout.work = h, 0, txs, work
+}
+
+// nextAhead returns the first operation from n on that is to run, and its transaction.
+func (s *Scratch) nextAhead(n uint32) (_ uint32, tx int, found bool) {
+	for ; len(s.ahead) > 0; s.ahead = s.ahead[1:] {
+		if tx = int(s.ahead[0]); n < s.FirstOps[tx]+uint32(s.Entries[tx].Ops) {
+			return max(n, s.FirstOps[tx]), tx, true
+		}
+	}
+	return 0, 0, false
+}
+
+// signerOf spares a desk the key's cell, which another core has just written.
+func (h *Host) signerOf(s *Scratch, tx int) (account uint32, limited bool) {
+	if h.isAtDesk() {
+		return h.post.draws[tx].account, h.post.draws[tx].limited
+	}
+	key := as[keyCell](h.Peek(keyRegion | s.Entries[tx].Key%MaxKeys))
+	return key.account, key.flags&limitedKey != 0
+}
+
+// scoutFrom fetches what the next operations will use.
+func (h *Host) scoutFrom(s *Scratch, first uint32) {
 	ahead := &h.scout
 	ahead.branches = 2 * int(min(ahead.work, frame.MaxFrameWork)) / CancelWork // an order, and at most one fork
 	var op frame.Op
-	for n := first; n < end; n++ {
-		for ahead.tx+1 < len(s.Entries) && s.FirstOps[ahead.tx+1] <= n {
-			ahead.tx++
+	s.scouted = first
+	for range scoutOps {
+		n, tx, found := s.nextAhead(s.scouted)
+		if !found {
+			break
 		}
-		key := as[keyCell](h.Peek(keyRegion | s.Entries[ahead.tx].Key%MaxKeys))
-		account := key.account
+		account, limited := h.signerOf(s, tx)
+		s.scouted = n + 1
 		s.OpAt(n, &op)
 		// Operations past the declared work must cost no more here than they do later.
 		if WorkOf(&op) > ahead.work {
-			ahead.work = 0
+			ahead.work, s.scouted = 0, s.Ops()
 			break
 		}
 		ahead.work -= WorkOf(&op)
 		switch op.Kind {
 		case frame.Transfer:
+			if h.isAtDesk() {
+				h.fetch(accountIndex(op.Account))
+			}
 			h.scoutBalance(uint64(account), op.Asset)
 			h.scoutBalance(op.Account, op.Asset)
 		case frame.PlaceOrder, frame.Replace, frame.Cancel:
 			h.scoutStakes(op.Market, account)
 			h.scoutBook(op.Market, account, &op)
-			if key.flags&limitedKey != 0 && op.Places() {
-				h.scoutGrant(op.Market, s.Entries[ahead.tx].Key)
+			if limited && op.Places() {
+				h.scoutGrant(op.Market, s.Entries[tx].Key)
 			}
 		case frame.RemoveEnded:
 			h.fetch(sweepIndex(uint32(op.Account)))
@@ -326,7 +361,11 @@ func (h *Host) scoutRange(s *Scratch, first, end uint32) {
 		case frame.CancelAfter:
 			h.fetch(sweepIndex(account))
 		case frame.CancelAll:
-			h.search(accountRegion|uint64(account), toPresence, op.Market, uint64(account))
+			if h.isAtDesk() {
+				h.scoutBook(op.Market, account, &op)
+			} else {
+				h.search(accountRegion|uint64(account), toPresence, op.Market, uint64(account))
+			}
 		default:
 			h.fetch(accountRegion | uint64(account))
 		}
@@ -401,7 +440,7 @@ func (h *Host) bestQueues(m *market, side frame.Side) []link {
 
 // prefetchOwners fetches the balances that a market's changes will move.
 func (h *Host) prefetchOwners(m *market) {
-	if m.count <= fewChanges {
+	if m.count <= fewChanges || h.isAtDesk() {
 		return
 	}
 	for i := range m.count {

@@ -24,6 +24,10 @@ func (x *exchange) presence(account uint32, market uint16) (word uint32) {
 
 // mayBePresent is false if the signer is sure to have no order in a market.
 func (x *exchange) mayBePresent(market uint16) bool {
+	if x.host.isAtDesk() { // the account's bits wait for its letters
+		var name path
+		return x.commonPart(market).findLowest(&name, x.account)
+	}
 	if market >= x.host.founded {
 		return x.openOrders() != 0
 	}
@@ -52,7 +56,7 @@ func (x *exchange) presentFrom(market uint64) (_ uint16, found bool) {
 	return uint16(holder % frame.MaxMarkets), found && holder/frame.MaxMarkets == x.account>>rootBits
 }
 
-// commonPart returns a listed market that can only be searched. None may be open.
+// commonPart returns a market that can only be searched. None may be open.
 func (x *exchange) commonPart(number uint16) *market {
 	m := &x.host.market
 	m.host = x.host
@@ -66,6 +70,14 @@ func (x *exchange) openOrders() uint16 {
 	return open
 }
 
+// roomForOrder reports whether the signer may have another open. It does not end the step.
+func (x *exchange) roomForOrder() bool {
+	if x.draw != nil {
+		return x.draw.orders != 0
+	}
+	return get[accountCell](x.host, accountRegion|uint64(x.account)).openOrders != MaxOpenOrders
+}
+
 func (x *exchange) editPresence(owner *accountCell, account uint32, market uint16) *uint32 {
 	if market < marketsPerWord {
 		return (*uint32)(&owner.orders)
@@ -74,6 +86,12 @@ func (x *exchange) editPresence(owner *accountCell, account uint32, market uint1
 }
 
 func (x *exchange) countOrder(account uint32, market uint16) {
+	if x.draw != nil && account == x.account {
+		x.draw.orders--
+	}
+	if x.host.postsOpening(account, market) {
+		return
+	}
 	owner := edit[accountCell](x.host, accountRegion|uint64(account))
 	owner.openOrders++
 	if market < x.host.founded {
@@ -84,6 +102,12 @@ func (x *exchange) countOrder(account uint32, market uint16) {
 
 // discountOrder undoes countOrder. Last says that the account has no other order in the market.
 func (x *exchange) discountOrder(account uint32, market uint16, last bool) {
+	if x.draw != nil && account == x.account {
+		x.draw.orders++
+	}
+	if x.host.postsClosing(account, market, last) {
+		return
+	}
 	owner := edit[accountCell](x.host, accountRegion|uint64(account))
 	owner.openOrders--
 	if last && market < x.host.founded {

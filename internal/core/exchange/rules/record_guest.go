@@ -7,7 +7,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 )
 
-// The guest keeps no record and has no cache to warm.
+// The guest keeps no record, has no cache to warm, and posts no letters.
 
 func (*Host) prefetch(*Scratch)                                                       {}
 func (*Host) prefetchSpares(*market)                                                  {}
@@ -22,3 +22,8 @@ func (*Host) recordBalance(EventKind, uint32, uint32, uint16, uint64, uint64, Re
 func (*Host) recordWithdrawal(uint64, uint32, *frame.Withdrawal)                      {}
 func (*Host) recordKey(uint64, *keyCell)                                              {}
 func (*Host) recordLapse(*restingCell)                                                {}
+
+func (*Host) isAtDesk() bool                                      { return false }
+func (*Host) postsAdjustment(uint32, uint16, uint64, uint64) bool { return false }
+func (*Host) postsOpening(uint32, uint16) bool                    { return false }
+func (*Host) postsClosing(uint32, uint16, bool) bool              { return false }

@@ -7,7 +7,9 @@ import "github.com/tidewell/quayside/internal/core/frame"
 // Scratch is memory for [Execute], too large for the guest's stack. Every part
 // is written before it is read, so it can be used again without clearing.
 type Scratch struct {
+	Turn    frame.Turn
 	entries [frame.MaxSignatures]frame.Entry
+	turnScratch
 }
 
 type opReader = frame.OpReader
@@ -23,7 +25,12 @@ func (s *Scratch) transactions(kind frame.Kind, data []byte) (entries []frame.En
 		return nil, 0, false
 	}
 	reader.ReadExtras(s.entries[:count])
+	s.Turn = reader.Turn()
 	return s.entries[:count], reader.Edition(), true
 }
 
 func (s *Scratch) operations(tx int, data []byte) opReader { return s.entries[tx].OpReader(data) }
+func (s *Scratch) unscouted(tx int, data []byte) opReader  { return s.operations(tx, data) }
+
+// aside is of use only to a turn that runs on several cores.
+type aside struct{}

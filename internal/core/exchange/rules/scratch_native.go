@@ -9,9 +9,11 @@ import (
 
 // Scratch is a decoded frame, and how far it has been fetched for.
 type Scratch struct {
+	turnScratch // first, so that each draw has a line of the cache to itself
 	*decoded.Frame
 	scout   *Host // it fetches for the operations from scouted on, when they are reached
 	scouted uint32
+	ahead   []uint8 // the transactions that the scout has yet to finish
 }
 
 func (s *Scratch) transactions(frame.Kind, []byte) (entries []frame.Entry, edition uint32, wellFormed bool) {
@@ -19,13 +21,20 @@ func (s *Scratch) transactions(frame.Kind, []byte) (entries []frame.Entry, editi
 }
 
 func (s *Scratch) operations(tx int, _ []byte) opReader {
-	return opReader{s, s.FirstOps[tx], s.FirstOps[tx] + uint32(s.Entries[tx].Ops)}
+	r := s.unscouted(tx, nil)
+	r.scouts = true
+	return r
+}
+
+func (s *Scratch) unscouted(tx int, _ []byte) opReader {
+	return opReader{frame: s, next: s.FirstOps[tx], end: s.FirstOps[tx] + uint32(s.Entries[tx].Ops)}
 }
 
 // opReader walks the operations of one transaction.
 type opReader struct {
 	frame     *Scratch
 	next, end uint32
+	scouts    bool
 }
 
 // Next is [frame.OpReader.Next], but leaves junk in the fields that the operation lacks.
@@ -34,9 +43,8 @@ func (r *opReader) Next(op *frame.Op) bool {
 		return false
 	}
 	s := r.frame
-	if r.next >= s.scouted {
-		s.scouted = min(r.next+scoutOps, s.Ops())
-		s.scout.scoutRange(s, r.next, s.scouted)
+	if r.next >= s.scouted && r.scouts {
+		s.scout.scoutFrom(s, r.next)
 	}
 	s.OpAt(r.next, op)
 	r.next++

@@ -17,7 +17,7 @@ type need struct {
 // admit is all that a market learns of an account.
 func (x *exchange) admit(n *need) Outcome {
 	switch {
-	case n.rests && get[accountCell](x.host, accountRegion|uint64(x.account)).openOrders == MaxOpenOrders:
+	case n.rests && !x.roomForOrder():
 		return TooManyOrders
 	case n.full:
 		return StateFull

@@ -27,6 +27,7 @@ func (x *exchange) upgradeFrame(data []byte) Verdict {
 	x.host.Commit()
 	x.skipTo(item.NextNumber)
 	x.amend(&item.Changes)
+	x.widen(item.Width)
 	var entry frame.Entry
 	x.host.recordTx(&entry, NoAccount, Executed, 0)
 	return Applied
@@ -50,6 +51,15 @@ func (x *exchange) amend(c *frame.Changes) {
 	}
 	if x.listed.markets != 0 {
 		edit[marketCell](x.host, commonIndex).room = x.params.commonRoom()
+		x.host.Commit()
+	}
+}
+
+// widen never narrows, which would void frames that a sequencer has accepted.
+func (x *exchange) widen(width uint64) {
+	if width > 1 {
+		t := edit[terms](x.host, termsIndex)
+		t.width = max(t.width, uint8(min(width, opening.MaxWidth)))
 		x.host.Commit()
 	}
 }

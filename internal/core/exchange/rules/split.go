@@ -1,0 +1,192 @@
+//go:build !guest
+
+package rules
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tidewell/quayside/internal/core/exchange/decoded"
+	. "github.com/tidewell/quayside/internal/core/exchange/events"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/hint"
+)
+
+// Split is a frame's turn, cut into tasks for the hosts of a [Team]. It gives what [Execute] does.
+// The tasks of one step touch different cells, or only read, so any hosts may run them at once:
+//
+//	step    a task for each       writes                      reads besides
+//	Plan    frame                 nothing                     what no sequenced frame changes
+//	Draw    shard of accounts     its keys and balances
+//	Serve   market, and shard     that market, and letters    keys, and which accounts exist
+//	Close   shard                 its balances                its letters
+//	Finish  frame                 new balances, and the tail's
+type Split struct {
+	scratch Scratch
+	placed  *frame.Placed
+	team    *Team
+	signers [MaxHosts][]uint8 // the transactions, by shard
+	desks   []Desk
+	waits   atomic.Bool // some letter is for a balance that has no place yet
+}
+
+// Desk is a task of [Split.Serve].
+type Desk struct {
+	Number int // a market's, or [MaxMarkets] + the shard whose transfers it has
+	Work   uint32
+	Txs    []uint8
+}
+
+// aside is what signing in leaves for the desk. It fills its draw's line of the cache.
+type aside struct {
+	status           Status
+	rights           rights
+	revoked, limited bool
+	_                [20]byte
+}
+
+// Plan reports whether a decoded frame has a turn to run. Any other needs [Host.Apply]. Its block must have begun, and
+// only sequenced frames may run between this call and its own steps.
+func (s *Split) Plan(h *Host, f *decoded.Frame, p *frame.Placed, authentic bool) bool {
+	if f.Turn.Txs == 0 {
+		return false
+	}
+	s.scratch.Frame, s.placed, s.team = f, p, h.post.team
+	var x exchange
+	s.begin(&x, h)
+	entries, _, verdict := x.checkFrame(&s.scratch, p.Kind, p.Bytes, authentic)
+	if verdict != Applied {
+		return false
+	}
+	clear(s.scratch.chains.newest[:])
+	for shard := range s.signers {
+		s.signers[shard] = s.signers[shard][:0]
+	}
+	s.desks = s.desks[:0]
+	var places [MaxMarkets + MaxHosts]uint16 // 1 + where each desk is
+	for i := range entries[:f.Turn.Txs] {
+		x.want(&s.scratch, entries, i, nil)
+		shard := s.team.shardOf(s.scratch.draws[i].account)
+		s.signers[shard] = append(s.signers[shard], uint8(i))
+		number := int(deskOf(&entries[i]))
+		if number == transferDesk {
+			number += shard
+		}
+		if places[number] == 0 {
+			s.desks = slices.Grow(s.desks, 1)[:len(s.desks)+1]
+			places[number] = uint16(len(s.desks))
+			d := &s.desks[len(s.desks)-1]
+			d.Number, d.Work, d.Txs = number, 0, d.Txs[:0]
+		}
+		d := &s.desks[places[number]-1]
+		d.Work, d.Txs = d.Work+FixedWork(&entries[i])+entries[i].Extra, append(d.Txs, uint8(i))
+	}
+	slices.SortFunc(s.desks, func(a, b Desk) int { return cmp.Compare(b.Work, a.Work) })
+	return true
+}
+
+// Desks returns those of the turn, the busiest first.
+func (s *Split) Desks() []Desk { return s.desks }
+
+func (s *Split) begin(x *exchange, h *Host) {
+	x.begin(h, false)
+	x.paid, x.height, h.scratch.Frame = s.placed.Paid, s.placed.Height, s.scratch.Frame
+	h.scout.assets = uint16(x.params.assets)
+}
+
+// Draw signs in one shard's transactions, and makes their draws.
+func (s *Split) Draw(h *Host, shard int) {
+	var x exchange
+	s.begin(&x, h)
+	txs, draws, entries := s.signers[shard], &s.scratch.draws, s.scratch.Entries
+	s.willRead(txs)
+	for _, i := range txs {
+		h.fetch(keyRegion | entries[i].Key)
+		h.scoutDraw(&draws[i])
+	}
+	h.finishScouting()
+	for _, i := range txs {
+		d := &draws[i]
+		d.status = x.signIn(&entries[i], false)
+		d.rights, d.revoked, d.limited = x.rights, x.revoked, x.limited
+		x.take(d)
+	}
+	for _, i := range txs {
+		x.putBack(&draws[i])
+	}
+}
+
+// willRead fetches what other cores have written of some transactions.
+func (s *Split) willRead(txs []uint8) {
+	for _, i := range txs {
+		hint.WillRead(s.scratch.draws[i:][:1])
+		hint.WillRead(s.scratch.Entries[i:][:1])
+	}
+}
+
+// Serve runs and records the transactions of one of [Split.Desks]. What they do to accounts it posts as letters.
+func (s *Split) Serve(h *Host, desk int) {
+	var x exchange
+	s.begin(&x, h)
+	at, entries, spare := &s.desks[desk], s.scratch.Entries, s.scratch.Turn.Spare
+	s.willRead(at.Txs)
+	s.scratch.WillRead(at.Txs)
+	h.post.open(&s.scratch.draws)
+	h.scoutOnly(&h.scratch, at.Txs, at.Work+spare)
+	for _, i := range at.Txs {
+		x.spendFrom(s.scratch.draws[:], int(i))
+		d := x.draw
+		x.signer, x.account, x.rights, x.revoked, x.limited = entries[i].Key, d.account, d.rights, d.revoked, d.limited
+		h.post.tx, h.post.posted = i, 0
+		spare = x.runKept(&h.scratch, entries, int(i), nil, d.status, spare)
+	}
+	h.post.draws = nil
+}
+
+// Close delivers one shard's letters.
+func (s *Split) Close(h *Host, shard int) {
+	var x exchange
+	s.begin(&x, h)
+	for some := range slices.Chunk(h.post.collect(shard), lettersAhead) {
+		h.scoutLetters(some)
+		for i := range some {
+			if l := &some[i]; !x.deliver(l) {
+				h.post.waiting = append(h.post.waiting, *l)
+			}
+		}
+	}
+	if len(h.post.waiting) > 0 {
+		s.waits.Store(true)
+	}
+}
+
+// Finish makes the new balances, whose cells are handed out in order, and runs and records the rest of the frame.
+func (s *Split) Finish(h *Host) {
+	var x exchange
+	s.begin(&x, h)
+	if s.waits.Swap(false) {
+		for some := range slices.Chunk(h.post.collectWaiting(), lettersAhead) {
+			h.scoutLetters(some)
+			for i := range some {
+				l := &some[i]
+				h.post.answer(l, x.adjust(l.account, l.subject, l.available, l.held))
+			}
+		}
+	}
+	s.team.turns++
+	h.scoutOnly(&h.scratch, Places(s.scratch.Turn.Txs, len(s.scratch.Entries)), s.scratch.Work)
+	x.runTail(&h.scratch, s.scratch.Entries, nil, false, s.scratch.Turn.Spare)
+	x.end()
+	h.recordFrame(Applied)
+}
+
+var places = func() (all [frame.MaxSignatures]uint8) {
+	for i := range all {
+		all[i] = uint8(i)
+	}
+	return all
+}()
+
+// Places lists those of a frame's transactions from first to before end. The caller must not change it.
+func Places(first, end int) []uint8 { return places[first:end] }

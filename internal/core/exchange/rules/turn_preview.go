@@ -1,0 +1,109 @@
+//go:build !guest
+
+package rules
+
+import (
+	"github.com/tidewell/quayside/internal/core/exchange/decoded"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// SpanOf returns the least that a frame with a turn may declare, apart from young keys, and all the work that it can
+// then use, which must not pass [frame.MaxFrameWork]. The entries are all the frame's, with their extras.
+func SpanOf(width uint32, txs []frame.Entry, turn frame.Turn) (span, work uint32) {
+	return spanOf(new(byDesk), width, txs, turn)
+}
+
+// Width returns how many times its span a turn's work may be. At 1 no frame may have a turn.
+func (v View) Width() uint32 { return max(uint32(read[terms](v, termsIndex).width), 1) }
+
+// delay says which of an account's transactions must follow the turn.
+type delay uint8
+
+const (
+	delayShort delay = iota + 1 // those whose draw is short, since a payment to it has been put off
+	delayAll                    // since one of its own has
+)
+
+// TryTurn is [Host.Try] for the transactions of one frame, which it may reorder. It first runs those that get the
+// serial outcome in a turn, and then the others, so that each account's keep their order. It appends their places
+// to order as it runs them, and returns how many the turn has.
+func (h *Host) TryTurn(f *decoded.Frame, txs []frame.Tx, height, paid uint64, order []int) (_ []int, turn int) {
+	s := &h.scratch
+	s.Frame = f
+	var x exchange
+	x.begin(h, false)
+	x.height, x.paid = height, paid
+	var wanted [frame.MaxSignatures]draw
+	x.tryDraws(s, txs, wanted[:])
+
+	var tail []uint8
+	delays := map[uint32]delay{}
+	for i := range txs {
+		if x.canTryInTurn(&txs[i]) && delays[s.draws[i].account] != delayAll {
+			if x.spendFrom(s.draws[:], i); x.spendsAsIfSerial(&wanted[i], delays) {
+				x.try(s, i, &txs[i])
+				order, turn = append(order, i), turn+1
+				continue
+			}
+		}
+		x.putOff(s, i, delays)
+		tail = append(tail, uint8(i))
+	}
+	x.draw = nil
+	h.scoutOnly(s, tail, s.Work)
+	for _, i := range tail {
+		x.try(s, int(i), &txs[i])
+		order = append(order, int(i))
+	}
+	x.end()
+	return order, turn
+}
+
+func (x *exchange) canTryInTurn(tx *frame.Tx) bool {
+	return x.hasKey(tx.Key) && x.canTry(tx) && x.params.fitsTurn(&tx.Entry)
+}
+
+// tryDraws draws for all that could be in a turn. One that is put off changes only its account's later draws, which are put off too.
+func (x *exchange) tryDraws(s *Scratch, txs []frame.Tx, wanted []draw) {
+	x.host.prefetch(s)
+	clear(s.chains.newest[:])
+	for i := range txs {
+		if s.draws[i] = (draw{}); x.canTryInTurn(&txs[i]) {
+			x.want(s, s.Entries, i, nil)
+			x.host.scoutDraw(&s.draws[i])
+		}
+	}
+	x.host.finishScouting()
+	copy(wanted, s.draws[:len(txs)])
+	for i := range txs {
+		x.take(&s.draws[i])
+	}
+	for i := range txs {
+		x.putBack(&s.draws[i])
+	}
+}
+
+// spendsAsIfSerial reports whether the draw in progress has all that was wanted, or else all that there is.
+func (x *exchange) spendsAsIfSerial(wanted *draw, delays map[uint32]delay) bool {
+	defer x.host.Commit()
+	d := x.draw
+	for n, amount := range d.amounts {
+		if amount < wanted.amounts[n] && (delays[d.account] != 0 || amount != x.availableIn(x.findPurse(d.account, d.assets[n]))) {
+			return false
+		}
+	}
+	return d.orders >= wanted.orders || d.orders == MaxOpenOrders-get[accountCell](x.host, accountRegion|uint64(d.account)).openOrders
+}
+
+// putOff notes what must wait for a transaction that follows the turn.
+func (x *exchange) putOff(s *Scratch, i int, delays map[uint32]delay) {
+	if key := s.Entries[i].Key; x.hasKey(key) {
+		delays[as[keyCell](x.host.Peek(keyRegion|key)).account] = delayAll
+	}
+	var op frame.Op
+	for ops := s.unscouted(i, nil); ops.Next(&op); {
+		if op.Kind == frame.Transfer {
+			delays[uint32(op.Account)] = max(delays[uint32(op.Account)], delayShort)
+		}
+	}
+}

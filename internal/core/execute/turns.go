@@ -1,0 +1,187 @@
+package execute
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/exchange/decoded"
+	"github.com/tidewell/quayside/internal/core/exchange/events"
+	"github.com/tidewell/quayside/internal/core/exchange/host"
+	"github.com/tidewell/quayside/internal/core/exchange/rules"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/state"
+)
+
+// turns runs sequenced frames of one block, with a host and a lane for each worker. See [rules.Split].
+type turns struct {
+	crew    *crew
+	team    *rules.Team
+	lanes   []*state.Writer
+	records []paddedRecorder
+	step    uint64
+
+	splits  [stageFrames]*rules.Split
+	planned [stageFrames]bool
+	splices [stageFrames]events.Splice
+	servers [rules.MaxMarkets]int // the worker that each market prefers
+	tasks   [MaxCores][]int
+}
+
+type paddedRecorder struct {
+	events.Recorder
+	_ [64]byte
+}
+
+func newTurns(c *crew, store *state.Store, newLane func() *state.Writer, workers int) *turns {
+	t := &turns{crew: c, records: make([]paddedRecorder, workers)}
+	var bases []*host.Base
+	for range workers {
+		lane := newLane()
+		t.lanes, bases = append(t.lanes, lane), append(bases, host.On(store, lane))
+	}
+	for i := range t.splits {
+		t.splits[i] = new(rules.Split)
+	}
+	t.team = rules.NewTeam(bases)
+	return t
+}
+
+// run applies up to stageFrames, and returns their change.
+func (t *turns) run(frames []frame.Placed, authentic []bool, unpacked []decoded.Frame, recorder *events.Recorder) *state.Wave {
+	for worker, h := range t.team.Hosts {
+		if h.Recorder = nil; recorder != nil {
+			h.Recorder = &t.records[worker].Recorder
+			h.Recorder.NoEvents = recorder.NoEvents
+			h.Recorder.Reset()
+		}
+	}
+	frames = slices.Clone(frames)
+	if frames[0].First {
+		t.alone().NewBlock()
+		frames[0].First = false
+	}
+	t.each(len(frames), func(h *rules.Host, i int) {
+		unpacked[i].Decode(&frames[i], authentic[i])
+		t.planned[i] = t.splits[i].Plan(h, &unpacked[i], &frames[i], authentic[i])
+	})
+	t.chooseServers(len(frames))
+	for i := range frames {
+		t.splices[i].Parts = t.splices[i].Parts[:0]
+		if t.planned[i] {
+			t.runTurn(t.splits[i], &t.splices[i])
+			t.runAlone(&t.splices[i], unpacked[i].Turn.Txs, t.splits[i].Finish)
+		} else {
+			t.runAlone(&t.splices[i], 0, func(h *rules.Host) { h.Apply(&unpacked[i], &frames[i], authentic[i]) })
+		}
+	}
+	if recorder != nil {
+		t.splice(t.splices[:len(frames)], recorder)
+	}
+	waves := make([]*state.Wave, len(t.lanes))
+	t.crew.share(t.deal(len(waves)), func(_, lane int) { waves[lane] = t.lanes[lane].Cut() })
+	t.crew.rest()
+	return state.Join(waves)
+}
+
+func (t *turns) runTurn(s *rules.Split, splice *events.Splice) {
+	t.each(len(t.lanes), s.Draw)
+	desks := s.Desks()
+	splice.Parts = slices.Grow(splice.Parts, len(desks))[:len(desks)]
+	t.step++
+	t.crew.share(t.queues(len(desks), func(desk int) int { return t.serverOf(desks[desk].Number) }), func(worker, desk int) {
+		h := t.hostOf(worker)
+		if h.Recorder != nil {
+			splice.Parts[desk] = events.Part{From: h.Recorder, FirstTx: len(h.Recorder.Txs), Places: desks[desk].Txs}
+		}
+		s.Serve(h, desk)
+	})
+	t.each(len(t.lanes), s.Close)
+}
+
+// runAlone is given what runs a frame from one of its transactions to its end.
+func (t *turns) runAlone(splice *events.Splice, first int, run func(*rules.Host)) {
+	h := t.alone()
+	if h.Recorder == nil {
+		run(h)
+		return
+	}
+	r, before := h.Recorder, len(h.Recorder.Txs)
+	run(h)
+	splice.Verdict = r.Frames[len(r.Frames)-1].Verdict
+	splice.Parts = append(splice.Parts, events.Part{From: r, FirstTx: before, Places: rules.Places(first, first+len(r.Txs)-before)})
+}
+
+// splice appends what the workers have recorded, in the frames' order.
+func (t *turns) splice(splices []events.Splice, recorder *events.Recorder) {
+	t.each(len(t.lanes), func(_ *rules.Host, worker int) { t.team.FillBalances(worker) })
+	t.each(len(splices), func(_ *rules.Host, i int) { splices[i].Measure() })
+	for i := range splices {
+		splices[i].Reserve(recorder)
+	}
+	t.each(len(splices), func(_ *rules.Host, i int) { splices[i].Fill(recorder) })
+	alone := &t.records[0]
+	recorder.Withdrawals, recorder.Keys = append(recorder.Withdrawals, alone.Withdrawals...), append(recorder.Keys, alone.Keys...)
+}
+
+// chooseServers gives each market, the busiest first, to the worker that has least.
+func (t *turns) chooseServers(frames int) {
+	var work [rules.MaxMarkets]int
+	var markets []int
+	for i, s := range t.splits[:frames] {
+		for _, d := range s.Desks() {
+			if t.planned[i] && d.Number < rules.MaxMarkets {
+				if work[d.Number] == 0 {
+					markets = append(markets, d.Number)
+				}
+				work[d.Number] += int(d.Work)
+			}
+		}
+	}
+	slices.SortFunc(markets, func(a, b int) int { return cmp.Compare(work[b], work[a]) })
+	loads := make([]int, len(t.lanes))
+	for _, market := range markets {
+		t.servers[market] = slices.Index(loads, slices.Min(loads))
+		loads[t.servers[market]] += work[market]
+	}
+}
+
+func (t *turns) serverOf(desk int) int {
+	if desk < rules.MaxMarkets {
+		return t.servers[desk]
+	}
+	return desk - rules.MaxMarkets
+}
+
+// alone begins a step that is the caller's only.
+func (t *turns) alone() *rules.Host {
+	t.step++
+	return t.hostOf(0)
+}
+
+func (t *turns) hostOf(worker int) *rules.Host {
+	t.lanes[worker].Step(t.step)
+	return t.team.Hosts[worker]
+}
+
+// each runs a step of so many tasks.
+func (t *turns) each(tasks int, run func(h *rules.Host, task int)) {
+	t.step++
+	t.crew.share(t.deal(tasks), func(worker, task int) { run(t.hostOf(worker), task) })
+}
+
+func (t *turns) deal(tasks int) []queue {
+	return t.queues(tasks, func(task int) int { return task % len(t.lanes) })
+}
+
+func (t *turns) queues(tasks int, workerOf func(task int) int) []queue {
+	queues := make([]queue, len(t.lanes))
+	for worker := range queues {
+		t.tasks[worker] = t.tasks[worker][:0]
+	}
+	for task := range tasks {
+		worker := workerOf(task)
+		t.tasks[worker] = append(t.tasks[worker], task)
+		queues[worker].tasks = t.tasks[worker]
+	}
+	return queues
+}
