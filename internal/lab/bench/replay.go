@@ -29,6 +29,7 @@ type ReplayConfig struct {
 	Mix           workload.Mix
 	Skew          workload.Skew
 	Edition       uint32 // of the rules
+	Width         uint32 // of turns, or 0 for none
 	Markets       int    // listed ones to trade in, or 0 for the founding ones
 	// Hostile, if it has an attack, replaces Txs, OpsPerTx and Mix. Each of its blocks fills Block and BlockBytes.
 	Hostile    hostile.Config
@@ -49,6 +50,9 @@ type ReplayResult struct {
 	Txs     int     `json:"txs"`
 	OpsPerS float64 `json:"ops_per_s"`
 	OKShare float64 `json:"ok_share"`
+	// DeclaredWork is what the ledger counts, which for a turn is its span.
+	DeclaredWork int `json:"declared_work"`
+	UsedWork     int `json:"used_work"`
 	// DiskMB is what the engine's files grew by, which a verifier keeps until the blocks are final.
 	DiskMB     int64       `json:"disk_mb"`
 	BytesPerTx float64     `json:"bytes_per_tx"`
@@ -125,6 +129,7 @@ func (d *postedData) timeReplay(ctx context.Context, profile string) (result Rep
 	return ReplayResult{
 		TxPerS: txs / seconds, CPUUsPerTx: float64((cpuAfter - cpuBefore).Microseconds()) / txs, PeakRSSMB: peakMB,
 		Txs: d.txs, OpsPerS: float64(tally.ops) / seconds, OKShare: float64(tally.ok) / float64(max(tally.ops, 1)),
+		DeclaredWork: d.work, UsedWork: tally.work,
 		BytesPerTx: float64(d.bytes) / txs, Seconds: seconds, DurableS: time.Since(start).Seconds(),
 		DiskMB: (bytesUnder(dir) - diskBefore) >> 20,
 		BlockS: tally.blockSeconds, Vector: vector.Best != nil, Cores: runtime.GOMAXPROCS(0), Root: tally.root,
@@ -132,10 +137,10 @@ func (d *postedData) timeReplay(ctx context.Context, profile string) (result Rep
 }
 
 type replayTally struct {
-	batches      uint64
-	ops, ok      int
-	root         merkle.Hash
-	blockSeconds []float64
+	batches       uint64
+	ops, ok, work int
+	root          merkle.Hash
+	blockSeconds  []float64
 }
 
 // ranBlock is a block on its way from execution to readers.
@@ -187,6 +192,9 @@ func (t *replayTally) publish(engine *replay.Engine, ran <-chan ranBlock, lastHe
 	for b := range ran {
 		if err := engine.Publish(b.Block, nil); err != nil {
 			return err
+		}
+		for i := range b.recorder.Txs {
+			t.work += int(b.recorder.Txs[i].Work)
 		}
 		t.ops += len(b.recorder.Outcomes)
 		for _, outcome := range b.recorder.Outcomes {

@@ -28,13 +28,13 @@ type postedData struct {
 	opening    *state.Store
 	blocks     [][]frame.Placed
 
-	txs, bytes int
-	blockTxs   int // in the last block
+	txs, bytes, work int
+	blockTxs         int // in the last block
 }
 
 func newPostedData(ctx context.Context, cfg ReplayConfig) (*postedData, error) {
 	d := &postedData{population: workload.NewPopulation(cfg.Seed, cfg.Accounts), setup: workload.Setup(), opening: state.New()}
-	d.setup.Edition = cfg.Edition
+	d.setup.Edition, d.setup.Width = cfg.Edition, cfg.Width
 	if cfg.Markets > 0 {
 		d.population = d.population.InListed(cfg.Markets)
 	}
@@ -51,6 +51,9 @@ func newPostedData(ctx context.Context, cfg ReplayConfig) (*postedData, error) {
 	generator, err := d.population.NewGenerator(workload.Config{Chain: d.chain, Mix: cfg.Mix, Skew: cfg.Skew, OpsPerTx: cfg.OpsPerTx})
 	if err != nil {
 		return nil, err
+	}
+	if cfg.Width > 1 {
+		return d, d.addTurns(ctx, generator, cfg)
 	}
 	for d.txs < cfg.Txs && ctx.Err() == nil {
 		if len(d.blocks) == 0 || d.blockTxs >= postedBlockTxs {
@@ -85,6 +88,7 @@ func (d *postedData) startBlock() { d.blocks, d.blockTxs = append(d.blocks, nil)
 
 func (d *postedData) add(data []byte) {
 	header, _ := frame.ReadHeader(data)
+	d.work += int(header.Work)
 	block := &d.blocks[len(d.blocks)-1]
 	*block = append(*block, frame.Placed{Kind: frame.Sequenced, First: len(*block) == 0, Height: uint64(len(d.blocks) + 1), Bytes: data})
 	d.txs += int(header.Signatures)

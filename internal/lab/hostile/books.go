@@ -89,7 +89,7 @@ func (o *Operator) hasWork(attack Attack, m *market) bool {
 func (o *Operator) nextMarket(attack Attack) int {
 	b := &o.books
 	if !o.Burst {
-		b.last = o.rng.IntN(len(b.markets))
+		b.last = o.anyMarket()
 	}
 	for {
 		for range b.markets {

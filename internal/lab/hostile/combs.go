@@ -9,8 +9,8 @@ const teeth = digits
 // A transaction does that once in each of a dealer's combs. It leaves nearly all of a block's signatures
 // to the fillers, and its frame has the largest witness.
 type combs struct {
-	steps []int // by dealer: its transactions so far
-	built int   // transactions that have added an order for good
+	steps []int // by dealer, and in turns by market too: its transactions so far
+	built []int // transactions that have added an order for good
 }
 
 // combShape returns how many dealers have combs, and how many each has.
@@ -30,23 +30,27 @@ func (o *Operator) combTx() tx {
 	c, markets := &o.combs, len(o.books.markets)
 	dealers, each := o.combShape()
 	if c.steps == nil {
-		c.steps = make([]int, dealers)
+		c.steps, c.built = make([]int, dealers*markets), make([]int, markets)
+	}
+	first := 0
+	if o.Turns != 0 && o.Attack == Combs {
+		first, each, markets = o.anyMarket(), each/markets, 1
 	}
 	// All combs grow together, so that each one's cells lie far apart.
 	dealer := o.rng.IntN(dealers)
-	if c.built < dealers*(teeth-1) {
-		dealer = c.built % dealers
-		c.built++
+	if c.built[first] < dealers*(teeth-1) {
+		dealer = c.built[first] % dealers
+		c.built[first]++
 	}
-	step := c.steps[dealer]
-	c.steps[dealer]++
+	step := c.steps[first*dealers+dealer]
+	c.steps[first*dealers+dealer]++
 	kind, tooth := frame.PlaceOrder, uint32(1)<<(4*(teeth-2))>>(4*min(step, teeth-1))
 	if step >= teeth && (step-teeth)%2 == 0 {
 		kind = frame.Cancel
 	}
 	near, nth := uint64(o.nearPrices()), 0
 	return o.repeat(o.dealers[1+dealer], each, func() frame.Op {
-		op := inMarket(nth % markets)
+		op := inMarket(first + nth%markets)
 		op.Kind, op.OrderID, op.Price = kind, uint32(nth/markets)<<(4*(digits-1))|tooth, nearFrom+o.rng.Uint64N(near)
 		if o.Attack == Lanes {
 			op.Market, op.Price = uint16(o.laneOf(dealer, nth)), lanePrices[op.Price%2]

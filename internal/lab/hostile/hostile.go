@@ -51,6 +51,8 @@ type Tricks struct {
 	Twins bool `json:"twins,omitempty"`
 	// Burst keeps to one market until its book is full or empty.
 	Burst bool `json:"burst,omitempty"`
+	// Turns, unless it is 0, makes each frame that works a turn of about that span.
+	Turns int `json:"turns,omitempty"`
 }
 
 // Operator makes the frames. Each call's must be run after the last one's, and after block 1.
@@ -68,10 +70,11 @@ type Operator struct {
 	referenced uint64 // references made so far
 	fresh      uint64 // a key that the last call made, or 0
 
-	drafts []draft
-	ended  bool // the last draft takes no more
-	left   room
-	ops    []frame.Op // for the transaction being made
+	drafts      []draft
+	ended       bool // the last draft takes no more
+	firstMarket int  // of its turn
+	left        room
+	ops         []frame.Op // for the transaction being made
 }
 
 // room is what a call may still use.
@@ -87,6 +90,8 @@ type draft struct {
 	size    int
 	work    uint32
 	forged  bool
+	turn    []frame.Entry // those that could be in one, until the draft ends
+	extras  []uint32      // if it then is one
 }
 
 // New returns an operator.
@@ -98,6 +103,8 @@ func New(cfg Config) (*Operator, error) {
 		return nil, errors.New("an attack needs at least two accounts")
 	case cfg.ForgedEvery < 1:
 		return nil, fmt.Errorf("cannot forge one frame in %d", cfg.ForgedEvery)
+	case cfg.Turns < 0 || cfg.Turns > 0 && cfg.Setup.Width < 2:
+		return nil, fmt.Errorf("cannot make turns with a span of %d, on a chain whose width is %d", cfg.Turns, max(cfg.Setup.Width, 1))
 	case cfg.Swell < 0 || cfg.Swell > 100:
 		return nil, fmt.Errorf("cannot use up %d%% of the room", cfg.Swell)
 	case cfg.Setup.Edition < 2 && (cfg.Swell > 0 || cfg.Decoys || cfg.Attack.isOfEdition2()):
@@ -135,6 +142,7 @@ func (o *Operator) Draft(load ledger.Load, bytes int) (sign func() [][]byte) {
 	} else {
 		o.spendWork()
 	}
+	o.endTurn()
 	o.fill()
 	o.fresh = fresh
 
@@ -142,10 +150,14 @@ func (o *Operator) Draft(load ledger.Load, bytes int) (sign func() [][]byte) {
 	return func() [][]byte {
 		frames := make([][]byte, len(drafts))
 		parallel.For(len(frames), func(i int) {
-			if d := &drafts[i]; d.forged {
+			d := &drafts[i]
+			if d.forged {
 				frames[i] = o.Population.ForgeFrame(d.signers, d.bodies, d.work)
 			} else {
 				frames[i] = o.Population.SignFrame(o.Chain, d.signers, d.bodies, d.work)
+			}
+			if d.extras != nil {
+				frames[i] = frame.AppendTurn(nil, frames[i], d.work, frame.Turn{Txs: len(d.extras)}, d.extras)
 			}
 		})
 		return frames
@@ -192,13 +204,17 @@ func (o *Operator) addHeavy(t tx) {
 		}
 	}
 	o.add(t.key, body, work)
+	if o.Turns != 0 {
+		o.joinTurn(t.extra)
+	}
 }
 
 func (d *draft) holds(body []byte, work uint32) bool {
-	return d.work+work <= frame.MaxFrameWork && len(d.bodies) < frame.MaxSignatures && d.size+len(body)+frame.PointSize <= frame.MaxFrameSize
+	return d.work+work <= frame.MaxFrameWork && len(d.bodies) < frame.MaxSignatures && d.size+len(body)+frame.PointSize+frame.MaxExtraSize <= frame.MaxFrameSize
 }
 
 func (o *Operator) begin(forged bool) {
+	o.endTurn()
 	o.drafts, o.ended = append(o.drafts, draft{size: frame.Overhead, forged: forged}), false
 	o.left.Frames, o.left.bytes = o.left.Frames-1, o.left.bytes-frame.Overhead
 }

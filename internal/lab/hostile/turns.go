@@ -1,0 +1,54 @@
+package hostile
+
+import (
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// The most work for a span goes evenly to as many markets as the width. They are others in each frame, so no core's cache has them.
+
+// anyMarket returns that of the next transaction.
+func (o *Operator) anyMarket() int {
+	markets := len(o.books.markets)
+	if o.Turns == 0 {
+		return o.rng.IntN(markets)
+	}
+	if len(o.drafts) == 0 || o.ended {
+		o.firstMarket = o.rng.IntN(markets)
+		return o.firstMarket
+	}
+	return (o.firstMarket + len(o.drafts[len(o.drafts)-1].bodies)%int(o.Setup.Width)) % markets
+}
+
+// joinTurn is for the transaction that was last added. If that cannot be in a turn, its frame has none.
+func (o *Operator) joinTurn(extra int) {
+	d, width := &o.drafts[len(o.drafts)-1], int(o.Setup.Width)
+	tx, err := frame.ParseBody(d.bodies[len(d.bodies)-1])
+	if err == nil && tx.Desk != frame.NoDesk {
+		tx.Extra = uint32(extra)
+		d.turn = append(d.turn, tx.Entry)
+	}
+	size := frame.MaxExtraSize
+	if len(d.bodies) == 1 {
+		size += frame.MaxTurnSize
+	}
+	d.size, o.left.bytes = d.size+size, o.left.bytes-size
+	o.ended = int(d.work) >= o.Turns*width && len(d.bodies)%width == 0
+}
+
+// endTurn has the last frame declare only its span, if that is less.
+func (o *Operator) endTurn() {
+	if len(o.drafts) == 0 {
+		return
+	}
+	d := &o.drafts[len(o.drafts)-1]
+	if len(d.turn) == len(d.bodies) && d.extras == nil {
+		if span, _ := exchange.SpanOf(o.Setup.Width, d.turn, frame.Turn{Txs: len(d.turn)}); span < d.work {
+			o.left.Work, d.work = o.left.Work+uint64(d.work-span), span
+			for i := range d.turn {
+				d.extras = append(d.extras, d.turn[i].Extra)
+			}
+		}
+	}
+	d.turn = nil
+}
