@@ -72,6 +72,9 @@ func (w *Writer) Cut() *Wave {
 		return new(Wave)
 	}
 	w.compare(e)
+	if !w.isLane {
+		w.markStale(e)
+	}
 	if len(e.indexes) > recentCells/32 {
 		clear(w.recent[:])
 	} else {
@@ -82,6 +85,17 @@ func (w *Writer) Cut() *Wave {
 	}
 	w.renew()
 	return &Wave{edits: e}
+}
+
+// markStale is for the cells that a recorder went straight to.
+func (w *Writer) markStale(e *edits) {
+	for _, i := range e.indexes {
+		if w.slabs.find(i) != nil {
+			c := w.store.chunkAt(i)
+			c.markStale(uint16(i))
+			c.changed = true
+		}
+	}
 }
 
 // compare turns the old cells into old XOR new. It is the costly part of a cut.

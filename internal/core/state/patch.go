@@ -5,6 +5,9 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"unsafe"
+
+	"github.com/tidewell/quayside/internal/core/vector"
 )
 
 // Patch applies the journals' changes, on all cores if they are many. That
@@ -20,7 +23,33 @@ func (s *Store) Patch(journals ...Journal) error {
 }
 
 func (c *climber) patch(share *share) error {
+	if ch := share.chunk; vector.Best.Expands() && !ch.cloned && ch.first < Outbox {
+		for n := range share.sections {
+			share.sections[min(n+sectionsAhead, len(share.sections)-1)].fetch()
+			if !ch.expand(&share.sections[n]) {
+				return ErrJournal
+			}
+		}
+		share.sections = slices.DeleteFunc(share.sections, func(s section) bool { return len(s.entries) == 0 })
+		share.bytes = len(share.sections) * vector.EntryReach
+	}
 	return c.forTiles(share, false, share.chunk.apply)
+}
+
+// expand applies a section with the vector kernel, but for any entries at the very end of its memory.
+func (c *chunk) expand(s *section) (ok bool) {
+	c.changed = true
+	for {
+		used := vector.Best.XOREntries((*[chunkPages]*byte)(unsafe.Pointer(&c.pages)), &zeroPage[0][0], &c.stale, s.entries)
+		if used > len(s.entries) {
+			return false
+		}
+		s.entries = s.entries[used:]
+		if len(s.entries) < entryHeaderBytes || c.pages[s.entries[1]] != &zeroPage {
+			return true
+		}
+		c.own(s.entries[1])
+	}
 }
 
 // tileBytes of journal, once decoded and sorted, still fit the second-level cache.

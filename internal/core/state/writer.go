@@ -17,7 +17,7 @@ const (
 
 // Writer is one goroutine's way to read a store's cells and edit them in place.
 type Writer struct {
-	slabs  directory // empty, unless this is a lane
+	slabs  directory // the chunks whose cells it goes straight to
 	store  *Store
 	isLane bool
 	// These are nil unless it records. recent holds the tags of some cells that edits has kept.
@@ -57,7 +57,7 @@ func (w *Writer) Store() *Store { return &Store{via: w} }
 // Lanes mark nothing, so from now on Root hashes every cell, and Clone
 // copies every cell. It is cheaper to [Store.Patch] a second store with the waves.
 func (s *Store) Lane() *Writer {
-	return s.asLane(s.Recorder())
+	return s.asLane(s.recorder())
 }
 
 // UnrecordedLane is [Store.Lane] for a caller that has no use for waves. Its waves are empty.
@@ -71,8 +71,23 @@ func (s *Store) asLane(w *Writer) *Writer {
 	return w
 }
 
-// Recorder returns a writer that goes through the store's own methods, and records waves.
+// Recorder returns a writer that records waves, for a store that keeps its hashes. The store's own
+// methods need it cut, and once one of those has written or cloned the store it must not be used again.
 func (s *Store) Recorder() *Writer {
+	w := s.recorder()
+	for _, c := range s.chunks {
+		if c.slab != nil && !c.cloned && c.first < Outbox {
+			region := c.first >> RegionBits
+			if w.slabs[region] == nil {
+				w.slabs[region] = make([]atomic.Pointer[slab], len(s.regions[region]))
+			}
+			w.slabs[region][c.first>>chunkLevel%regionChunks].Store(c.slab)
+		}
+	}
+	return w
+}
+
+func (s *Store) recorder() *Writer {
 	w := &Writer{store: s, recent: new([recentCells]uint32), spare: make(chan *edits, spareEdits)}
 	w.renew()
 	return w

@@ -28,7 +28,9 @@ type Kernels struct {
 	addPoints  func(p, q, twiceD *uint64)
 	accumulate func(p, table *uint64, indexes *uint32, rows int)
 	sha512x8   func(state *[8][lanes]uint64, digests *[lanes][64]byte, blocks *[lanes]*[blockBytes]byte, fresh *[lanes]uint64)
-	sha256x16  func(out, in *byte, n int) // nil where a library does as well
+	// These are nil where a library, or plain Go, does as well.
+	sha256x16  func(out, in *byte, n int)
+	xorEntries func(pages *[256]*byte, absent *byte, marks *[256]uint64, entries *byte, limit int) int
 
 	constants
 }

@@ -35,6 +35,9 @@ func sha512x8AVX512(state *[8][8]uint64, digests *[8][64]byte, blocks *[8]*[128]
 func sha256x16AVX512(out *byte, in *byte, n int)
 
 //go:noescape
+func xorEntriesAVX512(pages *[256]*byte, absent *byte, marks *[256]uint64, entries *byte, limit int) int
+
+//go:noescape
 func mulAVX2(out *uint64, a *uint64, b *uint64)
 
 //go:noescape

@@ -9418,6 +9418,58 @@ GLOBL ka4954b68x1<>(SB), RODATA|NOPTR, $8
 DATA k4c191d76x1<>+0(SB)/8, $0x000000004c191d76
 GLOBL k4c191d76x1<>(SB), RODATA|NOPTR, $8
 
+// func xorEntriesAVX512(pages *[256]*byte, absent *byte, marks *[256]uint64, entries *byte, limit int) int
+// Requires: AVX, AVX512BW, AVX512F, AVX512VBMI2, BMI2, POPCNT
+TEXT ·xorEntriesAVX512(SB), $0-48
+	MOVQ pages+0(FP), AX
+	MOVQ absent+8(FP), CX
+	MOVQ marks+16(FP), DX
+	MOVQ entries+24(FP), BX
+	MOVQ limit+32(FP), SI
+	MOVQ BX, DI
+	ADDQ BX, SI
+	MOVQ $0x0101010101010101, BX
+	MOVL $0x00000001, R8
+
+entry:
+	MOVBQZX     (DI), R9
+	MOVBQZX     1(DI), R10
+	MOVQ        (AX)(R10*8), R11
+	CMPQ        R11, CX
+	JEQ         done
+	MOVL        R9, R12
+	SHRL        $0x03, R12
+	SHLXL       R12, R8, R12
+	ORL         R12, (DX)(R10*8)
+	SHLQ        $0x06, R9
+	ADDQ        R9, R11
+	MOVBQZX     2(DI), R9
+	POPCNTQ     R9, R10
+	MOVQ        R10, R13
+	SHLQ        $0x03, R13
+	BZHIQ       R13, 3(DI), R12
+	POPCNTQ     R12, R13
+	LEAQ        3(DI)(R10*1), DI
+	VMOVDQU64   (DI), Z0
+	ADDQ        R13, DI
+	PDEPQ       BX, R9, R9
+	IMUL3Q      $0x000000ff, R9, R9
+	PDEPQ       R9, R12, R12
+	KMOVQ       R12, K1
+	VPXORQ      Z1, Z1, Z1
+	VPEXPANDB.Z Z0, K1, Z1
+	VPXORQ      (R11), Z1, Z0
+	VMOVDQU64   Z0, (R11)
+	CMPQ        DI, SI
+	JB          entry
+
+done:
+	MOVQ entries+24(FP), AX
+	SUBQ AX, DI
+	MOVQ DI, ret+40(FP)
+	VZEROUPPER
+	RET
+
 // func mulAVX2(out *uint64, a *uint64, b *uint64)
 // Requires: AVX, FMA3
 TEXT ·mulAVX2(SB), $0-24

@@ -16,16 +16,18 @@ import (
 )
 
 const (
-	// maxAnswers is two for each of 8,192 duels.
-	maxAnswers = 1 << 14
+	// maxAnswers is three for each of 8,192 duels.
+	maxAnswers = 3 << 13
 	// maxAnswerBytes holds the heaviest witness for each of 2,048 duels. Answers also leave
 	// all but one in answerShare of the disk's free room to the journals, without which the engine stops.
 	maxAnswerBytes, answerShare = 16 << 30, 4
 	// maxUnwrittenAnswerBytes may wait for the disk. More are not saved.
 	maxUnwrittenAnswerBytes = 512 << 20
 
-	rootsKind, witnessKind = ".roots", ".witness"
+	rootsKind, changesKind, witnessKind = ".roots", ".changes", ".witness"
 )
+
+var answerFormats = map[string]disk.Format{rootsKind: rootsFormat, changesKind: changesFormat, witnessKind: witnessFormat}
 
 // answers saves what probes have found, so that neither a restart nor a full cache costs a duel
 // another visit. It never waits and never fails: what it has lost is found again.
@@ -47,7 +49,7 @@ type answerKey struct {
 
 func newAnswers(d folder) *answers {
 	a := &answers{disk: d, scribe: newScribe(maxUnwrittenAnswerBytes)}
-	a.roots, _ = simplelru.NewLRU[answerKey, []merkle.Hash](maxAnswers/2, nil) // it fails only for a size below 1
+	a.roots, _ = simplelru.NewLRU[answerKey, []merkle.Hash](maxAnswers/3, nil) // it fails only for a size below 1
 	a.sizes, _ = simplelru.NewLRU(maxAnswers, func(key answerKey, size int64) {
 		a.bytes -= size
 		a.scribe.queue(func() error {
@@ -59,11 +61,7 @@ func newAnswers(d folder) *answers {
 }
 
 func (a *answers) fileOf(key answerKey) file {
-	format := rootsFormat
-	if key.kind == witnessKind {
-		format = witnessFormat
-	}
-	return a.disk.partFile(format, a.disk.answersDir(), key.batch, key.frame, key.kind)
+	return a.disk.partFile(answerFormats[key.kind], a.disk.answersDir(), key.batch, key.frame, key.kind)
 }
 
 // recall lists what an earlier engine saved. Its answers in batches that must now be replayed again still hold.

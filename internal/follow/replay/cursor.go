@@ -135,15 +135,14 @@ func (e *Engine) cross(c *cursor, spans []span) error {
 	return nil
 }
 
-// try runs a wave's frames over the cursor's state, which it leaves as it is. It returns the change that each so many make.
-func (c *cursor) try(w *wave, each int) (journals []state.Journal) {
-	writer := c.trial.Start(c.store)
+// run takes the cursor's cells through a wave's frames, and leaves it nowhere. It returns the change that each makes.
+func (c *cursor) run(w *wave) (journals []state.Journal) {
+	c.at = position{}
+	writer := c.store.Recorder()
 	host := exchange.NewHostOn(writer.Store(), writer)
 	for i, f := range w.frames {
 		host.Apply(f, w.authentic[i])
-		if (i+1)%each == 0 || i+1 == len(w.frames) {
-			journals = append(journals, writer.Cut().AppendTo(nil))
-		}
+		journals = append(journals, writer.Cut().AppendTo(state.Journal{}))
 	}
 	return journals
 }

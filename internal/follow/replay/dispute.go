@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sync"
 
-	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/core/state"
@@ -117,7 +115,9 @@ func answerEach[T any](e *Engine, b batch, frames []uint32, known func(uint32) (
 		return answers, nil
 	}
 	slices.SortFunc(open, func(i, j int) int { return cmp.Compare(frames[i], frames[j]) })
-	v := &visit{Engine: e, batch: b}
+	v := &visit{Engine: e, batch: b, frameBuffer: fileBuffers.Get().(*[]byte), journalBuffer: fileBuffers.Get().(*[]byte)}
+	defer fileBuffers.Put(v.frameBuffer)
+	defer fileBuffers.Put(v.journalBuffer)
 	v.survey, _ = e.surveyOf(b) // without one, any probe will do
 	err := e.withProbe(v.startOf(frames[open[0]]), func(probe *cursor) error {
 		v.probe = probe
@@ -128,6 +128,7 @@ func answerEach[T any](e *Engine, b batch, frames []uint32, known func(uint32) (
 					open = open[1:]
 				}
 			}
+			err = cmp.Or(err, v.leave())
 			if _, decided := e.undecided(b.number); err != nil && decided != nil { // and so its files may have gone
 				return decided
 			}
@@ -138,132 +139,4 @@ func answerEach[T any](e *Engine, b batch, frames []uint32, known func(uint32) (
 		return nil, err
 	}
 	return answers, nil
-}
-
-// visit is a probe's work in one batch.
-type visit struct {
-	*Engine
-	probe  *cursor
-	batch  batch
-	survey survey
-	tree   *merkle.Tree // over the stretches, once it is needed
-}
-
-// startOf returns the start of a frame's stretch, or past the last stretch the batch's end.
-func (v *visit) startOf(frame uint32) position {
-	stretch := v.disk.stretch()
-	if n := frame / stretch; int(n) < len(v.survey) {
-		return position{v.batch.number, n * stretch, v.survey[n].part, v.survey[n].offset}
-	}
-	return endOf(v.batch.number)
-}
-
-// enter puts the probe at the start of a stretch, and returns its frames.
-func (v *visit) enter(at position) (stretch *wave, _ error) {
-	buffer := fileBuffers.Get().(*[]byte)
-	defer fileBuffers.Put(buffer)
-	err := v.scribe.read(v.disk.framesFile(at.batch, at.part), buffer, func(body []byte) bool {
-		part, first, ok := decodeFrames(body)
-		end := min(at.frame+v.disk.stretch(), v.batch.Frames)
-		if !ok || first > at.frame || int(end-first) > len(part.frames) {
-			return false
-		}
-		stretch = part.cut(at.frame-first, end-first)
-		for i := range stretch.frames {
-			stretch.frames[i].Bytes = slices.Clone(stretch.frames[i].Bytes)
-		}
-		return true
-	})
-	if err != nil {
-		return nil, err
-	}
-	return stretch, v.seek(v.probe, at, false)
-}
-
-// rootBefore runs a frame's whole stretch if it must, and leaves the probe after that.
-func (v *visit) rootBefore(f uint32) (root merkle.Hash, _ error) {
-	if root, ok := v.KnownRoot(v.batch.number, f); ok {
-		return root, nil
-	}
-	p, at, next := v.probe, v.startOf(f), v.startOf(f+v.disk.stretch())
-	stretch, err := v.enter(at)
-	if err != nil {
-		return root, err
-	}
-	var hashing sync.WaitGroup
-	hashing.Go(func() { root = p.store.Root() })
-	journals := p.try(stretch, 1)
-	hashing.Wait()
-	p.at = position{}
-	after, err := p.store.PatchRoots(journals)
-	if err != nil {
-		return root, err
-	}
-	want := v.batch.Root
-	if next.batch == at.batch {
-		want = v.survey[next.frame/v.disk.stretch()].root
-	}
-	last := len(after) - 1 // which is known, and vouches for the rest
-	if err := v.expectRoot(after[last], want, at.batch, at.frame+uint32(len(after))); err != nil {
-		return root, err
-	}
-	p.at = next
-	roots := append([]merkle.Hash{root}, after[:last]...)
-	v.answers.saveRoots(at.batch, at.frame, roots)
-	return roots[f-at.frame], nil
-}
-
-// witness leaves the probe at the start of the frame's stretch.
-func (v *visit) witness(f uint32) (w Witness, _ error) {
-	want, err := v.rootBefore(f)
-	if err != nil {
-		return w, err
-	}
-	p, at := v.probe, v.startOf(f)
-	stretch, err := v.enter(at)
-	if err != nil {
-		return w, err
-	}
-	passed := p.try(stretch.cut(0, f-at.frame), len(stretch.frames))
-	p.at = position{}
-	if err := p.store.Patch(passed...); err != nil {
-		return w, err
-	}
-	var hashing sync.WaitGroup
-	hashing.Go(func() { p.store.Root() })
-	w = v.place(stretch, f)
-	touchAll(p.trial.Start(p.store).Store(), w.Frame)
-	hashing.Wait()
-	w.State = p.store.Witness(p.trial.Used())
-	if err := cmp.Or(v.expectRoot(w.State.Root(), want, at.batch, f), p.store.Patch(passed...)); err != nil {
-		return w, err
-	}
-	p.at = at
-	v.answers.saveWitness(at.batch, f, w)
-	return w, nil
-}
-
-// place returns a witness that has all but its state.
-func (v *visit) place(stretch *wave, f uint32) Witness {
-	if v.tree == nil {
-		tops := make([]merkle.Hash, len(v.survey))
-		for i := range tops {
-			tops[i] = v.survey[i].frames
-		}
-		v.tree = merkle.NewTree(tops)
-	}
-	stretch.hashFrames()
-	n, within := int(f/v.disk.stretch()), int(f%v.disk.stretch())
-	path := append(merkle.NewTree(stretch.leaves).Prove(within), v.tree.Prove(n)...)
-	return Witness{Frame: stretch.frames[within], Path: path, Frames: v.tree.RootOver(int(v.batch.Frames)), Count: v.batch.Frames}
-}
-
-// touchAll runs a frame as if it were authentic, which touches all that a skipped frame would.
-func touchAll(store *state.Store, f frame.Placed) {
-	var key [32]byte
-	host, reader := exchange.NewHost(store), frame.NewReader(f.Kind, f.Bytes)
-	for tx := (frame.Entry{}); reader.Next(&tx); {
-		exchange.SignerKey(host, f.First, tx.Key, &key)
-	}
-	host.Apply(f, true)
 }

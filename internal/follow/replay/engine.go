@@ -125,12 +125,12 @@ func (e *Engine) Run(b *Block, batch uint64, recorder *exchange.Recorder) {
 	}
 	b.batch, b.first = batch, e.ran.frame
 	e.ran.frame += uint32(len(b.Frames))
-	e.head.apply(b, recorder, e.disk.stretch(), func(w *wave, pieces []*state.Wave) {
+	e.head.apply(b, recorder, e.disk.stretch(), func(w *wave, pieces []*state.Wave, apart bool) {
 		b.waves = append(b.waves, w)
 		b.packing.Go(func() {
 			e.cores.await(now)
 			defer e.cores.release()
-			if w.pack(pieces); !e.disk.Watcher {
+			if w.pack(pieces, apart); !e.disk.Watcher {
 				w.hashFrames()
 			}
 		})

@@ -439,6 +439,7 @@ func FuzzDecodeFiles(f *testing.F) {
 	must(0, errors.Join(filed.add(lone), filed.end()))
 	f.Fuzz(func(t *testing.T, data []byte, frames uint32) {
 		decodeJournals(data, 0, frames)
+		decodeChanges(data, 0, frames%100)
 		decodeFrames(data)
 		convertJournal2(data)
 		new(Witness).decode(data, frames)

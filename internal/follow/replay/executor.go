@@ -22,7 +22,7 @@ func newExecutor(chain frame.ChainID, cores *cores, store *state.Store) *executo
 }
 
 // apply runs a block's frames, each wave once it has its verdicts. ran is given each, with what it changed.
-func (x *executor) apply(b *Block, recorder *exchange.Recorder, stretch uint32, ran func(*wave, []*state.Wave)) {
+func (x *executor) apply(b *Block, recorder *exchange.Recorder, stretch uint32, ran func(w *wave, pieces []*state.Wave, apart bool)) {
 	cores, checked := x.authenticator.cores, x.finishChecks(b)
 	x.rules.Cores = x.rules.Useful(cores.begin(b.turn))
 	giveBack := cores.lend(x.rules.Cores)
@@ -48,7 +48,11 @@ func (x *executor) apply(b *Block, recorder *exchange.Recorder, stretch uint32, 
 			verdicts[i] = b.verdict(i) == authentic
 		}
 		w := &wave{frames: b.Frames[first:end], authentic: verdicts[first:end]}
-		ran(w, x.rules.Run(w.frames, w.authentic, recorder))
+		if x.rules.IsHeavy(w.frames) {
+			ran(w, x.rules.RunApart(w.frames, w.authentic, recorder), true)
+		} else {
+			ran(w, x.rules.Run(w.frames, w.authentic, recorder), false)
+		}
 	}
 	giveBack()
 	<-checked

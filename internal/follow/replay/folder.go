@@ -16,6 +16,7 @@ import (
 //	first                 names a final batch, whose end is the oldest state that is kept
 //	images/N.image        the whole state at the end of batch N
 //	answers/N-F.roots     the root before each frame of the stretch that starts at frame F
+//	answers/N-F.changes   what each of those changed, if they had to be run again
 //	answers/N-F.witness   the witness of frame F
 //	S/N-K.frames          the frames of part K of batch N, and their verdicts
 //	S/N-K.journal         what they changed
@@ -29,6 +30,7 @@ var (
 	firstFormat   = disk.Format{Name: "replay-first", Version: 1}
 	imageFormat   = disk.Format{Name: "replay-image", Version: 1}
 	rootsFormat   = disk.Format{Name: "replay-split", Version: 1}
+	changesFormat = disk.Format{Name: "replay-chang", Version: 1}
 	witnessFormat = disk.Format{Name: "replay-witns", Version: 1}
 	framesFormat  = disk.Format{Name: "replay-frame", Version: 1}
 	journalFormat = disk.Format{Name: "replay-journ", Version: 1}

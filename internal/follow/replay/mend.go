@@ -1,10 +1,10 @@
 package replay
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -127,9 +127,10 @@ func (r *rerun) run(frames *wave) error {
 			r.roots = append(r.roots, r.store.Root())
 		}
 		w := frames.cut(first, min(count, first+stretch-r.Frames%stretch))
-		w.journal, first = r.try(w, len(w.frames))[0], first+uint32(len(w.frames))
+		w.apart = r.cursor.run(w)
+		w.journal, first = slices.Concat(w.apart...), first+uint32(len(w.frames))
 		w.hashFrames()
-		if err := cmp.Or(r.store.Patch(w.journal), r.add(w)); err != nil {
+		if err := r.add(w); err != nil {
 			return err
 		}
 	}

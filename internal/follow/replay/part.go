@@ -12,13 +12,13 @@ import (
 // A part is the whole stretches of a batch that share two files:
 //
 //	frames    u32 first frame ‖ for each: u8 authentic ‖ u32 length ‖ its tag ‖ its bytes
-//	journal   for each wave: u32 first frame ‖ u32 length ‖ its journal
+//	journal   for each wave, or each frame of a heavy one: u32 first frame ‖ u32 length ‖ its journal
 //
 // Where a part ends depends only on the frames. So a batch that is run again has the same
 // parts, and each of its files can be replaced while others read the rest.
 const (
 	// partWeight bounds how much of a batch is in memory when it is written or read.
-	partWeight = 32 << 20
+	partWeight = 12 << 20
 	// workWeight is about the most bytes of journal that a unit of work makes.
 	workWeight = 8
 
@@ -54,11 +54,14 @@ func (f *filing) add(w *wave) error {
 	if f.Frames%stretch == 0 {
 		f.survey = append(f.survey, surveyed{part: f.Parts, offset: f.JournalBytes})
 	}
-	first := binary.LittleEndian.AppendUint32(nil, f.Frames)
 	if len(f.frames) == 0 {
-		f.frames = append(f.frames, first)
+		f.frames = append(f.frames, encode(f.Frames))
 	}
-	f.journal = append(f.journal, first, binary.LittleEndian.AppendUint32(nil, uint32(len(w.journal))), w.journal)
+	if w.apart == nil {
+		f.journal = appendJournals(f.journal, f.Frames, []state.Journal{w.journal})
+	} else {
+		f.journal = appendJournals(f.journal, f.Frames, w.apart)
+	}
 	headers := make([]byte, 0, len(w.frames)*(frameHeaderBytes+frame.MaxTagSize))
 	for i := range w.frames {
 		placed, start, verdict := &w.frames[i], len(headers), byte(0)
@@ -112,19 +115,44 @@ func (f *filing) end() error {
 	return f.write(f.disk.surveyFile(f.number), f.survey.encode())
 }
 
-// decodeJournals returns those of a part's waves that start from frame first up to end.
-func decodeJournals(rest []byte, first, end uint32) (journals []state.Journal, ok bool) {
+// appendJournals encodes some that start at one frame after another.
+func appendJournals(pieces [][]byte, first uint32, journals []state.Journal) [][]byte {
+	for i, j := range journals {
+		pieces = append(pieces, encode(first+uint32(i), uint32(len(j))), j)
+	}
+	return pieces
+}
+
+// eachJournal calls use with those of a part's that start from frame first up to end.
+func eachJournal(rest []byte, first, end uint32, use func(at uint32, j state.Journal)) (ok bool) {
 	for len(rest) >= waveHeaderBytes {
 		at, size := binary.LittleEndian.Uint32(rest), waveHeaderBytes+int(binary.LittleEndian.Uint32(rest[4:]))
 		if size > len(rest) {
 			break
 		}
 		if first <= at && at < end {
-			journals = append(journals, rest[waveHeaderBytes:size])
+			use(at, rest[waveHeaderBytes:size])
 		}
 		rest = rest[size:]
 	}
-	return journals, len(rest) == 0
+	return len(rest) == 0
+}
+
+func decodeJournals(body []byte, first, end uint32) (journals []state.Journal, ok bool) {
+	ok = eachJournal(body, first, end, func(_ uint32, j state.Journal) { journals = append(journals, j) })
+	return journals, ok
+}
+
+// decodeChanges returns the change of each frame from first up to end, or nil for one that shares a journal.
+func decodeChanges(body []byte, first, end uint32) (changes []state.Journal, ok bool) {
+	changes = make([]state.Journal, end-first)
+	ok = eachJournal(body, first, end, func(at uint32, j state.Journal) { changes[at-first] = j })
+	for i := 1; i < len(changes); i++ {
+		if changes[i] == nil {
+			changes[i-1] = nil
+		}
+	}
+	return changes, ok
 }
 
 // decodeFrames returns all of a part's frames as one wave, and the place of the first in its batch.

@@ -17,7 +17,7 @@ const (
 	// outlasts a rival who uses all its clock, with the default blocks and game.
 	probeLife = 5 * time.Minute
 	// A probe loads, crosses and hashes on all cores, but runs frames on one. So there is one for every coresPerProbe.
-	coresPerProbe, maxProbes = 3, 8
+	coresPerProbe, maxProbes = 2, 12
 )
 
 // probes are the cursors that witnesses and the roots within a stretch come from. They exist only during a dispute.

@@ -12,6 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/sys/disk/disktest"
 )
 
@@ -165,4 +169,30 @@ func TestWithNoMemoryToSpareImagesAreStillWrittenAndExportsAreRefused(t *testing
 	require.Equal(t, []uint64{0, 3, 6}, batchesWith(cfg.Dir, ".image"))
 	check(t, s.dispute(e, 4))
 	require.ErrorIs(t, second(e.CopyFinal()), ErrNoMemory)
+}
+
+// Frames run on one core, so 1,215 duels could not afford to run 64 heavy ones each.
+func TestADuelRunsNoHeavyWaveAgainAndALightOneOnce(t *testing.T) {
+	s := shared()
+	for work, reruns := range map[uint32]int{frame.MaxFrameWork: 0, 100: 1} {
+		e := s.create(t, Config{Dir: t.TempDir(), Chain: testChain})
+		script := workload.Script{Population: workload.NewPopulation(1, testAccounts), Chain: testChain}
+		host, roots := exchange.NewHost(s.opening.Clone()), []merkle.Hash{s.root(0)}
+		frames := make([]frame.Placed, StretchFrames)
+		for i := range frames {
+			frames[i] = script.Frame(work, script.Tx(uint64(i+2), frame.Op{Kind: frame.Transfer, Account: 1, Amount: 1}))
+			frames[i].First = i == 0
+			host.Apply(frames[i], true)
+			roots = append(roots, host.State.Root())
+		}
+		check(t, e.Apply(e.Prepare(1, frames), nil, nil))
+		must(e.Seal(1))
+		mustRun := func() bool {
+			v := &visit{Engine: e, batch: must(e.undecided(1))}
+			return must(v.read(position{batch: 1})).mustRun(0)
+		}
+		require.Equal(t, reruns > 0, mustRun())
+		require.Equal(t, roots, must(e.allRoots(1)))
+		require.False(t, mustRun())
+	}
 }

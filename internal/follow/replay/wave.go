@@ -19,7 +19,9 @@ type wave struct {
 	frames    []frame.Placed
 	authentic []bool
 	journal   state.Journal
-	leaves    []merkle.Hash // of the frames, if the engine has just run them and may duel
+	// apart has each frame's part of that, if they are heavy. Otherwise a duel must run them again, on one core.
+	apart  []state.Journal
+	leaves []merkle.Hash // of the frames, if the engine has just run them and may duel
 }
 
 // cut returns the frames from first up to end.
@@ -31,15 +33,20 @@ func (d folder) stretch() uint32 { return cmp.Or(d.stretchFrames, StretchFrames)
 
 var journalBuffers = sync.Pool{New: func() any { return new(state.Journal) }}
 
-// pack makes the wave's journal from what its lanes cut.
-func (w *wave) pack(pieces []*state.Wave) {
+// pack makes the wave's journals from what was cut: one of each piece if apart, or else one of all.
+func (w *wave) pack(pieces []*state.Wave, apart bool) {
 	buffer := journalBuffers.Get().(*state.Journal)
 	defer journalBuffers.Put(buffer)
 	*buffer = (*buffer)[:0]
+	ends := make([]int, 1, len(pieces)+1)
 	for _, piece := range pieces {
 		*buffer = piece.AppendTo(*buffer)
+		ends = append(ends, len(*buffer))
 	}
 	w.journal = bytes.Clone(*buffer)
+	for i := 0; apart && i < len(pieces); i++ {
+		w.apart = append(w.apart, w.journal[ends[i]:ends[i+1]])
+	}
 }
 
 func (w *wave) hashFrames() {

@@ -31,6 +31,7 @@ func main() {
 	curveKernels(ifma{})
 	sha512x8()
 	sha256x16()
+	xorEntries()
 	cpu = avx2
 	curveKernels(fma{})
 	sha512x8()

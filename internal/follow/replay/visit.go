@@ -1,0 +1,212 @@
+package replay
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/sys/disk"
+)
+
+// visit is a probe's work in one batch.
+type visit struct {
+	*Engine
+	probe  *cursor
+	batch  batch
+	survey survey
+	tree   *merkle.Tree // over the stretches, once it is needed
+	inside *stretch     // nil unless the probe is in one
+
+	frameBuffer, journalBuffer *[]byte
+}
+
+// stretch is one that a probe has entered.
+type stretch struct {
+	*wave
+	start position
+	// changes has each frame's, or nil until that has been run again.
+	changes []state.Journal
+	passed  uint32 // frames, by the probe
+}
+
+// startOf returns the start of a frame's stretch, or past the last stretch the batch's end.
+func (v *visit) startOf(frame uint32) position {
+	stretch := v.disk.stretch()
+	if n := frame / stretch; int(n) < len(v.survey) {
+		return position{v.batch.number, n * stretch, v.survey[n].part, v.survey[n].offset}
+	}
+	return endOf(v.batch.number)
+}
+
+// enter puts the probe before a frame.
+func (v *visit) enter(f uint32) (s *stretch, err error) {
+	if at := v.startOf(f); v.inside == nil || v.inside.start != at {
+		if err := v.leave(); err != nil {
+			return nil, err
+		}
+		var reading sync.WaitGroup
+		var unread error
+		reading.Go(func() { s, unread = v.read(at) })
+		err = v.seek(v.probe, at, false)
+		reading.Wait()
+		if err = cmp.Or(err, unread); err != nil {
+			return nil, err
+		}
+		v.inside, v.probe.at = s, position{}
+	}
+	return v.inside, v.pass(f - v.inside.start.frame)
+}
+
+// leave puts the probe at the start of a stretch again: this one, or else the next.
+func (v *visit) leave() error {
+	s := v.inside
+	if s == nil {
+		return nil
+	}
+	to, frames := s.start, uint32(0)
+	if !s.mustRun(s.passed) {
+		to, frames = v.startOf(s.start.frame+v.disk.stretch()), uint32(len(s.frames))
+	}
+	err := v.pass(frames)
+	if err == nil {
+		v.probe.at = to
+	}
+	v.inside = nil
+	return err
+}
+
+// mustRun reports whether the change of any frame from one on is unknown.
+func (s *stretch) mustRun(first uint32) bool {
+	return slices.ContainsFunc(s.changes[first:], func(j state.Journal) bool { return j == nil })
+}
+
+// read returns a stretch, which is good until the next call.
+func (v *visit) read(at position) (*stretch, error) {
+	s, end := &stretch{start: at}, min(at.frame+v.disk.stretch(), v.batch.Frames)
+	err := v.scribe.read(v.disk.framesFile(at.batch, at.part), v.frameBuffer, func(body []byte) bool {
+		part, first, ok := decodeFrames(body)
+		if ok = ok && first <= at.frame && int(end-first) <= len(part.frames); ok {
+			s.wave = part.cut(at.frame-first, end-first)
+		}
+		return ok
+	})
+	decode := func(body []byte) (ok bool) {
+		s.changes, ok = decodeChanges(body, at.frame, end)
+		return ok
+	}
+	if err != nil || v.answers.read(answerKey{at.batch, at.frame, changesKind}, v.journalBuffer, decode) {
+		return s, err
+	}
+	return s, v.scribe.read(v.disk.journalFile(at.batch, at.part), v.journalBuffer, decode)
+}
+
+// pass takes the probe, in either direction, to where that many of the stretch's frames have run.
+func (v *visit) pass(frames uint32) error {
+	s := v.inside
+	for s.passed != frames {
+		first, end := min(s.passed, frames), max(s.passed, frames)
+		unknown := s.changes[first] == nil
+		if n := slices.IndexFunc(s.changes[first:end], func(j state.Journal) bool { return (j == nil) != unknown }); n > 0 {
+			end = first + uint32(n)
+		}
+		if unknown {
+			copy(s.changes[first:], v.probe.run(s.cut(first, end)))
+		} else if err := v.probe.store.Patch(s.changes[first:end]...); err != nil {
+			v.inside = nil
+			return errors.Join(disk.ErrDamaged, err)
+		}
+		s.passed = min(end, frames)
+	}
+	return nil
+}
+
+// rootBefore surveys a frame's whole stretch, if it must.
+func (v *visit) rootBefore(f uint32) (root merkle.Hash, _ error) {
+	if root, ok := v.KnownRoot(v.batch.number, f); ok {
+		return root, nil
+	}
+	first := f - f%v.disk.stretch()
+	s, err := v.enter(first)
+	if err != nil {
+		return root, err
+	}
+	root, ran := v.probe.store.Root(), s.mustRun(0)
+	if err := v.pass(uint32(len(s.frames))); err != nil {
+		return root, err
+	}
+	after, err := v.probe.store.Survey(s.changes)()
+	if err != nil {
+		return root, errors.Join(disk.ErrDamaged, err)
+	}
+	want := v.batch.Root
+	if next := int(f/v.disk.stretch()) + 1; next < len(v.survey) {
+		want = v.survey[next].root
+	}
+	last := len(after) - 1 // which is known, and vouches for the rest
+	if err := v.expectRoot(after[last], want, v.batch.number, first+s.passed); err != nil {
+		return root, err
+	}
+	roots := append([]merkle.Hash{root}, after[:last]...)
+	v.answers.saveRoots(v.batch.number, first, roots)
+	if ran {
+		v.answers.save(answerKey{v.batch.number, first, changesKind}, slices.Concat(appendJournals(nil, first, s.changes)...))
+	}
+	return roots[f-first], nil
+}
+
+func (v *visit) witness(f uint32) (w Witness, _ error) {
+	want, err := v.rootBefore(f)
+	if err != nil {
+		return w, err
+	}
+	s, err := v.enter(f)
+	if err != nil {
+		return w, err
+	}
+	p := v.probe
+	var hashing sync.WaitGroup
+	hashing.Go(func() { p.store.Root() })
+	w = v.place(s.wave, f)
+	touchAll(p.trial.Start(p.store).Store(), w.Frame)
+	hashing.Wait()
+	w.State = p.store.Witness(p.trial.Used())
+	if err := v.expectRoot(w.State.Root(), want, v.batch.number, f); err != nil {
+		return w, err
+	}
+	v.answers.saveWitness(v.batch.number, f, w)
+	return w, nil
+}
+
+// place returns a witness that has all but its state.
+func (v *visit) place(stretch *wave, f uint32) Witness {
+	if v.tree == nil {
+		tops := make([]merkle.Hash, len(v.survey))
+		for i := range tops {
+			tops[i] = v.survey[i].frames
+		}
+		v.tree = merkle.NewTree(tops)
+	}
+	if stretch.leaves == nil {
+		stretch.hashFrames()
+	}
+	n, within := int(f/v.disk.stretch()), int(f%v.disk.stretch())
+	path := append(merkle.NewTree(stretch.leaves).Prove(within), v.tree.Prove(n)...)
+	placed := stretch.frames[within]
+	placed.Bytes = slices.Clone(placed.Bytes)
+	return Witness{Frame: placed, Path: path, Frames: v.tree.RootOver(int(v.batch.Frames)), Count: v.batch.Frames}
+}
+
+// touchAll runs a frame as if it were authentic, which touches all that a skipped frame would.
+func touchAll(store *state.Store, f frame.Placed) {
+	var key [32]byte
+	host, reader := exchange.NewHost(store), frame.NewReader(f.Kind, f.Bytes)
+	for tx := (frame.Entry{}); reader.Next(&tx); {
+		exchange.SignerKey(host, f.First, tx.Key, &key)
+	}
+	host.Apply(f, true)
+}
