@@ -2250,7 +2250,9 @@ type FindKeysRequest struct {
 	PublicKey string                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	AtLeast   *Position              `protobuf:"bytes,2,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
 	// Skips entries below this index.
-	FromIndex     uint64 `protobuf:"varint,3,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"`
+	FromIndex uint64 `protobuf:"varint,3,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"`
+	// Up to 512, in place of public_key. The entries of all are listed together.
+	PublicKeys    []string `protobuf:"bytes,4,rep,name=public_keys,json=publicKeys,proto3" json:"public_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2306,11 +2308,18 @@ func (x *FindKeysRequest) GetFromIndex() uint64 {
 	return 0
 }
 
+func (x *FindKeysRequest) GetPublicKeys() []string {
+	if x != nil {
+		return x.PublicKeys
+	}
+	return nil
+}
+
 type FindKeysResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	Freshness *Freshness             `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
-	// At most 100. Empty if there is none.
+	// At most 100, and one more for each further public key. Empty if there is none.
 	Keys          []*Key `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
 	More          bool   `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -9081,13 +9090,15 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12\"\n" +
 	"\x03key\x18\x03 \x01(\v2\x10.quayside.v1.KeyR\x03key\x12*\n" +
-	"\x06grants\x18\x04 \x03(\v2\x12.quayside.v1.GrantR\x06grants\"\x81\x01\n" +
+	"\x06grants\x18\x04 \x03(\v2\x12.quayside.v1.GrantR\x06grants\"\xa2\x01\n" +
 	"\x0fFindKeysRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\tR\tpublicKey\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x1d\n" +
 	"\n" +
-	"from_index\x18\x03 \x01(\x04R\tfromIndex\"\xb5\x01\n" +
+	"from_index\x18\x03 \x01(\x04R\tfromIndex\x12\x1f\n" +
+	"\vpublic_keys\x18\x04 \x03(\tR\n" +
+	"publicKeys\"\xb5\x01\n" +
 	"\x10FindKeysResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12$\n" +

@@ -53,9 +53,13 @@ func (c *Client) KeyIn(ctx context.Context, public Address, account uint64) (*ap
 // FindKey returns the oldest of a public key's entries that is wanted, revoked or not, or nil if there is none.
 // Only a verifier that is current can say that, so it waits for one.
 func (c *Client) FindKey(ctx context.Context, public Address, wanted func(*api.Key) bool) (*api.Key, error) {
+	return c.findKey(ctx, &api.FindKeysRequest{PublicKey: public.String()}, "key "+public.Short()+" works", wanted)
+}
+
+func (c *Client) findKey(ctx context.Context, which *api.FindKeysRequest, where string, wanted func(*api.Key) bool) (*api.Key, error) {
 	var doubt error
 	for from, wait := uint64(0), (backoff{}); ; {
-		page, err := read(ctx, c, verifier.FindKeys, &api.FindKeysRequest{PublicKey: public.String(), FromIndex: from, AtLeast: c.atLeast()})
+		page, err := read(ctx, c, verifier.FindKeys, &api.FindKeysRequest{PublicKey: which.PublicKey, PublicKeys: which.PublicKeys, FromIndex: from, AtLeast: c.atLeast()})
 		if err != nil {
 			return nil, errors.Join(doubt, err)
 		}
@@ -70,7 +74,7 @@ func (c *Client) FindKey(ctx context.Context, public Address, wanted func(*api.K
 		} else if !page.Freshness.GetStale() {
 			return nil, nil
 		}
-		doubt = fmt.Errorf("no verifier can tell where key %s works, since those that answer are out of date: %s", public.Short(), page.Freshness.Reason)
+		doubt = fmt.Errorf("no verifier can tell where %s, since those that answer are out of date: %s", where, page.Freshness.Reason)
 		if wait.after(ctx, doubt) != nil {
 			return nil, fmt.Errorf("%w (%w)", doubt, context.Cause(ctx))
 		}

@@ -32,10 +32,7 @@ func (payCmd) Help() string {
 }
 
 func (p payCmd) Run(ctx context.Context, out *Output) error {
-	name := p.File
-	if ending := filepath.Ext(name); strings.EqualFold(ending, ".csv") { // any other may be all that tells two files apart
-		name = strings.TrimSuffix(name, ending)
-	}
+	name := withoutCSV(p.File)
 	p.Journal, p.Results = cmp.Or(p.Journal, name+".journal"), cmp.Or(p.Results, name+".results.csv")
 	doubts := filepath.Join(filepath.Dir(p.Results), filepath.Base(name)+".doubts.csv")
 	if err := distinctFiles(p.File, p.Key, p.Journal, p.Results, doubts); err != nil {
@@ -93,6 +90,14 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 		}
 		return p.report(out, c, run, err)
 	})
+}
+
+// withoutCSV drops that ending. Any other may be all that tells two files apart.
+func withoutCSV(path string) string {
+	if ending := filepath.Ext(path); strings.EqualFold(ending, ".csv") {
+		return strings.TrimSuffix(path, ending)
+	}
+	return path
 }
 
 // listDoubts writes the rows that are in doubt to path, and adds to their error how to answer.

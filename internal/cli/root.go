@@ -13,6 +13,7 @@ type root struct {
 	Order      orderCmd      `cmd:"" group:"Use" help:"Place, cancel or list orders."`
 	Withdraw   withdrawCmd   `cmd:"" group:"Use" help:"Move money from the exchange to the ledger."`
 	Withdrawal withdrawalCmd `cmd:"" group:"Use" help:"Show a withdrawal's state, or wait for it."`
+	Onboard    onboardCmd    `cmd:"" group:"Use" help:"Open an account for each public key of a CSV file, once."`
 	Leave      leaveCmd      `cmd:"" group:"Use" help:"Take all of an account's money out, even with the operator gone."`
 	Send       sendCmd       `cmd:"" group:"Use" help:"Pay an address on the base ledger."`
 	Pay        payCmd        `cmd:"" group:"Use" help:"Pay every row of a CSV file, once."`

@@ -140,3 +140,19 @@ func TestAnAccountHoldsAllAssetsAndProvesThem(t *testing.T) {
 		require.False(t, exists)
 	}
 }
+
+func TestAKeyOpensOneAccountIfItIsToOpenOnce(t *testing.T) {
+	x, once := open(t), openAccount()
+	once.Once = true
+	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.OK, exchange.AlreadyOpen}, x.do(1, addKey(false), once, once))
+	x.expect(exchange.AlreadyOpen, 2, once)
+	require.EqualValues(t, funds, x.Balance(2, usd).Available)
+
+	const opened, firstKey, secondKey = 4, 5, 6
+	x.expect(exchange.OK, 1, pay(opened, usd, testFees.AddKey))
+	x.expect(exchange.OK, firstKey, addKey(false))
+	x.expect(exchange.OK, secondKey, revoke(firstKey))
+	x.expect(exchange.AlreadyOpen, 2, once)
+	x.expect(exchange.OK, 2, openAccount())
+	x.audit()
+}

@@ -56,6 +56,7 @@ const (
 	Refunded           = events.Refunded
 	Expired            = events.Expired
 	DuplicateReference = events.DuplicateReference
+	AlreadyOpen        = events.AlreadyOpen
 	SimilarReference   = events.SimilarReference
 	ReferenceConflict  = events.ReferenceConflict
 	InsufficientFee    = events.InsufficientFee

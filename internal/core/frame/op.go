@@ -12,7 +12,7 @@ const (
 	Cancel      OpKind = 3 // Market, OrderID
 	CancelAll   OpKind = 4 // Market, which may be AllMarkets
 	Withdraw    OpKind = 5 // Asset, PublicKey (the ledger address), Amount
-	OpenAccount OpKind = 6 // PublicKey
+	OpenAccount OpKind = 6 // Once (in the tag); PublicKey
 	AddKey      OpKind = 7 // TradeOnly, NoLimit (in the tag); PublicKey, and MaxFee if it is not 0
 	RevokeKey   OpKind = 8 // Key
 
@@ -64,6 +64,7 @@ type Op struct {
 	Slippage    uint16 // in parts of SlippageScale
 	TradeOnly   bool   // the added key may place and cancel orders, and nothing else
 	NoLimit     bool   // and needs no grant for that
+	Once        bool   // no account is opened if the key has opened one
 	Asset       uint16
 	Market      uint16
 	Reference   Reference // the rules refuse a second transfer from one account with the same
@@ -100,6 +101,9 @@ const (
 	saltSize = 8
 )
 
+// openOnce is the flag of an OpenAccount.
+const openOnce = 1
+
 // The flags of an AddKey.
 const (
 	tradingKey   = 1
@@ -121,6 +125,8 @@ func (op *Op) tag(more bool) byte {
 		return 0 // so that it cannot pass for a different order
 	case op.Places():
 		flags = op.orderFlags()
+	case op.Kind == OpenAccount && op.Once:
+		flags = openOnce
 	case op.Kind == AddKey:
 		if op.TradeOnly {
 			flags = tradingKey
@@ -219,6 +225,10 @@ func (c *cursor) op(op *Op) (more bool) {
 		c.key(&op.PublicKey)
 		op.Amount = c.uvarint()
 	case OpenAccount:
+		maxFlags, op.Once = openOnce, flags == openOnce
+		if op.Once {
+			c.edition = max(c.edition, 2)
+		}
 		c.key(&op.PublicKey)
 	case AddKey:
 		maxFlags, op.TradeOnly = tradingKey|pricedKey, flags&tradingKey != 0

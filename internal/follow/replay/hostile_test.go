@@ -154,6 +154,7 @@ func (g *hostile) op(account uint64, modern bool) frame.Op {
 	} else if op.Kind == frame.RevokeKey && !g.oneIn(10) || g.calm && op.Kind >= frame.AddKey || g.oneIn(3) {
 		op.Kind = frame.PlaceOrder
 	}
+	op.Once = op.Kind == frame.OpenAccount && op.TradeOnly && g.Edition() >= 2
 	roll, priceBits := g.rng.IntN(120), 20
 	if g.deep && roll != 60 && !g.oneIn(20) {
 		roll, priceBits, op.TimeInForce = 20, 10, frame.GoodTillCancelled

@@ -28,7 +28,7 @@ func TestKeysAreFoundInTheSortedPartAndAfterIt(t *testing.T) {
 			}
 		})
 		require.NoError(t, err)
-		keys := index.find(func(read func(exchange.View)) { read(exchange.NewView(store)) }, keyOf(5), from, limit)
+		keys := index.find(func(read func(exchange.View)) { read(exchange.NewView(store)) }, [][32]byte{keyOf(5)}, from, limit)
 		var got []uint64
 		for _, key := range keys {
 			got = append(got, key.Index)
@@ -42,7 +42,7 @@ func TestKeysAreFoundInTheSortedPartAndAfterIt(t *testing.T) {
 	find(100_000, 6, 10, 30_005, 60_005, 90_005)
 	find(100_000, 0, 2, 5, 30_005)
 	find(100_000, 1<<40, 2)
-	if index.sorted != 70_000 {
-		t.Errorf("%d are sorted", index.sorted)
+	if index.older != 70_000 {
+		t.Errorf("%d are sorted", index.older)
 	}
 }

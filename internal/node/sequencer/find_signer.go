@@ -23,6 +23,6 @@ func (s service) FindSigner(_ context.Context, request *api.FindSignerRequest) (
 		return nil, connect.NewError(connect.CodeUnavailable, errNoKeyTable)
 	}
 	response := &api.FindSignerResponse{Height: ran.Height}
-	response.Keys, response.More = s.view.Keys.Page(s.view.Read, public, request.FromIndex)
+	response.Keys, response.More = s.view.Keys.Page(s.view.Read, request.FromIndex, public)
 	return response, nil
 }

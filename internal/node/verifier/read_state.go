@@ -109,7 +109,11 @@ func (s *service) GetKey(ctx context.Context, r *api.GetKeyRequest) (*api.GetKey
 
 // FindKeys implements the API.
 func (s *service) FindKeys(ctx context.Context, r *api.FindKeysRequest) (*api.FindKeysResponse, error) {
-	public, err := keyindex.Parse(r.PublicKey)
+	asked := r.PublicKeys
+	if r.PublicKey != "" || len(asked) == 0 {
+		asked = append(asked, r.PublicKey)
+	}
+	publics, err := keyindex.ParseAll(asked)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +123,7 @@ func (s *service) FindKeys(ctx context.Context, r *api.FindKeysRequest) (*api.Fi
 	out := new(api.FindKeysResponse)
 	return out, s.heavy(ctx, func() error {
 		var h *head
-		out.Keys, out.More = s.keys.Page(func(read func(exchange.View)) { h = s.readHead(read) }, public, r.FromIndex)
+		out.Keys, out.More = s.keys.Page(func(read func(exchange.View)) { h = s.readHead(read) }, r.FromIndex, publics...)
 		out.Position, out.Freshness = s.stamp(h.Position)
 		return nil
 	})

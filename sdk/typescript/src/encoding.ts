@@ -36,6 +36,7 @@ const SALT_BYTES = 8;
 const MAX_FEE = 0x20;
 const TEXT_REFERENCE = 0x10;
 const DIGEST_REFERENCE = 0x20;
+const OPEN_ONCE = 0x10;
 const WITH_ALIASES = 0x40;
 const MAX_ALIASES = 3;
 const DIGEST_BYTES = 16;
@@ -179,6 +180,7 @@ const FIELDS: Partial<Record<Operation["kind"], string[]>> = {
   transfer: ["kind", "account", "asset", "amount", "reference", "aliases", "after"],
   place_order: [...ORDER_FIELDS, "slippageBps"],
   replace: ORDER_FIELDS,
+  open_account: ["kind", "publicKey", "once"],
   add_key: ["kind", "publicKey", "tradeOnly", "noLimit", "maxFee"],
   grant: ["kind", "key", "market", "price", "maxLoss", "maxLots", "maxFees"],
 };
@@ -237,7 +239,7 @@ function encodeOperation(op: Operation, follows: number): number[] {
         ...varint("amount", op.amount),
       ];
     case "open_account":
-      return [follows | 6, ...parseOwner(op.publicKey, "publicKey")];
+      return [follows | 6 | (op.once ? OPEN_ONCE : 0), ...parseOwner(op.publicKey, "publicKey")];
     case "add_key": {
       const maxFee = whole("maxFee", op.maxFee ?? 0);
       const noLimit = flag("noLimit", NO_LIMIT_FLAGS, op.noLimit ?? false);

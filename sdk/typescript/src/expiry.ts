@@ -18,6 +18,7 @@ const OLDEST_EDITION = 1;
 const needsEdition2 = (op: Operation) =>
   ["replace", "grant", "sweep", "cancel_after", "remove_ended", "collect_fees"].includes(op.kind) ||
   (op.kind === "place_order" && (op.timeInForce === "fok" || (op.lastBlock ?? op.slippageBps) !== undefined)) ||
+  (op.kind === "open_account" && op.once === true) ||
   (op.kind === "add_key" && op.noLimit === true) ||
   (op.kind === "transfer" && op.aliases);
 

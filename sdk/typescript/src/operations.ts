@@ -65,7 +65,7 @@ export type Operation =
   | { kind: "remove_ended"; account: Whole; market: number; orderId: number }
   | { kind: "collect_fees"; market: number }
   | { kind: "withdraw"; address: string; asset: number; amount: Whole }
-  | { kind: "open_account"; publicKey: string }
+  | { kind: "open_account"; publicKey: string; once?: boolean }
   | { kind: "add_key"; publicKey: string; tradeOnly: boolean; noLimit?: boolean; maxFee?: Whole }
   | ({ kind: "grant"; key: Whole } & Limit)
   | { kind: "revoke_key"; key: Whole }
@@ -155,6 +155,11 @@ export function withdraw(address: string, { asset, units }: Amount): Operation {
 /** Opens an account for a public key. The signer pays the fee. */
 export function openAccount(publicKey: string): Operation {
   return { kind: "open_account", publicKey };
+}
+
+/** An {@link openAccount} that answers `already_open`, and costs nothing, if the key has opened one since genesis. */
+export function openAccountOnce(publicKey: string): Operation {
+  return { kind: "open_account", publicKey, once: true };
 }
 
 /**

@@ -47,6 +47,7 @@ const (
 	SwitchTripped    // the order could rest, and its account's dead man's switch has tripped
 	MarketHalted
 	MarketClosed
+	AlreadyOpen // the key has opened an account, and was to do so only once
 
 	// Outcomes is how many there are.
 	Outcomes

@@ -16,7 +16,12 @@ func (x *exchange) checkNewAccount(public *[32]byte) Outcome {
 	return OK
 }
 
-func (x *exchange) openAccount(public *[32]byte) Outcome {
+func (x *exchange) openAccount(public *[32]byte, once bool) Outcome {
+	var o opener
+	x.findOpener(&o, public)
+	if once && o.place.at != 0 { // even if it was revoked there, since its owner has then moved to another
+		return AlreadyOpen
+	}
 	if x.tooSoon() {
 		return StateFull
 	}
@@ -27,8 +32,6 @@ func (x *exchange) openAccount(public *[32]byte) Outcome {
 		return InsufficientFee
 	}
 	x.useSecond()
-	var o opener
-	x.findOpener(&o, public)
 	x.openFor(&o, public)
 	return OK
 }

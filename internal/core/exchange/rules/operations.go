@@ -103,7 +103,7 @@ func (x *exchange) operation(op *frame.Op) Outcome {
 	case frame.Withdraw:
 		return x.withdraw(op)
 	case frame.OpenAccount:
-		return x.openAccount(&op.PublicKey)
+		return x.openAccount(&op.PublicKey, op.Once)
 	case frame.AddKey:
 		return x.addKey(op)
 	case frame.Grant:

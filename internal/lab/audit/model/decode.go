@@ -36,6 +36,7 @@ const (
 	digestFlag    = 0x20
 	aliasFlag     = 0x40
 	maxFeeFlag    = 0x20
+	onceFlag      = 0x10
 	noLimitFlag   = 0x40
 	wideTag       = 0x80
 	lastBlockTag  = 0x89
@@ -176,7 +177,7 @@ func (r *reader) op() (o op, more bool) {
 	case withdraw:
 		o.asset, o.key, o.amount = r.number(&o), [32]byte(r.take(32)), r.varint()
 	case openAccount:
-		o.key = [32]byte(r.take(32))
+		o.key, allowed = [32]byte(r.take(32)), onceFlag
 	case addKey:
 		o.key, allowed = [32]byte(r.take(32)), tradeOnlyFlag|maxFeeFlag
 		if o.flags&tradeOnlyFlag != 0 {

@@ -76,7 +76,8 @@ func (x *Exchange) Reads(f Frame) bool {
 }
 
 func needsEdition2(o op) bool {
-	return o.wide || o.kind >= replace || o.orderOptions != orderOptions{} || len(o.aliases) > 0 || o.kind == addKey && o.flags&noLimitFlag != 0
+	return o.wide || o.kind >= replace || o.orderOptions != orderOptions{} || len(o.aliases) > 0 || o.kind == addKey && o.flags&noLimitFlag != 0 ||
+		o.kind == openAccount && o.flags != 0
 }
 
 // Affords reports whether a frame declares the work that its young keys cost, and from edition 2 all that it must keep. If not, it is skipped.

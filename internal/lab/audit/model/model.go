@@ -371,7 +371,10 @@ func (x *Exchange) register(payer uint64, o *op) string {
 	if o.kind == addKey {
 		fee, spare = x.keyFee()
 	}
+	_, opened := x.openers[o.key]
 	switch {
+	case o.kind == openAccount && o.flags&onceFlag != 0 && opened:
+		return "already_open"
 	case o.kind == openAccount && !x.onPace():
 		return outcomeFull
 	case !spare && !x.roomForKey(), spare && !fits(fee <= x.terms.AddKeyFee || fee <= o.amount, &x.Crowded.Keys):
