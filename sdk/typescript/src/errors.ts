@@ -118,6 +118,44 @@ export class OutcomeError extends Error {
   }
 }
 
+/** No provider would buy a withdrawal for a fee within the limit. Nothing was signed. */
+export class NoQuoteError extends Error {
+  override readonly name = "NoQuoteError";
+
+  constructor(
+    why: string,
+    /** Set if there are quotes, and all are over the limit. */
+    readonly lowestFee?: bigint,
+  ) {
+    super(`no provider will buy it: ${why}`);
+  }
+}
+
+/** A withdrawal stands and was not sold. The ledger pays all of it to its payee as usual, so do not make it again. */
+export class UnsoldError extends Error {
+  override readonly name = "UnsoldError";
+
+  constructor(
+    readonly withdrawal: bigint,
+    cause: Error,
+  ) {
+    super(`withdrawal ${withdrawal} was not sold, and is paid in full as usual: ${cause.message}`, { cause });
+  }
+}
+
+/** A withdrawal stands and was offered, and it is not known whether anyone has bought it. Selling it again is safe. */
+export class OpenSaleError extends Error {
+  override readonly name = "OpenSaleError";
+
+  constructor(
+    readonly withdrawal: bigint,
+    readonly lastBlock: bigint,
+    cause: Error,
+  ) {
+    super(`withdrawal ${withdrawal} stands, and can be bought until block ${lastBlock}: ${cause.message}`, { cause });
+  }
+}
+
 /** Whether a read failed because the thing does not exist, or not yet. */
 export function isNotFound(error: unknown): boolean {
   return error instanceof ConnectError && error.code === Code.NotFound;

@@ -31,5 +31,6 @@ export { generatePem, importKey, type SigningKey } from "./keys.js";
 export * from "./operations.js";
 export { type OpenOrder, OpenOrders } from "./orders.js";
 export { Reader, type FeedOptions, type ReaderOptions } from "./reader.js";
+export { type SellOptions, signSale, type UnsignedSale } from "./sales.js";
 export type { Sent } from "./sent.js";
 export type { SendOptions, Signer } from "./signer.js";

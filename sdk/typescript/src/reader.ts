@@ -1,10 +1,10 @@
-import { type Client, ConnectError } from "@connectrpc/connect";
+import { type Client, Code, ConnectError } from "@connectrpc/connect";
 import { parseAddress } from "./address.js";
 import { type Book, changed } from "./book.js";
-import { Catalog } from "./catalog.js";
+import { type Amount, Catalog } from "./catalog.js";
 import { type CallOptions, Life, sleep, toError } from "./deadline.js";
 import { referenceOf, whole } from "./encoding.js";
-import { InputError, ClosedError, isDropped } from "./errors.js";
+import { ClosedError, InputError, isDropped, NoQuoteError } from "./errors.js";
 import {
   type Freshness,
   FreshnessSchema,
@@ -12,11 +12,15 @@ import {
   type GetWithdrawalResponse,
   OrderSide,
   type Position,
+  type Sale,
   VerifierService,
+  type WithdrawalQuote,
 } from "./gen/quayside/v1/verifier_pb.js";
+import type { SigningKey } from "./keys.js";
 import { checkCall, checkFeed, checkNames } from "./names.js";
 import type { Whole } from "./operations.js";
 import { type Attempt, isFinal, type Link, Ring } from "./ring.js";
+import { feeLimit, saleOfSettled, sell, type SellOptions } from "./sales.js";
 import { SigningPin } from "./signing.js";
 
 /** Two for a transaction to be posted, and one more in the book before its last. */
@@ -310,6 +314,57 @@ export class Reader {
         await sleep(Number(this.chain.blockTimeMs), signal);
         signal.throwIfAborted();
       }
+    });
+  }
+
+  /** What providers would pay for a withdrawal now, the lowest fee first. With none within `maxFee` it throws a `NoQuoteError`. */
+  async quoteWithdrawal(
+    { asset, units }: Amount,
+    options: CallOptions & { maxFee?: Amount } = {},
+  ): Promise<[WithdrawalQuote, ...WithdrawalQuote[]]> {
+    checkCall(options, "maxFee");
+    const request = { asset: Number(whole("asset", asset, 16)), amount: whole("amount", units) };
+    const limit = options.maxFee === undefined ? request.amount : feeLimit(options.maxFee, asset);
+    const told = await this.#read(options, (node, atLeast, call) =>
+      node.quoteWithdrawal({ ...request, atLeast }, call).catch((error: unknown) => {
+        if (ConnectError.from(error).code !== Code.Unimplemented) {
+          throw error;
+        }
+        return { quotes: [], partial: true, reason: "the verifier is too old to list providers" };
+      }),
+    );
+    // The price is what gets signed, so the limit must not rest on a verifier's arithmetic.
+    const [best, ...others] = told.quotes.filter(({ price, fee }) => price > 0n && price + fee === request.amount);
+    if (!best) {
+      throw new NoQuoteError(told.reason);
+    }
+    if (best.fee > limit) {
+      const money = (fee: bigint) => this.catalog.formatAmount(asset, fee);
+      throw new NoQuoteError(`the lowest fee is ${money(best.fee)}, and the limit ${money(limit)}`, best.fee);
+    }
+    return [best, ...others.filter(({ fee }) => fee <= limit)];
+  }
+
+  /**
+   * Sells a posted withdrawal with the key of the address that it pays, and returns once the price is on the ledger.
+   * It is safe to call again: one that is sold already gives its sale. If nobody buys, it throws an `UnsoldError`.
+   */
+  async sellWithdrawal(payee: SigningKey, number: Whole, options: SellOptions): Promise<Sale> {
+    checkCall(options, "maxFee", "approve");
+    return this.life.run(options, async (signal) => {
+      const call = { signal, timeoutMs: Infinity };
+      const state = await this.withdrawal(number, call);
+      const payout = state.withdrawal;
+      if (payout?.to && payout.to !== parseAddress(payee.publicKey, "publicKey")) {
+        throw new InputError(`withdrawal ${number} pays address ${payout.to}, and only that key can sell it`);
+      }
+      if (state.sale || state.paid || !payout) {
+        return saleOfSettled(BigInt(number), state);
+      }
+      feeLimit((options as SellOptions | undefined)?.maxFee, payout.asset);
+      const offer = (sale: Uint8Array) =>
+        this.#read(call, (node, atLeast, attempt) => node.offerSale({ sale, atLeast }, attempt));
+      return sell(this, offer, payee, payout, { ...options, signal });
     });
   }
 

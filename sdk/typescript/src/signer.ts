@@ -1,16 +1,18 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { covers, leadingCancels, onlyReduces, READ_PATIENCE_MS } from "./cancels.js";
+import type { Amount } from "./catalog.js";
 import { type CallOptions, expired, Life, onDeadline, toError } from "./deadline.js";
 import { encodeOperations, idOf, Messages, salted, withSignature } from "./encoding.js";
 import { Expiry } from "./expiry.js";
-import { ClosedError, InputError, NotTakenError, OutcomeError } from "./errors.js";
-import type { Key, Transaction } from "./gen/quayside/v1/verifier_pb.js";
+import { ClosedError, InputError, NotTakenError, OpenSaleError, OutcomeError, UnsoldError } from "./errors.js";
+import type { Key, Sale, Transaction } from "./gen/quayside/v1/verifier_pb.js";
 import type { SigningKey } from "./keys.js";
 import { checkCall } from "./names.js";
-import { ALL_MARKETS, cancelAll, type Operation, transfer, type Whole } from "./operations.js";
+import { ALL_MARKETS, cancelAll, type Operation, transfer, type Whole, withdraw } from "./operations.js";
 import { Outbox } from "./outbox.js";
 import { passHeaders } from "./pass.js";
 import type { Reader } from "./reader.js";
+import { feeLimit, seekApproval, type SellOptions } from "./sales.js";
 import { type Sent, Tracker } from "./sent.js";
 import type { Sequencers } from "./sequencers.js";
 
@@ -177,6 +179,38 @@ export class Signer {
       }
     }
     return posted;
+  }
+
+  /**
+   * Withdraws to the key's own ledger address, and sells the withdrawal as `sellWithdrawal` does.
+   * It withdraws nothing unless a quote within `maxFee` is approved.
+   */
+  async withdrawFast(amount: Amount, options: SellOptions): Promise<{ withdrawal: bigint; sale: Sale }> {
+    checkCall(options, "maxFee", "approve");
+    feeLimit((options as SellOptions | undefined)?.maxFee, amount.asset);
+    const { reader, key, clientLife } = this.#parts;
+    return clientLife.run(options, async (signal) => {
+      const call = { signal, timeoutMs: Infinity };
+      const limited = { ...call, maxFee: options.maxFee };
+      let agreed: bigint;
+      try {
+        const [best] = await reader.quoteWithdrawal(amount, limited);
+        await seekApproval(options.approve, best);
+        agreed = best.price;
+      } catch (error) {
+        throw new NotTakenError(toError(error));
+      }
+      const posted = await this.execute(withdraw(key.publicKey, amount), call);
+      const withdrawal = posted.operations[0]?.withdrawal?.number ?? 0n;
+      const approve: SellOptions["approve"] = (quote) => quote.price === agreed || options.approve?.(quote);
+      try {
+        return { withdrawal, sale: await reader.sellWithdrawal(key, withdrawal, { ...limited, approve }) };
+      } catch (error) {
+        // Whatever went wrong, the caller must learn that the withdrawal stands.
+        const saysSo = error instanceof UnsoldError || error instanceof OpenSaleError;
+        throw saysSo ? error : new UnsoldError(withdrawal, toError(error));
+      }
+    });
   }
 
   /**

@@ -45,8 +45,8 @@ async function stakes(reader: Reader, wanted: (rival: verifier.Rival) => boolean
 }
 
 async function withdrawal(reader: Reader, n: bigint, call: CallOptions): Promise<Match & { address?: string }> {
-  const { paid, withdrawal } = await reader.withdrawal(n, call);
-  const detail = paid ? "paid" : "not paid yet";
+  const { paid, sale, withdrawal } = await reader.withdrawal(n, call);
+  const detail = sale ? "sold" : paid ? "paid" : "not paid yet";
   return { name: `Withdrawal ${n}`, to: href("withdrawal", n), detail, address: withdrawal?.to };
 }
 

@@ -268,7 +268,12 @@ function Withdrawal({ which }: { which: bigint }) {
   return (
     <li>
       <a href={href("withdrawal", which)}>withdrawal {which}</a>
-      {data && (data.paid ? ", which the ledger has paid" : ", which is paid once it is final")}
+      {data &&
+        (data.sale
+          ? ", which its payee has sold"
+          : data.paid
+            ? ", which the ledger has paid"
+            : ", which is paid once it is final")}
     </li>
   );
 }

@@ -26,20 +26,31 @@ export function Withdrawal({ which }: { which: bigint }) {
     );
   }
   const found = polled.data;
-  const badge = found && (found.paid ? <Badge tone="good">paid</Badge> : <StateBadge state={found.state} />);
+  const badge =
+    found &&
+    (found.paid || found.sale ? (
+      <Badge tone="good">{found.sale ? "sold" : "paid"}</Badge>
+    ) : (
+      <StateBadge state={found.state} />
+    ));
   return (
     <>
       <Title text={`Withdrawal ${which}`} badge={badge} />
       <Loaded from={polled}>
-        {({ withdrawal, paid, state, batch, blocksToFinal }) => (
+        {({ withdrawal, paid, sale, saleUnknown, state, batch, blocksToFinal }) => (
           <Card title="Record">
             <Facts
               of={{
                 Amount: withdrawal?.to && chain.amount(withdrawal.asset, withdrawal.amount),
                 To: withdrawal?.to && <Hash of={withdrawal.to} whole />,
+                Sold:
+                  sale &&
+                  withdrawal &&
+                  `The payee got ${chain.amount(withdrawal.asset, sale.price)} in block ${sale.height}, after a fee of ${chain.amount(withdrawal.asset, withdrawal.amount - sale.price)}.`,
+                Buyer: sale && <Hash of={sale.buyer} whole />,
                 Batch: batch > 0n && <BatchLink to={batch} />,
-                Paid: paid ? (
-                  "The ledger has paid it."
+                [sale ? "Buyer’s payout" : "Paid"]: paid ? (
+                  `The ledger has paid it.${saleUnknown ? " This verifier’s history does not say whether it was sold first." : ""}`
                 ) : state === verifier.PostedState.FINAL ? (
                   "It is final. The ledger pays withdrawals in order."
                 ) : (
