@@ -97,6 +97,7 @@ func TestJobs(t *testing.T) {
 	t.Run("failures after the money has moved", w.lateFailures)
 	t.Run("interrupted payments", w.interruptedPayments)
 	t.Run("payments delivered late", w.latePayments)
+	t.Run("onboarding", w.onboarding)
 	t.Run("many keys", w.manyKeys)
 	t.Run("a key buried under newer ones", w.buriedKey)
 	t.Run("one key, many users", w.sharedKey)

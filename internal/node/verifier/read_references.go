@@ -8,30 +8,18 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 )
 
-// Limits of one FindReferences.
-const (
-	maxReferences      = 1024
-	maxReferencesBytes = 64 << 10
-)
+// maxReferences is the most that one FindReferences takes.
+const maxReferences = 1024
 
 // Limits of one ListReferences.
 const (
 	maxPayees      = 256
 	referencesPage = 16_384
 )
-
-// roomForReferences lets that one request be larger than the others.
-func roomForReferences(spec connect.Spec) []connect.HandlerOption {
-	if spec.Procedure != apiconnect.VerifierServiceFindReferencesProcedure {
-		return nil
-	}
-	return []connect.HandlerOption{connect.WithReadMaxBytes(maxReferencesBytes)}
-}
 
 // FindReferences implements the API.
 func (s *service) FindReferences(ctx context.Context, r *api.FindReferencesRequest) (*api.FindReferencesResponse, error) {

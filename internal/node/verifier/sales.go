@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
@@ -20,13 +19,6 @@ import (
 
 // maxProviderBytes holds the longest terms, or the numbers of a full purchase.
 const maxProviderBytes = 64 << 10
-
-func roomForProviders(spec connect.Spec) []connect.HandlerOption {
-	if spec.Procedure != apiconnect.VerifierServicePostTermsProcedure && spec.Procedure != apiconnect.VerifierServiceCheckPurchaseProcedure {
-		return nil
-	}
-	return []connect.HandlerOption{connect.WithReadMaxBytes(maxProviderBytes)}
-}
 
 // readLedger lends the first stage's state, which is at the head's block or past it. That stage waits meanwhile.
 func (n *node) readLedger(read func(*ledger.State) error) error {

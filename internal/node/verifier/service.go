@@ -24,6 +24,7 @@ import (
 
 const (
 	maxRequestBytes = 4 << 10
+	maxLookupBytes  = 64 << 10
 	// positionPatience is how long a read waits for the position that it asks for.
 	positionPatience = 2 * time.Second
 	// coresPerReader limits reads that take more than microseconds to a share of
@@ -57,8 +58,7 @@ func (n *node) serve(ctx context.Context) error {
 	server := serve.New(n.genesis.ID(), n.ready)
 	server.Standing = n.standing
 	server.Metrics.MustRegister(append(n.metrics.all, gauges{n})...)
-	path, handler := apiconnect.NewVerifierServiceHandler(s, serve.HandlerOptions(maxRequestBytes),
-		connect.WithConditionalHandlerOptions(roomForReferences), connect.WithConditionalHandlerOptions(roomForProviders))
+	path, handler := apiconnect.NewVerifierServiceHandler(s, serve.HandlerOptions(maxRequestBytes), connect.WithConditionalHandlerOptions(roomForLists))
 	server.Service(path, n.callsAfterMoves(serve.NameSigningID(handler, n.knownSigningID)))
 	server.Mux.HandleFunc("GET "+ledgerclient.RestoresPath, n.serveRestores)
 	if n.cfg.Explorer != nil {
@@ -179,4 +179,15 @@ func limitOf(asked uint32, usual, most int) (int, error) {
 // GetVerifierStatus implements the API.
 func (s *service) GetVerifierStatus(context.Context, *api.GetVerifierStatusRequest) (*api.GetVerifierStatusResponse, error) {
 	return s.status(), nil
+}
+
+// roomForLists lets the requests that carry lists be larger than the others.
+func roomForLists(spec connect.Spec) []connect.HandlerOption {
+	switch spec.Procedure {
+	case apiconnect.VerifierServiceFindReferencesProcedure, apiconnect.VerifierServiceFindKeysProcedure:
+		return []connect.HandlerOption{connect.WithReadMaxBytes(maxLookupBytes)}
+	case apiconnect.VerifierServicePostTermsProcedure:
+		return []connect.HandlerOption{connect.WithReadMaxBytes(maxProviderBytes)}
+	}
+	return nil
 }
