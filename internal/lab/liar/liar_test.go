@@ -38,6 +38,7 @@ type stage struct {
 	up     *ledgerclient.Client
 	people *workload.Population
 	frames func() [][]byte // of the next chunk
+	inbox  uint64          // the items that chunks ask for
 
 	waits bool // the honest player backs nothing until the liar has
 
@@ -53,6 +54,8 @@ func newStage(t *testing.T) *stage {
 	keys := validatortest.Keys(1)
 	g := validatortest.Genesis(keys)
 	g.BlockMillis, g.Assets = 25, nil
+	g.Admin = keyfile.Public(validatortest.Key("admin"))
+	g.Balances = append(g.Balances, genesis.Balance{Address: g.Admin, Amount: 1 << 20})
 	for _, asset := range workload.Assets() {
 		g.Assets = append(g.Assets, genesis.Asset{Symbol: asset.Symbol, Decimals: asset.Decimals, Supply: genesis.MaxSupply})
 	}
@@ -117,7 +120,7 @@ func (s *stage) defend(ctx context.Context) error {
 			}
 		}
 		if n, previous := w.ledger.LastChunk(); chunk == nil || len(effects.Chunks) > 0 && w.ledger.Sealed() < 4 {
-			chunk = ledger.Sign(validatortest.Key("operator"), id, &ledger.Chunk{Number: n + 1, Prev: previous, Frames: s.frames()})
+			chunk = ledger.Sign(validatortest.Key("operator"), id, &ledger.Chunk{Number: n + 1, Prev: previous, Inbox: s.inbox, Frames: s.frames()})
 		}
 		txs, g := [][]byte{chunk}, w.ledger.Game()
 		if back, _ := player.Backing(g, me, honestFunds, w.engine.Root); back != nil && (!s.waits || g.Counts().Stakes > 0) {
