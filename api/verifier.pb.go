@@ -3283,6 +3283,190 @@ func (x *OrderEvent) GetFee() uint64 {
 	return 0
 }
 
+type ListTradingFeesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AtLeast       *Position              `protobuf:"bytes,1,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTradingFeesRequest) Reset() {
+	*x = ListTradingFeesRequest{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTradingFeesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTradingFeesRequest) ProtoMessage() {}
+
+func (x *ListTradingFeesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTradingFeesRequest.ProtoReflect.Descriptor instead.
+func (*ListTradingFeesRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ListTradingFeesRequest) GetAtLeast() *Position {
+	if x != nil {
+		return x.AtLeast
+	}
+	return nil
+}
+
+type ListTradingFeesResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Freshness *Freshness             `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	// By market. One that is left out is free.
+	Markets       []*TradingFees `protobuf:"bytes,3,rep,name=markets,proto3" json:"markets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTradingFeesResponse) Reset() {
+	*x = ListTradingFeesResponse{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTradingFeesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTradingFeesResponse) ProtoMessage() {}
+
+func (x *ListTradingFeesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTradingFeesResponse.ProtoReflect.Descriptor instead.
+func (*ListTradingFeesResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ListTradingFeesResponse) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *ListTradingFeesResponse) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *ListTradingFeesResponse) GetMarkets() []*TradingFees {
+	if x != nil {
+		return x.Markets
+	}
+	return nil
+}
+
+type TradingFees struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Market uint32                 `protobuf:"varint,1,opt,name=market,proto3" json:"market,omitempty"`
+	// In millionths of a trade's quote amount.
+	MakerRate uint32 `protobuf:"varint,2,opt,name=maker_rate,json=makerRate,proto3" json:"maker_rate,omitempty"`
+	TakerRate uint32 `protobuf:"varint,3,opt,name=taker_rate,json=takerRate,proto3" json:"taker_rate,omitempty"`
+	// Who gets them.
+	Account uint64 `protobuf:"varint,4,opt,name=account,proto3" json:"account,omitempty"`
+	// Units of the quote asset that have been paid, and not yet collected for that account.
+	Gathered      uint64 `protobuf:"varint,5,opt,name=gathered,proto3" json:"gathered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TradingFees) Reset() {
+	*x = TradingFees{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TradingFees) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TradingFees) ProtoMessage() {}
+
+func (x *TradingFees) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TradingFees.ProtoReflect.Descriptor instead.
+func (*TradingFees) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *TradingFees) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
+	}
+	return 0
+}
+
+func (x *TradingFees) GetMakerRate() uint32 {
+	if x != nil {
+		return x.MakerRate
+	}
+	return 0
+}
+
+func (x *TradingFees) GetTakerRate() uint32 {
+	if x != nil {
+		return x.TakerRate
+	}
+	return 0
+}
+
+func (x *TradingFees) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *TradingFees) GetGathered() uint64 {
+	if x != nil {
+		return x.Gathered
+	}
+	return 0
+}
+
 type GetBookRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Market  uint32                 `protobuf:"varint,1,opt,name=market,proto3" json:"market,omitempty"`
@@ -3295,7 +3479,7 @@ type GetBookRequest struct {
 
 func (x *GetBookRequest) Reset() {
 	*x = GetBookRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3491,7 @@ func (x *GetBookRequest) String() string {
 func (*GetBookRequest) ProtoMessage() {}
 
 func (x *GetBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3504,7 @@ func (x *GetBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBookRequest.ProtoReflect.Descriptor instead.
 func (*GetBookRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{30}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetBookRequest) GetMarket() uint32 {
@@ -3359,7 +3543,7 @@ type GetBookResponse struct {
 
 func (x *GetBookResponse) Reset() {
 	*x = GetBookResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3555,7 @@ func (x *GetBookResponse) String() string {
 func (*GetBookResponse) ProtoMessage() {}
 
 func (x *GetBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3568,7 @@ func (x *GetBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBookResponse.ProtoReflect.Descriptor instead.
 func (*GetBookResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{31}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetBookResponse) GetPosition() *Position {
@@ -3432,7 +3616,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3444,7 +3628,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3457,7 +3641,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{32}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Level) GetPrice() uint64 {
@@ -3489,7 +3673,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3501,7 +3685,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3514,7 +3698,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{33}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -3569,7 +3753,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3765,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3778,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{34}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetWithdrawalResponse) GetPosition() *Position {
@@ -3702,7 +3886,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3714,7 +3898,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3727,7 +3911,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{35}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Payout) GetNumber() uint64 {
@@ -3773,7 +3957,7 @@ type Sale struct {
 
 func (x *Sale) Reset() {
 	*x = Sale{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3785,7 +3969,7 @@ func (x *Sale) String() string {
 func (*Sale) ProtoMessage() {}
 
 func (x *Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3798,7 +3982,7 @@ func (x *Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sale.ProtoReflect.Descriptor instead.
 func (*Sale) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{36}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Sale) GetBuyer() string {
@@ -3833,7 +4017,7 @@ type QuoteWithdrawalRequest struct {
 
 func (x *QuoteWithdrawalRequest) Reset() {
 	*x = QuoteWithdrawalRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3845,7 +4029,7 @@ func (x *QuoteWithdrawalRequest) String() string {
 func (*QuoteWithdrawalRequest) ProtoMessage() {}
 
 func (x *QuoteWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3858,7 +4042,7 @@ func (x *QuoteWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*QuoteWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{37}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *QuoteWithdrawalRequest) GetAsset() uint32 {
@@ -3898,7 +4082,7 @@ type QuoteWithdrawalResponse struct {
 
 func (x *QuoteWithdrawalResponse) Reset() {
 	*x = QuoteWithdrawalResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3910,7 +4094,7 @@ func (x *QuoteWithdrawalResponse) String() string {
 func (*QuoteWithdrawalResponse) ProtoMessage() {}
 
 func (x *QuoteWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3923,7 +4107,7 @@ func (x *QuoteWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*QuoteWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{38}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *QuoteWithdrawalResponse) GetPosition() *Position {
@@ -3975,7 +4159,7 @@ type WithdrawalQuote struct {
 
 func (x *WithdrawalQuote) Reset() {
 	*x = WithdrawalQuote{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3987,7 +4171,7 @@ func (x *WithdrawalQuote) String() string {
 func (*WithdrawalQuote) ProtoMessage() {}
 
 func (x *WithdrawalQuote) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4000,7 +4184,7 @@ func (x *WithdrawalQuote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalQuote.ProtoReflect.Descriptor instead.
 func (*WithdrawalQuote) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{39}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WithdrawalQuote) GetProvider() string {
@@ -4035,7 +4219,7 @@ type OfferSaleRequest struct {
 
 func (x *OfferSaleRequest) Reset() {
 	*x = OfferSaleRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4047,7 +4231,7 @@ func (x *OfferSaleRequest) String() string {
 func (*OfferSaleRequest) ProtoMessage() {}
 
 func (x *OfferSaleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4060,7 +4244,7 @@ func (x *OfferSaleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferSaleRequest.ProtoReflect.Descriptor instead.
 func (*OfferSaleRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{40}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *OfferSaleRequest) GetSale() []byte {
@@ -4093,7 +4277,7 @@ type OfferSaleResponse struct {
 
 func (x *OfferSaleResponse) Reset() {
 	*x = OfferSaleResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4105,7 +4289,7 @@ func (x *OfferSaleResponse) String() string {
 func (*OfferSaleResponse) ProtoMessage() {}
 
 func (x *OfferSaleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4118,7 +4302,7 @@ func (x *OfferSaleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferSaleResponse.ProtoReflect.Descriptor instead.
 func (*OfferSaleResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{41}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *OfferSaleResponse) GetPosition() *Position {
@@ -4171,7 +4355,7 @@ type ProviderTerms struct {
 
 func (x *ProviderTerms) Reset() {
 	*x = ProviderTerms{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4183,7 +4367,7 @@ func (x *ProviderTerms) String() string {
 func (*ProviderTerms) ProtoMessage() {}
 
 func (x *ProviderTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4196,7 +4380,7 @@ func (x *ProviderTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProviderTerms.ProtoReflect.Descriptor instead.
 func (*ProviderTerms) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{42}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ProviderTerms) GetHeight() uint64 {
@@ -4232,7 +4416,7 @@ type ProviderAsset struct {
 
 func (x *ProviderAsset) Reset() {
 	*x = ProviderAsset{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4244,7 +4428,7 @@ func (x *ProviderAsset) String() string {
 func (*ProviderAsset) ProtoMessage() {}
 
 func (x *ProviderAsset) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4257,7 +4441,7 @@ func (x *ProviderAsset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProviderAsset.ProtoReflect.Descriptor instead.
 func (*ProviderAsset) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{43}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ProviderAsset) GetAsset() uint32 {
@@ -4295,7 +4479,7 @@ type PostTermsRequest struct {
 
 func (x *PostTermsRequest) Reset() {
 	*x = PostTermsRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4307,7 +4491,7 @@ func (x *PostTermsRequest) String() string {
 func (*PostTermsRequest) ProtoMessage() {}
 
 func (x *PostTermsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4320,7 +4504,7 @@ func (x *PostTermsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostTermsRequest.ProtoReflect.Descriptor instead.
 func (*PostTermsRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{44}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PostTermsRequest) GetProvider() []byte {
@@ -4354,7 +4538,7 @@ type PostTermsResponse struct {
 
 func (x *PostTermsResponse) Reset() {
 	*x = PostTermsResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4366,7 +4550,7 @@ func (x *PostTermsResponse) String() string {
 func (*PostTermsResponse) ProtoMessage() {}
 
 func (x *PostTermsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4379,7 +4563,7 @@ func (x *PostTermsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostTermsResponse.ProtoReflect.Descriptor instead.
 func (*PostTermsResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{45}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PostTermsResponse) GetSales() [][]byte {
@@ -4403,7 +4587,7 @@ type CheckPurchaseRequest struct {
 
 func (x *CheckPurchaseRequest) Reset() {
 	*x = CheckPurchaseRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4415,7 +4599,7 @@ func (x *CheckPurchaseRequest) String() string {
 func (*CheckPurchaseRequest) ProtoMessage() {}
 
 func (x *CheckPurchaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4428,7 +4612,7 @@ func (x *CheckPurchaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPurchaseRequest.ProtoReflect.Descriptor instead.
 func (*CheckPurchaseRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{46}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CheckPurchaseRequest) GetBuyer() []byte {
@@ -4473,7 +4657,7 @@ type CheckPurchaseResponse struct {
 
 func (x *CheckPurchaseResponse) Reset() {
 	*x = CheckPurchaseResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4485,7 +4669,7 @@ func (x *CheckPurchaseResponse) String() string {
 func (*CheckPurchaseResponse) ProtoMessage() {}
 
 func (x *CheckPurchaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4498,7 +4682,7 @@ func (x *CheckPurchaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPurchaseResponse.ProtoReflect.Descriptor instead.
 func (*CheckPurchaseResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{47}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CheckPurchaseResponse) GetHeight() uint64 {
@@ -4561,7 +4745,7 @@ type ProviderFunds struct {
 
 func (x *ProviderFunds) Reset() {
 	*x = ProviderFunds{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4573,7 +4757,7 @@ func (x *ProviderFunds) String() string {
 func (*ProviderFunds) ProtoMessage() {}
 
 func (x *ProviderFunds) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4586,7 +4770,7 @@ func (x *ProviderFunds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProviderFunds.ProtoReflect.Descriptor instead.
 func (*ProviderFunds) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{48}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ProviderFunds) GetBalance() uint64 {
@@ -4614,7 +4798,7 @@ type ProveBalanceRequest struct {
 
 func (x *ProveBalanceRequest) Reset() {
 	*x = ProveBalanceRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4626,7 +4810,7 @@ func (x *ProveBalanceRequest) String() string {
 func (*ProveBalanceRequest) ProtoMessage() {}
 
 func (x *ProveBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4639,7 +4823,7 @@ func (x *ProveBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveBalanceRequest.ProtoReflect.Descriptor instead.
 func (*ProveBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{49}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ProveBalanceRequest) GetAccount() uint64 {
@@ -4682,7 +4866,7 @@ type ProveBalanceResponse struct {
 
 func (x *ProveBalanceResponse) Reset() {
 	*x = ProveBalanceResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4694,7 +4878,7 @@ func (x *ProveBalanceResponse) String() string {
 func (*ProveBalanceResponse) ProtoMessage() {}
 
 func (x *ProveBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4707,7 +4891,7 @@ func (x *ProveBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveBalanceResponse.ProtoReflect.Descriptor instead.
 func (*ProveBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{50}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ProveBalanceResponse) GetPosition() *Position {
@@ -4774,7 +4958,7 @@ type CellProof struct {
 
 func (x *CellProof) Reset() {
 	*x = CellProof{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4786,7 +4970,7 @@ func (x *CellProof) String() string {
 func (*CellProof) ProtoMessage() {}
 
 func (x *CellProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4799,7 +4983,7 @@ func (x *CellProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellProof.ProtoReflect.Descriptor instead.
 func (*CellProof) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{51}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CellProof) GetIndex() uint64 {
@@ -4842,7 +5026,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4854,7 +5038,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4867,7 +5051,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{52}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetTransactionRequest) GetBy() isGetTransactionRequest_By {
@@ -4968,7 +5152,7 @@ type KeySequence struct {
 
 func (x *KeySequence) Reset() {
 	*x = KeySequence{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4980,7 +5164,7 @@ func (x *KeySequence) String() string {
 func (*KeySequence) ProtoMessage() {}
 
 func (x *KeySequence) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4993,7 +5177,7 @@ func (x *KeySequence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySequence.ProtoReflect.Descriptor instead.
 func (*KeySequence) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{53}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *KeySequence) GetKey() uint64 {
@@ -5032,7 +5216,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5044,7 +5228,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5057,7 +5241,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{54}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetTransactionResponse) GetPosition() *Position {
@@ -5123,7 +5307,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5135,7 +5319,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5148,7 +5332,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{55}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Transaction) GetNumber() uint64 {
@@ -5292,7 +5476,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5304,7 +5488,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5317,7 +5501,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{56}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Operation) GetKind() string {
@@ -5524,7 +5708,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5536,7 +5720,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5549,7 +5733,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{57}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Trade) GetTransaction() uint64 {
@@ -5657,7 +5841,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5669,7 +5853,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5682,7 +5866,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{58}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetStatementRequest) GetAccount() uint64 {
@@ -5750,7 +5934,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5762,7 +5946,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5775,7 +5959,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{59}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetStatementResponse) GetPosition() *Position {
@@ -5851,7 +6035,7 @@ type AssetAmount struct {
 
 func (x *AssetAmount) Reset() {
 	*x = AssetAmount{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5863,7 +6047,7 @@ func (x *AssetAmount) String() string {
 func (*AssetAmount) ProtoMessage() {}
 
 func (x *AssetAmount) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5876,7 +6060,7 @@ func (x *AssetAmount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetAmount.ProtoReflect.Descriptor instead.
 func (*AssetAmount) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{60}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *AssetAmount) GetAsset() uint32 {
@@ -5920,7 +6104,7 @@ type StatementLine struct {
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5932,7 +6116,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5945,7 +6129,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{61}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *StatementLine) GetTransaction() uint64 {
@@ -6048,7 +6232,7 @@ type ListTradesRequest struct {
 
 func (x *ListTradesRequest) Reset() {
 	*x = ListTradesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6060,7 +6244,7 @@ func (x *ListTradesRequest) String() string {
 func (*ListTradesRequest) ProtoMessage() {}
 
 func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6073,7 +6257,7 @@ func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesRequest.ProtoReflect.Descriptor instead.
 func (*ListTradesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{62}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListTradesRequest) GetMarket() uint32 {
@@ -6118,7 +6302,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6130,7 +6314,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6143,7 +6327,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{63}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListTradesResponse) GetPosition() *Position {
@@ -6187,7 +6371,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6199,7 +6383,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6212,7 +6396,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{64}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ListBlocksRequest) GetFrom() uint64 {
@@ -6248,7 +6432,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6260,7 +6444,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6273,7 +6457,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{65}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListBlocksResponse) GetPosition() *Position {
@@ -6335,7 +6519,7 @@ type BlockSummary struct {
 
 func (x *BlockSummary) Reset() {
 	*x = BlockSummary{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6347,7 +6531,7 @@ func (x *BlockSummary) String() string {
 func (*BlockSummary) ProtoMessage() {}
 
 func (x *BlockSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6360,7 +6544,7 @@ func (x *BlockSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockSummary.ProtoReflect.Descriptor instead.
 func (*BlockSummary) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{66}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *BlockSummary) GetHeight() uint64 {
@@ -6517,7 +6701,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6529,7 +6713,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6542,7 +6726,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{67}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListBatchesRequest) GetFrom() uint64 {
@@ -6604,7 +6788,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6616,7 +6800,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6629,7 +6813,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{68}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListBatchesResponse) GetPosition() *Position {
@@ -6707,7 +6891,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6719,7 +6903,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6732,7 +6916,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{69}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Batch) GetNumber() uint64 {
@@ -6892,7 +7076,7 @@ type RootClaim struct {
 
 func (x *RootClaim) Reset() {
 	*x = RootClaim{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6904,7 +7088,7 @@ func (x *RootClaim) String() string {
 func (*RootClaim) ProtoMessage() {}
 
 func (x *RootClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6917,7 +7101,7 @@ func (x *RootClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootClaim.ProtoReflect.Descriptor instead.
 func (*RootClaim) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{70}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RootClaim) GetRoot() string {
@@ -6983,7 +7167,7 @@ type GetDisputeRequest struct {
 
 func (x *GetDisputeRequest) Reset() {
 	*x = GetDisputeRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6995,7 +7179,7 @@ func (x *GetDisputeRequest) String() string {
 func (*GetDisputeRequest) ProtoMessage() {}
 
 func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7008,7 +7192,7 @@ func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeRequest.ProtoReflect.Descriptor instead.
 func (*GetDisputeRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{71}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *GetDisputeRequest) GetBatch() uint64 {
@@ -7079,7 +7263,7 @@ type GetDisputeResponse struct {
 
 func (x *GetDisputeResponse) Reset() {
 	*x = GetDisputeResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7091,7 +7275,7 @@ func (x *GetDisputeResponse) String() string {
 func (*GetDisputeResponse) ProtoMessage() {}
 
 func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7104,7 +7288,7 @@ func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeResponse.ProtoReflect.Descriptor instead.
 func (*GetDisputeResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{72}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *GetDisputeResponse) GetPosition() *Position {
@@ -7272,7 +7456,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7284,7 +7468,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7297,7 +7481,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{73}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -7362,7 +7546,7 @@ type Rival struct {
 
 func (x *Rival) Reset() {
 	*x = Rival{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7374,7 +7558,7 @@ func (x *Rival) String() string {
 func (*Rival) ProtoMessage() {}
 
 func (x *Rival) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7387,7 +7571,7 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rival.ProtoReflect.Descriptor instead.
 func (*Rival) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{74}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Rival) GetStake() uint64 {
@@ -7521,7 +7705,7 @@ type Duel struct {
 
 func (x *Duel) Reset() {
 	*x = Duel{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7533,7 +7717,7 @@ func (x *Duel) String() string {
 func (*Duel) ProtoMessage() {}
 
 func (x *Duel) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7546,7 +7730,7 @@ func (x *Duel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duel.ProtoReflect.Descriptor instead.
 func (*Duel) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{75}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Duel) GetNumber() uint64 {
@@ -7683,7 +7867,7 @@ type Narrowing struct {
 
 func (x *Narrowing) Reset() {
 	*x = Narrowing{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7695,7 +7879,7 @@ func (x *Narrowing) String() string {
 func (*Narrowing) ProtoMessage() {}
 
 func (x *Narrowing) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7708,7 +7892,7 @@ func (x *Narrowing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Narrowing.ProtoReflect.Descriptor instead.
 func (*Narrowing) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{76}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Narrowing) GetHeight() uint64 {
@@ -7772,7 +7956,7 @@ type DecidingStep struct {
 
 func (x *DecidingStep) Reset() {
 	*x = DecidingStep{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7784,7 +7968,7 @@ func (x *DecidingStep) String() string {
 func (*DecidingStep) ProtoMessage() {}
 
 func (x *DecidingStep) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7797,7 +7981,7 @@ func (x *DecidingStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidingStep.ProtoReflect.Descriptor instead.
 func (*DecidingStep) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{77}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *DecidingStep) GetPosition() uint64 {
@@ -7886,7 +8070,7 @@ type GetEscrowRequest struct {
 
 func (x *GetEscrowRequest) Reset() {
 	*x = GetEscrowRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7898,7 +8082,7 @@ func (x *GetEscrowRequest) String() string {
 func (*GetEscrowRequest) ProtoMessage() {}
 
 func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7911,7 +8095,7 @@ func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowRequest.ProtoReflect.Descriptor instead.
 func (*GetEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{78}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *GetEscrowRequest) GetAtLeast() *Position {
@@ -7936,7 +8120,7 @@ type GetEscrowResponse struct {
 
 func (x *GetEscrowResponse) Reset() {
 	*x = GetEscrowResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7948,7 +8132,7 @@ func (x *GetEscrowResponse) String() string {
 func (*GetEscrowResponse) ProtoMessage() {}
 
 func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7961,7 +8145,7 @@ func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowResponse.ProtoReflect.Descriptor instead.
 func (*GetEscrowResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{79}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *GetEscrowResponse) GetPosition() *Position {
@@ -8019,7 +8203,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8031,7 +8215,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8044,7 +8228,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{80}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Escrow) GetAsset() uint32 {
@@ -8087,7 +8271,7 @@ type WatchTransactionsRequest struct {
 
 func (x *WatchTransactionsRequest) Reset() {
 	*x = WatchTransactionsRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8099,7 +8283,7 @@ func (x *WatchTransactionsRequest) String() string {
 func (*WatchTransactionsRequest) ProtoMessage() {}
 
 func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8112,7 +8296,7 @@ func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{81}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *WatchTransactionsRequest) GetFrom() uint64 {
@@ -8143,7 +8327,7 @@ type WatchTransactionsResponse struct {
 
 func (x *WatchTransactionsResponse) Reset() {
 	*x = WatchTransactionsResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8155,7 +8339,7 @@ func (x *WatchTransactionsResponse) String() string {
 func (*WatchTransactionsResponse) ProtoMessage() {}
 
 func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8168,7 +8352,7 @@ func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{82}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *WatchTransactionsResponse) GetNext() uint64 {
@@ -8210,7 +8394,7 @@ type WatchOutcomesRequest struct {
 
 func (x *WatchOutcomesRequest) Reset() {
 	*x = WatchOutcomesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8222,7 +8406,7 @@ func (x *WatchOutcomesRequest) String() string {
 func (*WatchOutcomesRequest) ProtoMessage() {}
 
 func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8235,7 +8419,7 @@ func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{83}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *WatchOutcomesRequest) GetFrom() uint64 {
@@ -8283,7 +8467,7 @@ type WatchOutcomesResponse struct {
 
 func (x *WatchOutcomesResponse) Reset() {
 	*x = WatchOutcomesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8295,7 +8479,7 @@ func (x *WatchOutcomesResponse) String() string {
 func (*WatchOutcomesResponse) ProtoMessage() {}
 
 func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8308,7 +8492,7 @@ func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{84}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *WatchOutcomesResponse) GetNext() uint64 {
@@ -8414,7 +8598,7 @@ type WatchTradesRequest struct {
 
 func (x *WatchTradesRequest) Reset() {
 	*x = WatchTradesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8426,7 +8610,7 @@ func (x *WatchTradesRequest) String() string {
 func (*WatchTradesRequest) ProtoMessage() {}
 
 func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8439,7 +8623,7 @@ func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesRequest.ProtoReflect.Descriptor instead.
 func (*WatchTradesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{85}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *WatchTradesRequest) GetFrom() uint64 {
@@ -8475,7 +8659,7 @@ type WatchTradesResponse struct {
 
 func (x *WatchTradesResponse) Reset() {
 	*x = WatchTradesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8487,7 +8671,7 @@ func (x *WatchTradesResponse) String() string {
 func (*WatchTradesResponse) ProtoMessage() {}
 
 func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8500,7 +8684,7 @@ func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesResponse.ProtoReflect.Descriptor instead.
 func (*WatchTradesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{86}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *WatchTradesResponse) GetNext() uint64 {
@@ -8542,7 +8726,7 @@ type WatchOrdersRequest struct {
 
 func (x *WatchOrdersRequest) Reset() {
 	*x = WatchOrdersRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8554,7 +8738,7 @@ func (x *WatchOrdersRequest) String() string {
 func (*WatchOrdersRequest) ProtoMessage() {}
 
 func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8567,7 +8751,7 @@ func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersRequest.ProtoReflect.Descriptor instead.
 func (*WatchOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{87}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *WatchOrdersRequest) GetFrom() uint64 {
@@ -8598,7 +8782,7 @@ type WatchOrdersResponse struct {
 
 func (x *WatchOrdersResponse) Reset() {
 	*x = WatchOrdersResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8610,7 +8794,7 @@ func (x *WatchOrdersResponse) String() string {
 func (*WatchOrdersResponse) ProtoMessage() {}
 
 func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8623,7 +8807,7 @@ func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersResponse.ProtoReflect.Descriptor instead.
 func (*WatchOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{88}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *WatchOrdersResponse) GetNext() uint64 {
@@ -8664,7 +8848,7 @@ type WatchBookRequest struct {
 
 func (x *WatchBookRequest) Reset() {
 	*x = WatchBookRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8676,7 +8860,7 @@ func (x *WatchBookRequest) String() string {
 func (*WatchBookRequest) ProtoMessage() {}
 
 func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8689,7 +8873,7 @@ func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookRequest.ProtoReflect.Descriptor instead.
 func (*WatchBookRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{89}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *WatchBookRequest) GetFrom() uint64 {
@@ -8719,7 +8903,7 @@ type WatchBookResponse struct {
 
 func (x *WatchBookResponse) Reset() {
 	*x = WatchBookResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8731,7 +8915,7 @@ func (x *WatchBookResponse) String() string {
 func (*WatchBookResponse) ProtoMessage() {}
 
 func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8744,7 +8928,7 @@ func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookResponse.ProtoReflect.Descriptor instead.
 func (*WatchBookResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{90}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *WatchBookResponse) GetNext() uint64 {
@@ -8787,7 +8971,7 @@ type LevelChange struct {
 
 func (x *LevelChange) Reset() {
 	*x = LevelChange{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8799,7 +8983,7 @@ func (x *LevelChange) String() string {
 func (*LevelChange) ProtoMessage() {}
 
 func (x *LevelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8812,7 +8996,7 @@ func (x *LevelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LevelChange.ProtoReflect.Descriptor instead.
 func (*LevelChange) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{91}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *LevelChange) GetSide() OrderSide {
@@ -8844,7 +9028,7 @@ type DownloadSnapshotRequest struct {
 
 func (x *DownloadSnapshotRequest) Reset() {
 	*x = DownloadSnapshotRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8856,7 +9040,7 @@ func (x *DownloadSnapshotRequest) String() string {
 func (*DownloadSnapshotRequest) ProtoMessage() {}
 
 func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8869,7 +9053,7 @@ func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{92}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{95}
 }
 
 type DownloadSnapshotResponse struct {
@@ -8882,7 +9066,7 @@ type DownloadSnapshotResponse struct {
 
 func (x *DownloadSnapshotResponse) Reset() {
 	*x = DownloadSnapshotResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8894,7 +9078,7 @@ func (x *DownloadSnapshotResponse) String() string {
 func (*DownloadSnapshotResponse) ProtoMessage() {}
 
 func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8907,7 +9091,7 @@ func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{93}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *DownloadSnapshotResponse) GetData() []byte {
@@ -9187,7 +9371,21 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x06reason\x18\v \x01(\tR\x06reason\x12\x1a\n" +
 	"\bincoming\x18\f \x01(\bR\bincoming\x12\x16\n" +
 	"\x06filled\x18\r \x01(\x04R\x06filled\x12\x10\n" +
-	"\x03fee\x18\x0e \x01(\x04R\x03fee\"p\n" +
+	"\x03fee\x18\x0e \x01(\x04R\x03fee\"J\n" +
+	"\x16ListTradingFeesRequest\x120\n" +
+	"\bat_least\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\"\xb6\x01\n" +
+	"\x17ListTradingFeesResponse\x121\n" +
+	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
+	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x122\n" +
+	"\amarkets\x18\x03 \x03(\v2\x18.quayside.v1.TradingFeesR\amarkets\"\x99\x01\n" +
+	"\vTradingFees\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\rR\x06market\x12\x1d\n" +
+	"\n" +
+	"maker_rate\x18\x02 \x01(\rR\tmakerRate\x12\x1d\n" +
+	"\n" +
+	"taker_rate\x18\x03 \x01(\rR\ttakerRate\x12\x18\n" +
+	"\aaccount\x18\x04 \x01(\x04R\aaccount\x12\x1a\n" +
+	"\bgathered\x18\x05 \x01(\x04R\bgathered\"p\n" +
 	"\x0eGetBookRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\rR\x06market\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x14\n" +
@@ -9746,7 +9944,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\fDEFEAT_CLOCK\x10\x02\x12\x0f\n" +
 	"\vDEFEAT_RANK\x10\x03\x12\x12\n" +
 	"\x0eDEFEAT_DROPPED\x10\x04\x12\x11\n" +
-	"\rDEFEAT_PARENT\x10\x052\x97\x13\n" +
+	"\rDEFEAT_PARENT\x10\x052\xfa\x13\n" +
 	"\x0fVerifierService\x12g\n" +
 	"\x11GetVerifierStatus\x12%.quayside.v1.GetVerifierStatusRequest\x1a&.quayside.v1.GetVerifierStatusResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\bGetChain\x12\x1c.quayside.v1.GetChainRequest\x1a\x1d.quayside.v1.GetChainResponse\"\x03\x90\x02\x01\x12R\n" +
@@ -9758,7 +9956,8 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x0eListReferences\x12\".quayside.v1.ListReferencesRequest\x1a#.quayside.v1.ListReferencesResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\n" +
 	"ListOrders\x12\x1e.quayside.v1.ListOrdersRequest\x1a\x1f.quayside.v1.ListOrdersResponse\"\x03\x90\x02\x01\x12I\n" +
-	"\aGetBook\x12\x1b.quayside.v1.GetBookRequest\x1a\x1c.quayside.v1.GetBookResponse\"\x03\x90\x02\x01\x12[\n" +
+	"\aGetBook\x12\x1b.quayside.v1.GetBookRequest\x1a\x1c.quayside.v1.GetBookResponse\"\x03\x90\x02\x01\x12a\n" +
+	"\x0fListTradingFees\x12#.quayside.v1.ListTradingFeesRequest\x1a$.quayside.v1.ListTradingFeesResponse\"\x03\x90\x02\x01\x12[\n" +
 	"\rGetWithdrawal\x12!.quayside.v1.GetWithdrawalRequest\x1a\".quayside.v1.GetWithdrawalResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\fProveBalance\x12 .quayside.v1.ProveBalanceRequest\x1a!.quayside.v1.ProveBalanceResponse\"\x03\x90\x02\x01\x12^\n" +
 	"\x0eGetTransaction\x12\".quayside.v1.GetTransactionRequest\x1a#.quayside.v1.GetTransactionResponse\"\x03\x90\x02\x01\x12X\n" +
@@ -9796,7 +9995,7 @@ func file_quayside_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_quayside_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 94)
+var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 97)
 var file_quayside_v1_verifier_proto_goTypes = []any{
 	(PostedState)(0),                  // 0: quayside.v1.PostedState
 	(Verdict)(0),                      // 1: quayside.v1.Verdict
@@ -9836,70 +10035,73 @@ var file_quayside_v1_verifier_proto_goTypes = []any{
 	(*ListOrdersResponse)(nil),        // 35: quayside.v1.ListOrdersResponse
 	(*Order)(nil),                     // 36: quayside.v1.Order
 	(*OrderEvent)(nil),                // 37: quayside.v1.OrderEvent
-	(*GetBookRequest)(nil),            // 38: quayside.v1.GetBookRequest
-	(*GetBookResponse)(nil),           // 39: quayside.v1.GetBookResponse
-	(*Level)(nil),                     // 40: quayside.v1.Level
-	(*GetWithdrawalRequest)(nil),      // 41: quayside.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),     // 42: quayside.v1.GetWithdrawalResponse
-	(*Payout)(nil),                    // 43: quayside.v1.Payout
-	(*Sale)(nil),                      // 44: quayside.v1.Sale
-	(*QuoteWithdrawalRequest)(nil),    // 45: quayside.v1.QuoteWithdrawalRequest
-	(*QuoteWithdrawalResponse)(nil),   // 46: quayside.v1.QuoteWithdrawalResponse
-	(*WithdrawalQuote)(nil),           // 47: quayside.v1.WithdrawalQuote
-	(*OfferSaleRequest)(nil),          // 48: quayside.v1.OfferSaleRequest
-	(*OfferSaleResponse)(nil),         // 49: quayside.v1.OfferSaleResponse
-	(*ProviderTerms)(nil),             // 50: quayside.v1.ProviderTerms
-	(*ProviderAsset)(nil),             // 51: quayside.v1.ProviderAsset
-	(*PostTermsRequest)(nil),          // 52: quayside.v1.PostTermsRequest
-	(*PostTermsResponse)(nil),         // 53: quayside.v1.PostTermsResponse
-	(*CheckPurchaseRequest)(nil),      // 54: quayside.v1.CheckPurchaseRequest
-	(*CheckPurchaseResponse)(nil),     // 55: quayside.v1.CheckPurchaseResponse
-	(*ProviderFunds)(nil),             // 56: quayside.v1.ProviderFunds
-	(*ProveBalanceRequest)(nil),       // 57: quayside.v1.ProveBalanceRequest
-	(*ProveBalanceResponse)(nil),      // 58: quayside.v1.ProveBalanceResponse
-	(*CellProof)(nil),                 // 59: quayside.v1.CellProof
-	(*GetTransactionRequest)(nil),     // 60: quayside.v1.GetTransactionRequest
-	(*KeySequence)(nil),               // 61: quayside.v1.KeySequence
-	(*GetTransactionResponse)(nil),    // 62: quayside.v1.GetTransactionResponse
-	(*Transaction)(nil),               // 63: quayside.v1.Transaction
-	(*Operation)(nil),                 // 64: quayside.v1.Operation
-	(*Trade)(nil),                     // 65: quayside.v1.Trade
-	(*GetStatementRequest)(nil),       // 66: quayside.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),      // 67: quayside.v1.GetStatementResponse
-	(*AssetAmount)(nil),               // 68: quayside.v1.AssetAmount
-	(*StatementLine)(nil),             // 69: quayside.v1.StatementLine
-	(*ListTradesRequest)(nil),         // 70: quayside.v1.ListTradesRequest
-	(*ListTradesResponse)(nil),        // 71: quayside.v1.ListTradesResponse
-	(*ListBlocksRequest)(nil),         // 72: quayside.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),        // 73: quayside.v1.ListBlocksResponse
-	(*BlockSummary)(nil),              // 74: quayside.v1.BlockSummary
-	(*ListBatchesRequest)(nil),        // 75: quayside.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),       // 76: quayside.v1.ListBatchesResponse
-	(*Batch)(nil),                     // 77: quayside.v1.Batch
-	(*RootClaim)(nil),                 // 78: quayside.v1.RootClaim
-	(*GetDisputeRequest)(nil),         // 79: quayside.v1.GetDisputeRequest
-	(*GetDisputeResponse)(nil),        // 80: quayside.v1.GetDisputeResponse
-	(*Round)(nil),                     // 81: quayside.v1.Round
-	(*Rival)(nil),                     // 82: quayside.v1.Rival
-	(*Duel)(nil),                      // 83: quayside.v1.Duel
-	(*Narrowing)(nil),                 // 84: quayside.v1.Narrowing
-	(*DecidingStep)(nil),              // 85: quayside.v1.DecidingStep
-	(*GetEscrowRequest)(nil),          // 86: quayside.v1.GetEscrowRequest
-	(*GetEscrowResponse)(nil),         // 87: quayside.v1.GetEscrowResponse
-	(*Escrow)(nil),                    // 88: quayside.v1.Escrow
-	(*WatchTransactionsRequest)(nil),  // 89: quayside.v1.WatchTransactionsRequest
-	(*WatchTransactionsResponse)(nil), // 90: quayside.v1.WatchTransactionsResponse
-	(*WatchOutcomesRequest)(nil),      // 91: quayside.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil),     // 92: quayside.v1.WatchOutcomesResponse
-	(*WatchTradesRequest)(nil),        // 93: quayside.v1.WatchTradesRequest
-	(*WatchTradesResponse)(nil),       // 94: quayside.v1.WatchTradesResponse
-	(*WatchOrdersRequest)(nil),        // 95: quayside.v1.WatchOrdersRequest
-	(*WatchOrdersResponse)(nil),       // 96: quayside.v1.WatchOrdersResponse
-	(*WatchBookRequest)(nil),          // 97: quayside.v1.WatchBookRequest
-	(*WatchBookResponse)(nil),         // 98: quayside.v1.WatchBookResponse
-	(*LevelChange)(nil),               // 99: quayside.v1.LevelChange
-	(*DownloadSnapshotRequest)(nil),   // 100: quayside.v1.DownloadSnapshotRequest
-	(*DownloadSnapshotResponse)(nil),  // 101: quayside.v1.DownloadSnapshotResponse
+	(*ListTradingFeesRequest)(nil),    // 38: quayside.v1.ListTradingFeesRequest
+	(*ListTradingFeesResponse)(nil),   // 39: quayside.v1.ListTradingFeesResponse
+	(*TradingFees)(nil),               // 40: quayside.v1.TradingFees
+	(*GetBookRequest)(nil),            // 41: quayside.v1.GetBookRequest
+	(*GetBookResponse)(nil),           // 42: quayside.v1.GetBookResponse
+	(*Level)(nil),                     // 43: quayside.v1.Level
+	(*GetWithdrawalRequest)(nil),      // 44: quayside.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),     // 45: quayside.v1.GetWithdrawalResponse
+	(*Payout)(nil),                    // 46: quayside.v1.Payout
+	(*Sale)(nil),                      // 47: quayside.v1.Sale
+	(*QuoteWithdrawalRequest)(nil),    // 48: quayside.v1.QuoteWithdrawalRequest
+	(*QuoteWithdrawalResponse)(nil),   // 49: quayside.v1.QuoteWithdrawalResponse
+	(*WithdrawalQuote)(nil),           // 50: quayside.v1.WithdrawalQuote
+	(*OfferSaleRequest)(nil),          // 51: quayside.v1.OfferSaleRequest
+	(*OfferSaleResponse)(nil),         // 52: quayside.v1.OfferSaleResponse
+	(*ProviderTerms)(nil),             // 53: quayside.v1.ProviderTerms
+	(*ProviderAsset)(nil),             // 54: quayside.v1.ProviderAsset
+	(*PostTermsRequest)(nil),          // 55: quayside.v1.PostTermsRequest
+	(*PostTermsResponse)(nil),         // 56: quayside.v1.PostTermsResponse
+	(*CheckPurchaseRequest)(nil),      // 57: quayside.v1.CheckPurchaseRequest
+	(*CheckPurchaseResponse)(nil),     // 58: quayside.v1.CheckPurchaseResponse
+	(*ProviderFunds)(nil),             // 59: quayside.v1.ProviderFunds
+	(*ProveBalanceRequest)(nil),       // 60: quayside.v1.ProveBalanceRequest
+	(*ProveBalanceResponse)(nil),      // 61: quayside.v1.ProveBalanceResponse
+	(*CellProof)(nil),                 // 62: quayside.v1.CellProof
+	(*GetTransactionRequest)(nil),     // 63: quayside.v1.GetTransactionRequest
+	(*KeySequence)(nil),               // 64: quayside.v1.KeySequence
+	(*GetTransactionResponse)(nil),    // 65: quayside.v1.GetTransactionResponse
+	(*Transaction)(nil),               // 66: quayside.v1.Transaction
+	(*Operation)(nil),                 // 67: quayside.v1.Operation
+	(*Trade)(nil),                     // 68: quayside.v1.Trade
+	(*GetStatementRequest)(nil),       // 69: quayside.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),      // 70: quayside.v1.GetStatementResponse
+	(*AssetAmount)(nil),               // 71: quayside.v1.AssetAmount
+	(*StatementLine)(nil),             // 72: quayside.v1.StatementLine
+	(*ListTradesRequest)(nil),         // 73: quayside.v1.ListTradesRequest
+	(*ListTradesResponse)(nil),        // 74: quayside.v1.ListTradesResponse
+	(*ListBlocksRequest)(nil),         // 75: quayside.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),        // 76: quayside.v1.ListBlocksResponse
+	(*BlockSummary)(nil),              // 77: quayside.v1.BlockSummary
+	(*ListBatchesRequest)(nil),        // 78: quayside.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),       // 79: quayside.v1.ListBatchesResponse
+	(*Batch)(nil),                     // 80: quayside.v1.Batch
+	(*RootClaim)(nil),                 // 81: quayside.v1.RootClaim
+	(*GetDisputeRequest)(nil),         // 82: quayside.v1.GetDisputeRequest
+	(*GetDisputeResponse)(nil),        // 83: quayside.v1.GetDisputeResponse
+	(*Round)(nil),                     // 84: quayside.v1.Round
+	(*Rival)(nil),                     // 85: quayside.v1.Rival
+	(*Duel)(nil),                      // 86: quayside.v1.Duel
+	(*Narrowing)(nil),                 // 87: quayside.v1.Narrowing
+	(*DecidingStep)(nil),              // 88: quayside.v1.DecidingStep
+	(*GetEscrowRequest)(nil),          // 89: quayside.v1.GetEscrowRequest
+	(*GetEscrowResponse)(nil),         // 90: quayside.v1.GetEscrowResponse
+	(*Escrow)(nil),                    // 91: quayside.v1.Escrow
+	(*WatchTransactionsRequest)(nil),  // 92: quayside.v1.WatchTransactionsRequest
+	(*WatchTransactionsResponse)(nil), // 93: quayside.v1.WatchTransactionsResponse
+	(*WatchOutcomesRequest)(nil),      // 94: quayside.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),     // 95: quayside.v1.WatchOutcomesResponse
+	(*WatchTradesRequest)(nil),        // 96: quayside.v1.WatchTradesRequest
+	(*WatchTradesResponse)(nil),       // 97: quayside.v1.WatchTradesResponse
+	(*WatchOrdersRequest)(nil),        // 98: quayside.v1.WatchOrdersRequest
+	(*WatchOrdersResponse)(nil),       // 99: quayside.v1.WatchOrdersResponse
+	(*WatchBookRequest)(nil),          // 100: quayside.v1.WatchBookRequest
+	(*WatchBookResponse)(nil),         // 101: quayside.v1.WatchBookResponse
+	(*LevelChange)(nil),               // 102: quayside.v1.LevelChange
+	(*DownloadSnapshotRequest)(nil),   // 103: quayside.v1.DownloadSnapshotRequest
+	(*DownloadSnapshotResponse)(nil),  // 104: quayside.v1.DownloadSnapshotResponse
 }
 var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	8,   // 0: quayside.v1.HistoryRange.from:type_name -> quayside.v1.Position
@@ -9941,159 +10143,165 @@ var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	36,  // 36: quayside.v1.ListOrdersResponse.orders:type_name -> quayside.v1.Order
 	2,   // 37: quayside.v1.Order.side:type_name -> quayside.v1.OrderSide
 	2,   // 38: quayside.v1.OrderEvent.side:type_name -> quayside.v1.OrderSide
-	8,   // 39: quayside.v1.GetBookRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 40: quayside.v1.GetBookResponse.position:type_name -> quayside.v1.Position
-	10,  // 41: quayside.v1.GetBookResponse.freshness:type_name -> quayside.v1.Freshness
-	40,  // 42: quayside.v1.GetBookResponse.bids:type_name -> quayside.v1.Level
-	40,  // 43: quayside.v1.GetBookResponse.asks:type_name -> quayside.v1.Level
-	8,   // 44: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 45: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
-	10,  // 46: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
-	43,  // 47: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
-	0,   // 48: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
-	14,  // 49: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
-	44,  // 50: quayside.v1.GetWithdrawalResponse.sale:type_name -> quayside.v1.Sale
-	8,   // 51: quayside.v1.QuoteWithdrawalRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 52: quayside.v1.QuoteWithdrawalResponse.position:type_name -> quayside.v1.Position
-	10,  // 53: quayside.v1.QuoteWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
-	47,  // 54: quayside.v1.QuoteWithdrawalResponse.quotes:type_name -> quayside.v1.WithdrawalQuote
-	8,   // 55: quayside.v1.OfferSaleRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 56: quayside.v1.OfferSaleResponse.position:type_name -> quayside.v1.Position
-	10,  // 57: quayside.v1.OfferSaleResponse.freshness:type_name -> quayside.v1.Freshness
-	44,  // 58: quayside.v1.OfferSaleResponse.sale:type_name -> quayside.v1.Sale
-	51,  // 59: quayside.v1.ProviderTerms.assets:type_name -> quayside.v1.ProviderAsset
-	43,  // 60: quayside.v1.CheckPurchaseResponse.withdrawals:type_name -> quayside.v1.Payout
-	56,  // 61: quayside.v1.CheckPurchaseResponse.funds:type_name -> quayside.v1.ProviderFunds
-	8,   // 62: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 63: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
-	10,  // 64: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
-	21,  // 65: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
-	59,  // 66: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
-	59,  // 67: quayside.v1.ProveBalanceResponse.listed_cells:type_name -> quayside.v1.CellProof
-	61,  // 68: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
-	8,   // 69: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 70: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
-	10,  // 71: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
-	63,  // 72: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
-	0,   // 73: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
-	4,   // 74: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
-	5,   // 75: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
-	64,  // 76: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
-	2,   // 77: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
-	65,  // 78: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
-	37,  // 79: quayside.v1.Operation.order_events:type_name -> quayside.v1.OrderEvent
-	43,  // 80: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
-	2,   // 81: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
-	8,   // 82: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 83: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
-	10,  // 84: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
-	68,  // 85: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
-	68,  // 86: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
-	69,  // 87: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
-	8,   // 88: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 89: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
-	10,  // 90: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	65,  // 91: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
-	8,   // 92: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 93: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
-	10,  // 94: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
-	74,  // 95: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
-	8,   // 96: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 97: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
-	10,  // 98: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
-	77,  // 99: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
-	0,   // 100: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
-	78,  // 101: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
-	14,  // 102: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
-	1,   // 103: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
-	6,   // 104: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
-	8,   // 105: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 106: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
-	10,  // 107: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
-	77,  // 108: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
-	82,  // 109: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
-	83,  // 110: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
-	81,  // 111: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
-	1,   // 112: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
-	7,   // 113: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
-	84,  // 114: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
-	7,   // 115: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
-	85,  // 116: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
-	8,   // 117: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 118: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
-	10,  // 119: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
-	88,  // 120: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
-	10,  // 121: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
-	63,  // 122: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
-	10,  // 123: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
-	10,  // 124: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	65,  // 125: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
-	10,  // 126: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
-	37,  // 127: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
-	10,  // 128: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
-	99,  // 129: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
-	2,   // 130: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
-	11,  // 131: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
-	15,  // 132: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
-	19,  // 133: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
-	24,  // 134: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
-	26,  // 135: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
-	28,  // 136: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
-	31,  // 137: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
-	34,  // 138: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
-	38,  // 139: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
-	41,  // 140: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
-	57,  // 141: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
-	60,  // 142: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
-	66,  // 143: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
-	70,  // 144: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
-	45,  // 145: quayside.v1.VerifierService.QuoteWithdrawal:input_type -> quayside.v1.QuoteWithdrawalRequest
-	48,  // 146: quayside.v1.VerifierService.OfferSale:input_type -> quayside.v1.OfferSaleRequest
-	52,  // 147: quayside.v1.VerifierService.PostTerms:input_type -> quayside.v1.PostTermsRequest
-	54,  // 148: quayside.v1.VerifierService.CheckPurchase:input_type -> quayside.v1.CheckPurchaseRequest
-	72,  // 149: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
-	75,  // 150: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
-	79,  // 151: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
-	86,  // 152: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
-	89,  // 153: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
-	91,  // 154: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
-	93,  // 155: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
-	95,  // 156: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
-	97,  // 157: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
-	100, // 158: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
-	12,  // 159: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
-	16,  // 160: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
-	20,  // 161: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
-	25,  // 162: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
-	27,  // 163: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
-	29,  // 164: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
-	32,  // 165: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
-	35,  // 166: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
-	39,  // 167: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
-	42,  // 168: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
-	58,  // 169: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
-	62,  // 170: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
-	67,  // 171: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
-	71,  // 172: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
-	46,  // 173: quayside.v1.VerifierService.QuoteWithdrawal:output_type -> quayside.v1.QuoteWithdrawalResponse
-	49,  // 174: quayside.v1.VerifierService.OfferSale:output_type -> quayside.v1.OfferSaleResponse
-	53,  // 175: quayside.v1.VerifierService.PostTerms:output_type -> quayside.v1.PostTermsResponse
-	55,  // 176: quayside.v1.VerifierService.CheckPurchase:output_type -> quayside.v1.CheckPurchaseResponse
-	73,  // 177: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
-	76,  // 178: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
-	80,  // 179: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
-	87,  // 180: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
-	90,  // 181: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
-	92,  // 182: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
-	94,  // 183: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
-	96,  // 184: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
-	98,  // 185: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
-	101, // 186: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
-	159, // [159:187] is the sub-list for method output_type
-	131, // [131:159] is the sub-list for method input_type
-	131, // [131:131] is the sub-list for extension type_name
-	131, // [131:131] is the sub-list for extension extendee
-	0,   // [0:131] is the sub-list for field type_name
+	8,   // 39: quayside.v1.ListTradingFeesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 40: quayside.v1.ListTradingFeesResponse.position:type_name -> quayside.v1.Position
+	10,  // 41: quayside.v1.ListTradingFeesResponse.freshness:type_name -> quayside.v1.Freshness
+	40,  // 42: quayside.v1.ListTradingFeesResponse.markets:type_name -> quayside.v1.TradingFees
+	8,   // 43: quayside.v1.GetBookRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 44: quayside.v1.GetBookResponse.position:type_name -> quayside.v1.Position
+	10,  // 45: quayside.v1.GetBookResponse.freshness:type_name -> quayside.v1.Freshness
+	43,  // 46: quayside.v1.GetBookResponse.bids:type_name -> quayside.v1.Level
+	43,  // 47: quayside.v1.GetBookResponse.asks:type_name -> quayside.v1.Level
+	8,   // 48: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 49: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
+	10,  // 50: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
+	46,  // 51: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
+	0,   // 52: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
+	14,  // 53: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
+	47,  // 54: quayside.v1.GetWithdrawalResponse.sale:type_name -> quayside.v1.Sale
+	8,   // 55: quayside.v1.QuoteWithdrawalRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 56: quayside.v1.QuoteWithdrawalResponse.position:type_name -> quayside.v1.Position
+	10,  // 57: quayside.v1.QuoteWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
+	50,  // 58: quayside.v1.QuoteWithdrawalResponse.quotes:type_name -> quayside.v1.WithdrawalQuote
+	8,   // 59: quayside.v1.OfferSaleRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 60: quayside.v1.OfferSaleResponse.position:type_name -> quayside.v1.Position
+	10,  // 61: quayside.v1.OfferSaleResponse.freshness:type_name -> quayside.v1.Freshness
+	47,  // 62: quayside.v1.OfferSaleResponse.sale:type_name -> quayside.v1.Sale
+	54,  // 63: quayside.v1.ProviderTerms.assets:type_name -> quayside.v1.ProviderAsset
+	46,  // 64: quayside.v1.CheckPurchaseResponse.withdrawals:type_name -> quayside.v1.Payout
+	59,  // 65: quayside.v1.CheckPurchaseResponse.funds:type_name -> quayside.v1.ProviderFunds
+	8,   // 66: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 67: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
+	10,  // 68: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
+	21,  // 69: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
+	62,  // 70: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
+	62,  // 71: quayside.v1.ProveBalanceResponse.listed_cells:type_name -> quayside.v1.CellProof
+	64,  // 72: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
+	8,   // 73: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 74: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
+	10,  // 75: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
+	66,  // 76: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
+	0,   // 77: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
+	4,   // 78: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
+	5,   // 79: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
+	67,  // 80: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
+	2,   // 81: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
+	68,  // 82: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
+	37,  // 83: quayside.v1.Operation.order_events:type_name -> quayside.v1.OrderEvent
+	46,  // 84: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
+	2,   // 85: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
+	8,   // 86: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 87: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
+	10,  // 88: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
+	71,  // 89: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
+	71,  // 90: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
+	72,  // 91: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
+	8,   // 92: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 93: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
+	10,  // 94: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	68,  // 95: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
+	8,   // 96: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 97: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
+	10,  // 98: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
+	77,  // 99: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
+	8,   // 100: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 101: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
+	10,  // 102: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
+	80,  // 103: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
+	0,   // 104: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
+	81,  // 105: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
+	14,  // 106: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
+	1,   // 107: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
+	6,   // 108: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
+	8,   // 109: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 110: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
+	10,  // 111: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
+	80,  // 112: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
+	85,  // 113: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
+	86,  // 114: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
+	84,  // 115: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
+	1,   // 116: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
+	7,   // 117: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
+	87,  // 118: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
+	7,   // 119: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
+	88,  // 120: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
+	8,   // 121: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 122: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
+	10,  // 123: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
+	91,  // 124: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
+	10,  // 125: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
+	66,  // 126: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
+	10,  // 127: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
+	10,  // 128: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	68,  // 129: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
+	10,  // 130: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
+	37,  // 131: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
+	10,  // 132: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
+	102, // 133: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
+	2,   // 134: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
+	11,  // 135: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
+	15,  // 136: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
+	19,  // 137: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
+	24,  // 138: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
+	26,  // 139: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
+	28,  // 140: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
+	31,  // 141: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
+	34,  // 142: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
+	41,  // 143: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
+	38,  // 144: quayside.v1.VerifierService.ListTradingFees:input_type -> quayside.v1.ListTradingFeesRequest
+	44,  // 145: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
+	60,  // 146: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
+	63,  // 147: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
+	69,  // 148: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
+	73,  // 149: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
+	48,  // 150: quayside.v1.VerifierService.QuoteWithdrawal:input_type -> quayside.v1.QuoteWithdrawalRequest
+	51,  // 151: quayside.v1.VerifierService.OfferSale:input_type -> quayside.v1.OfferSaleRequest
+	55,  // 152: quayside.v1.VerifierService.PostTerms:input_type -> quayside.v1.PostTermsRequest
+	57,  // 153: quayside.v1.VerifierService.CheckPurchase:input_type -> quayside.v1.CheckPurchaseRequest
+	75,  // 154: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
+	78,  // 155: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
+	82,  // 156: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
+	89,  // 157: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
+	92,  // 158: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
+	94,  // 159: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
+	96,  // 160: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
+	98,  // 161: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
+	100, // 162: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
+	103, // 163: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
+	12,  // 164: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
+	16,  // 165: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
+	20,  // 166: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
+	25,  // 167: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
+	27,  // 168: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
+	29,  // 169: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
+	32,  // 170: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
+	35,  // 171: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
+	42,  // 172: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
+	39,  // 173: quayside.v1.VerifierService.ListTradingFees:output_type -> quayside.v1.ListTradingFeesResponse
+	45,  // 174: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
+	61,  // 175: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
+	65,  // 176: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
+	70,  // 177: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
+	74,  // 178: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
+	49,  // 179: quayside.v1.VerifierService.QuoteWithdrawal:output_type -> quayside.v1.QuoteWithdrawalResponse
+	52,  // 180: quayside.v1.VerifierService.OfferSale:output_type -> quayside.v1.OfferSaleResponse
+	56,  // 181: quayside.v1.VerifierService.PostTerms:output_type -> quayside.v1.PostTermsResponse
+	58,  // 182: quayside.v1.VerifierService.CheckPurchase:output_type -> quayside.v1.CheckPurchaseResponse
+	76,  // 183: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
+	79,  // 184: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
+	83,  // 185: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
+	90,  // 186: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
+	93,  // 187: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
+	95,  // 188: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
+	97,  // 189: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
+	99,  // 190: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
+	101, // 191: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
+	104, // 192: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
+	164, // [164:193] is the sub-list for method output_type
+	135, // [135:164] is the sub-list for method input_type
+	135, // [135:135] is the sub-list for extension type_name
+	135, // [135:135] is the sub-list for extension extendee
+	0,   // [0:135] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_verifier_proto_init() }
@@ -10103,29 +10311,29 @@ func file_quayside_v1_verifier_proto_init() {
 	}
 	file_quayside_v1_verifier_proto_msgTypes[11].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[26].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[52].OneofWrappers = []any{
+	file_quayside_v1_verifier_proto_msgTypes[55].OneofWrappers = []any{
 		(*GetTransactionRequest_Id)(nil),
 		(*GetTransactionRequest_KeySequence)(nil),
 		(*GetTransactionRequest_Number)(nil),
 		(*GetTransactionRequest_Deposit)(nil),
 	}
-	file_quayside_v1_verifier_proto_msgTypes[56].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[58].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[59].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[61].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[71].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[77].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[81].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[83].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[85].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[87].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[89].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[64].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[74].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[80].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[84].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[86].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[88].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[90].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[92].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quayside_v1_verifier_proto_rawDesc), len(file_quayside_v1_verifier_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   94,
+			NumMessages:   97,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,3 +32,8 @@ func (c *Client) Fees(ctx context.Context) (Fees, error) {
 		Crowd:      cmp.Or(chain.GetCrowdFee(), uint64(c.genesis.Room.CrowdFee)), DepositToKey: chain.GetDepositToKeyFee(),
 	}, err
 }
+
+// TradingFees returns the rates of the markets that have any.
+func (c *Client) TradingFees(ctx context.Context) (*api.ListTradingFeesResponse, error) {
+	return read(ctx, c, verifier.ListTradingFees, &api.ListTradingFeesRequest{AtLeast: c.atLeast()})
+}

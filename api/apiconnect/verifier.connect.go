@@ -58,6 +58,9 @@ const (
 	VerifierServiceListOrdersProcedure = "/quayside.v1.VerifierService/ListOrders"
 	// VerifierServiceGetBookProcedure is the fully-qualified name of the VerifierService's GetBook RPC.
 	VerifierServiceGetBookProcedure = "/quayside.v1.VerifierService/GetBook"
+	// VerifierServiceListTradingFeesProcedure is the fully-qualified name of the VerifierService's
+	// ListTradingFees RPC.
+	VerifierServiceListTradingFeesProcedure = "/quayside.v1.VerifierService/ListTradingFees"
 	// VerifierServiceGetWithdrawalProcedure is the fully-qualified name of the VerifierService's
 	// GetWithdrawal RPC.
 	VerifierServiceGetWithdrawalProcedure = "/quayside.v1.VerifierService/GetWithdrawal"
@@ -140,6 +143,8 @@ type VerifierServiceClient interface {
 	ListOrders(context.Context, *api.ListOrdersRequest) (*api.ListOrdersResponse, error)
 	// A market's best price levels.
 	GetBook(context.Context, *api.GetBookRequest) (*api.GetBookResponse, error)
+	// The markets' trading fees.
+	ListTradingFees(context.Context, *api.ListTradingFeesRequest) (*api.ListTradingFeesResponse, error)
 	// A withdrawal's state.
 	GetWithdrawal(context.Context, *api.GetWithdrawalRequest) (*api.GetWithdrawalResponse, error)
 	// A Merkle proof of a balance against the last final root.
@@ -255,6 +260,13 @@ func NewVerifierServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+VerifierServiceGetBookProcedure,
 			connect.WithSchema(verifierServiceMethods.ByName("GetBook")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listTradingFees: connect.NewClient[api.ListTradingFeesRequest, api.ListTradingFeesResponse](
+			httpClient,
+			baseURL+VerifierServiceListTradingFeesProcedure,
+			connect.WithSchema(verifierServiceMethods.ByName("ListTradingFees")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -397,6 +409,7 @@ type verifierServiceClient struct {
 	listReferences    *connect.Client[api.ListReferencesRequest, api.ListReferencesResponse]
 	listOrders        *connect.Client[api.ListOrdersRequest, api.ListOrdersResponse]
 	getBook           *connect.Client[api.GetBookRequest, api.GetBookResponse]
+	listTradingFees   *connect.Client[api.ListTradingFeesRequest, api.ListTradingFeesResponse]
 	getWithdrawal     *connect.Client[api.GetWithdrawalRequest, api.GetWithdrawalResponse]
 	proveBalance      *connect.Client[api.ProveBalanceRequest, api.ProveBalanceResponse]
 	getTransaction    *connect.Client[api.GetTransactionRequest, api.GetTransactionResponse]
@@ -493,6 +506,15 @@ func (c *verifierServiceClient) ListOrders(ctx context.Context, req *api.ListOrd
 // GetBook calls quayside.v1.VerifierService.GetBook.
 func (c *verifierServiceClient) GetBook(ctx context.Context, req *api.GetBookRequest) (*api.GetBookResponse, error) {
 	response, err := c.getBook.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListTradingFees calls quayside.v1.VerifierService.ListTradingFees.
+func (c *verifierServiceClient) ListTradingFees(ctx context.Context, req *api.ListTradingFeesRequest) (*api.ListTradingFeesResponse, error) {
+	response, err := c.listTradingFees.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -669,6 +691,8 @@ type VerifierServiceHandler interface {
 	ListOrders(context.Context, *api.ListOrdersRequest) (*api.ListOrdersResponse, error)
 	// A market's best price levels.
 	GetBook(context.Context, *api.GetBookRequest) (*api.GetBookResponse, error)
+	// The markets' trading fees.
+	ListTradingFees(context.Context, *api.ListTradingFeesRequest) (*api.ListTradingFeesResponse, error)
 	// A withdrawal's state.
 	GetWithdrawal(context.Context, *api.GetWithdrawalRequest) (*api.GetWithdrawalResponse, error)
 	// A Merkle proof of a balance against the last final root.
@@ -780,6 +804,13 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 		VerifierServiceGetBookProcedure,
 		svc.GetBook,
 		connect.WithSchema(verifierServiceMethods.ByName("GetBook")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	verifierServiceListTradingFeesHandler := connect.NewUnaryHandlerSimple(
+		VerifierServiceListTradingFeesProcedure,
+		svc.ListTradingFees,
+		connect.WithSchema(verifierServiceMethods.ByName("ListTradingFees")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -928,6 +959,8 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 			verifierServiceListOrdersHandler.ServeHTTP(w, r)
 		case VerifierServiceGetBookProcedure:
 			verifierServiceGetBookHandler.ServeHTTP(w, r)
+		case VerifierServiceListTradingFeesProcedure:
+			verifierServiceListTradingFeesHandler.ServeHTTP(w, r)
 		case VerifierServiceGetWithdrawalProcedure:
 			verifierServiceGetWithdrawalHandler.ServeHTTP(w, r)
 		case VerifierServiceProveBalanceProcedure:
@@ -1009,6 +1042,10 @@ func (UnimplementedVerifierServiceHandler) ListOrders(context.Context, *api.List
 
 func (UnimplementedVerifierServiceHandler) GetBook(context.Context, *api.GetBookRequest) (*api.GetBookResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.GetBook is not implemented"))
+}
+
+func (UnimplementedVerifierServiceHandler) ListTradingFees(context.Context, *api.ListTradingFeesRequest) (*api.ListTradingFeesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.ListTradingFees is not implemented"))
 }
 
 func (UnimplementedVerifierServiceHandler) GetWithdrawal(context.Context, *api.GetWithdrawalRequest) (*api.GetWithdrawalResponse, error) {

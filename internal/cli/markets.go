@@ -7,8 +7,11 @@ import (
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect"
+
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
@@ -26,25 +29,34 @@ func (m marketsCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
+		trading, err := c.TradingFees(ctx)
+		if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented { // an earlier release's chain has none
+			return err
+		}
+		const percent = frame.FeeScale / 100
+		rates := map[int]string{}
+		for _, m := range trading.GetMarkets() {
+			rates[int(m.Market)] = fmt.Sprintf("; makers pay %g%% and takers %g%%", float64(m.MakerRate)/percent, float64(m.TakerRate)/percent)
+		}
 		lines := []string{"Assets:"}
 		for i, asset := range listed.Assets {
 			lines = append(lines, fmt.Sprintf("  %-12s in steps of %s", asset.Symbol, c.FormatAmount(uint16(i), 1)))
 		}
 		lines = append(lines, "Markets:")
 		for i, market := range listed.Markets {
-			lines = append(lines, fmt.Sprintf("  %-12s lots of %s, prices in steps of %s", market.Name, c.FormatLots(uint16(i), 1), c.FormatPrice(uint16(i), 1)))
+			lines = append(lines, fmt.Sprintf("  %-12s lots of %s, prices in steps of %s", market.Name, c.FormatLots(uint16(i), 1), c.FormatPrice(uint16(i), 1))+rates[i])
 			if market.Status != client.MarketOpen {
 				lines[len(lines)-1] += "; " + market.Status.String()
 			}
 		}
 		fee := func(units uint64) string { return c.FormatAmount(genesis.BondAsset, units) }
 		lines = append(lines, "Fees:",
-			fmt.Sprintf("  in the exchange: %s to withdraw, %s to add a key, %s to open an account; transfers and trades are free",
+			fmt.Sprintf("  in the exchange: %s to withdraw, %s to add a key, %s to open an account; transfers are free, and so are trades unless their market says otherwise",
 				fee(fees.Withdrawal), fee(fees.AddKey), fee(fees.OpenAccount)),
 			fmt.Sprintf("  when room is short: %s to rest an order in a market that is over half full, and rising fees for keys and references", fee(fees.Crowd)),
 			fmt.Sprintf("  on the ledger: %s to send, %s to deposit or to force a transaction, and %s more if a deposit opens an account",
 				fee(fees.Ledger), fee(fees.Ledger+fees.InboxItem), fee(fees.DepositToKey)))
-		return out.Result(map[string]any{"chain_id": c.Genesis().ID(), "assets": listed.Assets, "markets": listed.Markets, "fees": fees}, "%s", strings.Join(lines, "\n"))
+		return out.Result(map[string]any{"chain_id": c.Genesis().ID(), "assets": listed.Assets, "markets": listed.Markets, "fees": fees, "trading_fees": append([]*api.TradingFees{}, trading.GetMarkets()...)}, "%s", strings.Join(lines, "\n"))
 	})
 }
 

@@ -375,6 +375,12 @@ export class Reader {
     return this.#read(options, (node, atLeast, call) => node.listBlocks({ ...request, atLeast }, call));
   }
 
+  /** The maker's and the taker's rates, in the markets that have any. */
+  async tradingFees(options?: CallOptions) {
+    checkCall(options);
+    return this.#read(options, (node, atLeast, call) => node.listTradingFees({ atLeast }, call));
+  }
+
   /** Each asset's escrow, deposits and payouts. */
   async escrow(options?: CallOptions) {
     checkCall(options);
