@@ -186,7 +186,7 @@ func roomForLists(spec connect.Spec) []connect.HandlerOption {
 	switch spec.Procedure {
 	case apiconnect.VerifierServiceFindReferencesProcedure, apiconnect.VerifierServiceFindKeysProcedure:
 		return []connect.HandlerOption{connect.WithReadMaxBytes(maxLookupBytes)}
-	case apiconnect.VerifierServicePostTermsProcedure:
+	case apiconnect.VerifierServicePostTermsProcedure, apiconnect.VerifierServiceCheckPurchaseProcedure:
 		return []connect.HandlerOption{connect.WithReadMaxBytes(maxProviderBytes)}
 	}
 	return nil
