@@ -1,7 +1,8 @@
 package state
 
 // spareEdits is how many buffers a writer has back to use again. At full speed they would be most of the garbage.
-const spareEdits = 16
+// Past the first spareLargeEdits it keeps only those of up to frameCells, which are from single frames.
+const spareEdits, spareLargeEdits, frameCells = 192, 16, 1 << 14
 
 // edits is the cells that one writer has kept between two cuts.
 type edits struct {
@@ -43,7 +44,9 @@ func (e *edits) reset() {
 }
 
 func (e *edits) release() {
-	e.reset()
+	if e.reset(); cap(e.cells) > frameCells && len(e.home) >= spareLargeEdits {
+		return
+	}
 	select {
 	case e.home <- e:
 	default:

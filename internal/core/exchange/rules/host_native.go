@@ -27,7 +27,7 @@ func (*Host) BeginTx(int) {}
 
 // Apply is [Execute] for a frame that has been decoded with the same verdict.
 func (h *Host) Apply(f *decoded.Frame, p *frame.Placed, authentic bool) {
-	h.scratch.Frame = f
+	h.scratch.Frame, h.scout.height = f, p.Height
 	Execute(h, &h.scratch, p, authentic)
 }
 

@@ -14,9 +14,9 @@ type scout struct {
 	wanted         [fetchGroup]*state.Cell
 	count          uint
 	searches, next []search
-	// branches bounds the searches that cancel-alls spread into, by the work that could follow them.
+	// branches bounds the searches that a frame's cancel-alls spread into, by the work that could follow them.
 	branches int
-	work     uint32 // of the frame, that its operations so far may have left
+	height   uint64 // of the frame
 	assets   uint16 // the founding ones
 
 	makersLeft   [frame.MaxMarkets][2]uint8 // fills until a side's makers are fetched again
@@ -47,6 +47,8 @@ const (
 	toAll                  // every order of an account
 	toQueue                // the end of the queue at a price
 	toLeaf                 // a key, and no further
+	toFirst                // the lowest key below a fork
+	toStakes               // a market, on the way to the balances that the account in the key trades there
 	toMakers               // as many orders of a queue as the key says, and all that their fills write
 	toPurse                // an account, on the way to its balances of the two assets in the key
 	toWallet               // the table of its other balances
@@ -98,7 +100,7 @@ func (h *Host) finishScouting() {
 				h.follow(as[fork](at.at)[(at.root-1)&15], at.goal, at.market, at.key)
 			} else if !at.link.isFork() {
 				h.advance(at)
-			} else if next := as[fork](at.at)[at.link.digit(at.key)]; next == 0 || at.goal == toAll {
+			} else if next := as[fork](at.at)[at.link.digit(at.key)]; next == 0 || at.goal == toAll || at.goal == toFirst {
 				h.advanceAtFork(at, next)
 			} else { // most steps are these, so they make few calls
 				c := h.Peek(next.ref().in(h.partOf(at.market)))
@@ -210,6 +212,9 @@ func (h *Host) advance(s *search) {
 		h.scoutStakes(s.market, order.account())
 		h.fetch(sweepIndex(order.account()))
 		h.fetchGrant(s.market, order)
+	case toStakes:
+		m := as[marketCell](s.at)
+		h.scoutBalances(s.key, m.base(), m.quote())
 	case toPurse:
 		if owner := as[accountCell](s.at); owner.keepsInWallet(uint16(s.key>>16)) || owner.keepsInWallet(uint16(s.key)) {
 			h.search(owner.wallet.in(walletRegion), toWallet, 0, s.key)
@@ -251,8 +256,8 @@ func (h *Host) advanceAtFork(s *search, next link) {
 				h.follow(l, toAll, s.market, s.key)
 			}
 		}
-	case next == 0 && (s.goal == toName || s.goal == toQueue):
-		h.follow(f.first(), s.goal, s.market, s.key) // an insertion needs some key from below
+	case s.goal == toFirst, next == 0 && (s.goal == toName || s.goal == toQueue):
+		h.follow(f.first(), toFirst, s.market, s.key) // an insertion needs some key from below
 	default:
 		h.follow(next, s.goal, s.market, s.key)
 	}
@@ -276,7 +281,12 @@ func (h *Host) advanceAtOwner(s *search, present uint32) {
 
 // scoutStakes starts the searches for both of an account's balances that a market trades.
 func (h *Host) scoutStakes(market uint16, account uint32) {
-	m := as[marketCell](h.Peek(marketsStart + uint64(market%frame.MaxMarkets)))
+	index := marketsStart + uint64(market%frame.MaxMarkets)
+	if market >= h.founded {
+		h.search(index, toStakes, market, uint64(account))
+		return
+	}
+	m := as[marketCell](h.Peek(index))
 	h.scoutBalances(uint64(account), m.base(), m.quote())
 }
 
@@ -299,13 +309,15 @@ func (h *Host) prefetch(s *Scratch) {
 
 // scoutOnly says which transactions run next, in rising order, and with how much work.
 func (h *Host) scoutOnly(s *Scratch, txs []uint8, work uint32) {
-	s.scout, s.scouted, s.ahead, h.scout.work = h, 0, txs, work
+	s.scout, s.scouted, s.ahead = h, 0, txs
+	h.scout.branches = 2 * int(work) / CancelWork // an order, and at most one fork
 }
 
 // nextAhead returns the first operation from n on that is to run, and its transaction.
 func (s *Scratch) nextAhead(n uint32) (_ uint32, tx int, found bool) {
 	for ; len(s.ahead) > 0; s.ahead = s.ahead[1:] {
-		if tx = int(s.ahead[0]); n < s.FirstOps[tx]+uint32(s.Entries[tx].Ops) {
+		tx = int(s.ahead[0])
+		if e := &s.Entries[tx]; n < s.FirstOps[tx]+uint32(e.Ops) && (e.LastBlock == 0 || e.LastBlock >= s.scout.scout.height) {
 			return max(n, s.FirstOps[tx]), tx, true
 		}
 	}
@@ -321,10 +333,12 @@ func (h *Host) signerOf(s *Scratch, tx int) (account uint32, limited bool) {
 	return key.account, key.flags&limitedKey != 0
 }
 
-// scoutFrom fetches what the next operations will use.
+// scoutFrom fetches what the next operations will use. Each that has not expired has
+// paid its fixed work, so there is no budget for them, which a decoy could use up.
 func (h *Host) scoutFrom(s *Scratch, first uint32) {
 	ahead := &h.scout
-	ahead.branches = 2 * int(min(ahead.work, frame.MaxFrameWork)) / CancelWork // an order, and at most one fork
+	later := max(0, ahead.branches-2*frame.MaxFrameWork/CancelWork)
+	ahead.branches -= later
 	var op frame.Op
 	s.scouted = first
 	for range scoutOps {
@@ -335,12 +349,6 @@ func (h *Host) scoutFrom(s *Scratch, first uint32) {
 		account, limited := h.signerOf(s, tx)
 		s.scouted = n + 1
 		s.OpAt(n, &op)
-		// Operations past the declared work must cost no more here than they do later.
-		if WorkOf(&op) > ahead.work {
-			ahead.work, s.scouted = 0, s.Ops()
-			break
-		}
-		ahead.work -= WorkOf(&op)
 		switch op.Kind {
 		case frame.Transfer:
 			if h.isAtDesk() {
@@ -366,13 +374,15 @@ func (h *Host) scoutFrom(s *Scratch, first uint32) {
 			} else {
 				h.search(accountRegion|uint64(account), toPresence, op.Market, uint64(account))
 			}
+		case frame.RevokeKey, frame.Sweep, frame.Grant:
+			h.fetch(keyRegion | op.Key%MaxKeys)
+			h.fetch(accountRegion | uint64(account))
 		default:
 			h.fetch(accountRegion | uint64(account))
 		}
 	}
-	allowed := ahead.branches
 	h.finishScouting()
-	ahead.work -= min(ahead.work, uint32(allowed-ahead.branches)*CancelWork/2)
+	ahead.branches += later
 }
 
 // prefetchSpares fetches the free cells that a market will take next.

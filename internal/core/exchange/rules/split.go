@@ -133,6 +133,7 @@ func (s *Split) Serve(h *Host, desk int) {
 	s.willRead(at.Txs)
 	s.scratch.WillRead(at.Txs)
 	h.post.open(&s.scratch.draws)
+	h.scout.height = x.height
 	h.scoutOnly(&h.scratch, at.Txs, at.Work+spare)
 	for _, i := range at.Txs {
 		x.spendFrom(s.scratch.draws[:], int(i))
@@ -175,6 +176,7 @@ func (s *Split) Finish(h *Host) {
 		}
 	}
 	s.team.turns++
+	h.scout.height = x.height
 	h.scoutOnly(&h.scratch, Places(s.scratch.Turn.Txs, len(s.scratch.Entries)), s.scratch.Work)
 	x.runTail(&h.scratch, s.scratch.Entries, nil, false, s.scratch.Turn.Spare)
 	x.end()
