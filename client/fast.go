@@ -150,7 +150,9 @@ func (s *seller) sell(ctx context.Context, sale wallet.Sale) (*api.Sale, error) 
 	if err == nil {
 		now, err = s.Position(ctx) // after the approval, which may have taken long
 	}
-	if err != nil {
+	if errors.Is(err, ErrRestored) { // which may have undone the withdrawal
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnsold, err)
 	}
 	sale.LastBlock = now.GetHeight() + saleTurns*turnBlocks
@@ -161,6 +163,8 @@ func (s *seller) sell(ctx context.Context, sale wallet.Sale) (*api.Sale, error) 
 		sale.Sign(s.payee, s.signingID)
 		told, err := s.offerUntil(ctx, &sale, now.GetHeight()+uint64(turn+1)*turnBlocks)
 		switch {
+		case errors.Is(err, ErrRestored):
+			return nil, err
 		case err != nil:
 			return nil, fmt.Errorf("%w: withdrawal %d stands, and can be bought until block %d: %w", ErrUnknown, sale.Number, sale.LastBlock, err)
 		case told.Sale != nil:

@@ -71,6 +71,7 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | | [history-store](history-store.md) | Why is history a log, and not a key-value store? |
 | users | [client-failover](client-failover.md) | What does the Go client do when nodes or other programs get in its way? |
 | | [clients-that-tell-the-truth](clients-that-tell-the-truth.md) | How does a client know which chain answered, and whose transaction ran? |
+| | [fast withdrawals](fast-withdrawals.md) | How does a payee get its money in seconds, when escrow pays only under a final root? |
 | | [leaving](leaving.md) | How does one command take an account out with only the ledger? |
 | | [typescript-client](typescript-client.md) | How does one client serve Node and browsers? |
 | | [paying-once](paying-once.md) | How is each row of a file paid once, whatever happens to the run? |

@@ -131,7 +131,8 @@ test("an id that is searched before it is posted is found afterwards, and its fa
 
 test("a withdrawal is found by its number and by its address", async () => {
   const { signer } = await trader("leaver", "100 USD");
-  const { publicKey: address } = await createKeyFile(join(devnet.folder, "payee.key"));
+  const file = join(devnet.folder, "payee.key");
+  const { publicKey: address } = await createKeyFile(file);
   await signer.execute(withdraw(address, { asset: 0, units: 1234 }));
   for (const query of ["withdrawal 0", address]) {
     await open("markets");
@@ -139,6 +140,14 @@ test("a withdrawal is found by its number and by its address", async () => {
     await see("Withdrawal 0", "12.34 USD", "at the soonest");
   }
   await look("withdrawal");
+
+  const own = ["--key", join(devnet.network, "provider.key"), "--verifier", devnet.addresses.verifiers[0] ?? ""];
+  const provider = devnet.background("provide", ...own, "--limit", "100 USD", "--listen", "127.0.0.1:0");
+  await eventually(() => devnet.quayside("withdrawal", "0", "--quote").catch(() => undefined));
+  await devnet.quayside("withdrawal", "0", "--fast", "--key", file, "--max-fee", "2%");
+  provider.kill();
+  await see("sold", "The payee got 12.11 USD", "after a fee of 0.23 USD");
+  await look("sold-withdrawal");
 });
 
 test("what a user types stays text", async () => {

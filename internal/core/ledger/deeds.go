@@ -122,8 +122,8 @@ func (d *deeds) digest() []byte {
 // rememberBasis must come before the block's new hash is made.
 func (s *State) rememberBasis() {
 	if s.sized {
-		bases := append(s.sold.bases, s.Hash())
-		s.sold.bases = bases[max(0, len(bases)-(RecentStates-1)):]
+		s.sold.bases = append(s.sold.bases, s.Hash())
+		s.sold.bases = s.sold.bases[max(0, len(s.sold.bases)-(RecentStates-1)):]
 	}
 }
 

@@ -5,7 +5,7 @@ import { parseAddress } from "./address.js";
 import type { Amount } from "./catalog.js";
 import { type CallOptions, sleep, toError } from "./deadline.js";
 import { whole } from "./encoding.js";
-import { InputError, OpenSaleError, UnsoldError } from "./errors.js";
+import { InputError, OpenSaleError, RestoredError, UnsoldError } from "./errors.js";
 import type {
   GetWithdrawalResponse,
   OfferSaleResponse,
@@ -70,6 +70,11 @@ export function feeLimit(maxFee: Amount | undefined, asset: number): bigint {
   return whole("maxFee", maxFee.units);
 }
 
+/** Whether an error already says what has become of a withdrawal. A restore may have undone it. */
+export function tellsFate(error: unknown): error is Error {
+  return error instanceof UnsoldError || error instanceof OpenSaleError || error instanceof RestoredError;
+}
+
 /** Returns the sale of a withdrawal that is sold or paid. */
 export function saleOfSettled(number: bigint, { sale, saleUnknown }: GetWithdrawalResponse): Sale {
   if (sale) {
@@ -110,7 +115,7 @@ export async function sell(
     await reprice(0);
     await reader.escrow(call); // for the height after the approval, which may have taken long
   } catch (error) {
-    throw new UnsoldError(number, toError(error));
+    throw tellsFate(error) ? error : new UnsoldError(number, toError(error));
   }
   const start = reader.verifiedHeight;
   const lastBlock = start + BigInt(TURNS) * turnBlocks;
@@ -136,7 +141,7 @@ export async function sell(
         return told.sale ?? saleOfSettled(number, await reader.waitUntilPaid(number, call));
       }
     } catch (error) {
-      throw error instanceof UnsoldError ? error : new OpenSaleError(number, lastBlock, toError(error));
+      throw tellsFate(error) ? error : new OpenSaleError(number, lastBlock, toError(error));
     }
   }
   throw new UnsoldError(number, new Error(`nobody had bought it when the offer ended, in block ${lastBlock}`));

@@ -4,7 +4,7 @@ import type { Amount } from "./catalog.js";
 import { type CallOptions, expired, Life, onDeadline, toError } from "./deadline.js";
 import { encodeOperations, idOf, Messages, salted, withSignature } from "./encoding.js";
 import { Expiry } from "./expiry.js";
-import { ClosedError, InputError, NotTakenError, OpenSaleError, OutcomeError, UnsoldError } from "./errors.js";
+import { ClosedError, InputError, NotTakenError, OutcomeError, UnsoldError } from "./errors.js";
 import type { Key, Sale, Transaction } from "./gen/quayside/v1/verifier_pb.js";
 import type { SigningKey } from "./keys.js";
 import { checkCall } from "./names.js";
@@ -12,7 +12,7 @@ import { ALL_MARKETS, cancelAll, type Operation, transfer, type Whole, withdraw 
 import { Outbox } from "./outbox.js";
 import { passHeaders } from "./pass.js";
 import type { Reader } from "./reader.js";
-import { feeLimit, seekApproval, type SellOptions } from "./sales.js";
+import { feeLimit, seekApproval, type SellOptions, tellsFate } from "./sales.js";
 import { type Sent, Tracker } from "./sent.js";
 import type { Sequencers } from "./sequencers.js";
 
@@ -207,8 +207,7 @@ export class Signer {
         return { withdrawal, sale: await reader.sellWithdrawal(key, withdrawal, { ...limited, approve }) };
       } catch (error) {
         // Whatever went wrong, the caller must learn that the withdrawal stands.
-        const saysSo = error instanceof UnsoldError || error instanceof OpenSaleError;
-        throw saysSo ? error : new UnsoldError(withdrawal, toError(error));
+        throw tellsFate(error) ? error : new UnsoldError(withdrawal, toError(error));
       }
     });
   }

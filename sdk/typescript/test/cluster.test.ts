@@ -34,6 +34,13 @@ async function trader(name: string, ...deposits: string[]) {
   return { key, file, signer };
 }
 
+async function provide() {
+  const own = ["--key", join(devnet.network, "provider.key"), "--verifier", devnet.addresses.verifiers[0] ?? ""];
+  const provider = devnet.background("provide", ...own, "--limit", "10,000 USD", "--listen", "127.0.0.1:0");
+  await eventually(() => client.quoteWithdrawal(amount("1 USD")).catch(() => undefined));
+  return provider;
+}
+
 const shipper = await trader("shipper", "1,000,000 USD");
 const carrier = await trader("carrier", "100 USD", "1,000,000 LAX");
 
@@ -298,7 +305,29 @@ test("under load, with nodes killed and paused, all is posted once and no feed h
   );
 });
 
-test("in Chromium, from another origin, it signs the vectors, pays and follows a feed through a dead leader", async (t) => {
+test("a fast withdrawal shows its price, keeps to its limit, and says truly what became of it", async () => {
+  const { key, signer } = await trader("seller", "5,000 USD");
+  const [sum, maxFee] = [amount("400 USD"), amount("1 USD")];
+  await assert.rejects(signer.withdrawFast(sum, { maxFee }), { name: "NotTakenError", message: /no provider/ });
+  const earlier = (await signer.execute(withdraw(key.publicKey, sum))).operations[0]?.withdrawal?.number ?? -1n;
+  await assert.rejects(client.sellWithdrawal(key, earlier, { maxFee }), { name: "UnsoldError", withdrawal: earlier });
+
+  const provider = await provide();
+  await assert.rejects(client.quoteWithdrawal(sum, { maxFee: amount("0.99 USD") }), { lowestFee: 100n });
+  await assert.rejects(signer.withdrawFast(sum, { maxFee: amount("1 LAX") }), { name: "InputError" });
+  await assert.rejects(signer.withdrawFast(sum, { maxFee, approve: () => false }), { name: "NotTakenError" });
+  await assert.rejects(client.sellWithdrawal(shipper.key, earlier, { maxFee }), { name: "InputError" });
+  const shown: bigint[] = [];
+  const { withdrawal, sale } = await signer.withdrawFast(sum, { maxFee, approve: ({ fee }) => shown.push(fee) });
+  assert.deepEqual([shown, sale.price, await dollars(signer.account)], [[100n], 399_00n, 4199_80n]);
+  assert.deepEqual(await client.sellWithdrawal(key, withdrawal, { maxFee }), sale);
+
+  const dies = () => provider.kill("SIGKILL");
+  const unsold = { name: "UnsoldError", message: /offer ended/ };
+  await assert.rejects(client.sellWithdrawal(key, earlier, { maxFee, approve: dies }), unsold);
+});
+
+test("in Chromium, from another origin, it signs the vectors, sells a withdrawal, pays and follows a feed through a dead leader", async (t) => {
   const entryPoints = [join(repository, "sdk/typescript/src/index.ts")];
   const bundle = await build({ entryPoints, bundle: true, globalName: "quayside", write: false });
   const site = createServer((_, response) => response.end("A trader's own page")).listen(0, "127.0.0.1");
@@ -311,6 +340,7 @@ test("in Chromium, from another origin, it signs the vectors, pays and follows a
   let leader = -1;
   await page.exposeFunction("killLeader", async () => devnet.kill("sequencer", (leader = await devnet.leader())));
 
+  await provide();
   const { file } = await trader("browser", "10 USD");
   const input = { vectors, vectorPem, addresses: devnet.addresses, pem: await readFile(file, "utf8") };
   const result = await page.evaluate(async ({ vectors, vectorPem, addresses, pem }) => {
@@ -341,9 +371,16 @@ test("in Chromium, from another origin, it signs the vectors, pays and follows a
       }
     }
     const left = (await client.account(signer.account)).balances[0]?.available ?? 0n;
-    return { signed, fed, left: client.catalog.formatAmount("USD", left) };
+    const [sum, maxFee] = [client.catalog.parseAmount("3 USD"), client.catalog.parseAmount("0.21 USD")];
+    const { sale } = await signer.withdrawFast(sum, { maxFee });
+    return { signed, fed, got: Number(sale.price), left: client.catalog.formatAmount("USD", left) };
   }, input);
-  assert.deepEqual(result, { signed: vectors.transactions.map((tx) => tx.transaction), fed: 600, left: "4.00 USD" });
+  assert.deepEqual(result, {
+    signed: vectors.transactions.map((tx) => tx.transaction),
+    fed: 600,
+    got: 279,
+    left: "4.00 USD",
+  });
   await devnet.restart("sequencer", leader);
 });
 
