@@ -3536,7 +3536,8 @@ type GetBookResponse struct {
 	Bids []*Level `protobuf:"bytes,3,rep,name=bids,proto3" json:"bids,omitempty"`
 	Asks []*Level `protobuf:"bytes,4,rep,name=asks,proto3" json:"asks,omitempty"`
 	// The depth left some levels out.
-	More          bool `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
+	More          bool         `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
+	Status        MarketStatus `protobuf:"varint,30,opt,name=status,proto3,enum=quayside.v1.MarketStatus" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3604,6 +3605,13 @@ func (x *GetBookResponse) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *GetBookResponse) GetStatus() MarketStatus {
+	if x != nil {
+		return x.Status
+	}
+	return MarketStatus_MARKET_STATUS_OPEN
 }
 
 type Level struct {
@@ -9389,13 +9397,14 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x0eGetBookRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\rR\x06market\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x14\n" +
-	"\x05depth\x18\x03 \x01(\rR\x05depth\"\xde\x01\n" +
+	"\x05depth\x18\x03 \x01(\rR\x05depth\"\x91\x02\n" +
 	"\x0fGetBookResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12&\n" +
 	"\x04bids\x18\x03 \x03(\v2\x12.quayside.v1.LevelR\x04bids\x12&\n" +
 	"\x04asks\x18\x04 \x03(\v2\x12.quayside.v1.LevelR\x04asks\x12\x12\n" +
-	"\x04more\x18\x05 \x01(\bR\x04more\"1\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\x121\n" +
+	"\x06status\x18\x1e \x01(\x0e2\x19.quayside.v1.MarketStatusR\x06status\"1\n" +
 	"\x05Level\x12\x14\n" +
 	"\x05price\x18\x01 \x01(\x04R\x05price\x12\x12\n" +
 	"\x04lots\x18\x02 \x01(\x04R\x04lots\"z\n" +
@@ -10152,156 +10161,157 @@ var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	10,  // 45: quayside.v1.GetBookResponse.freshness:type_name -> quayside.v1.Freshness
 	43,  // 46: quayside.v1.GetBookResponse.bids:type_name -> quayside.v1.Level
 	43,  // 47: quayside.v1.GetBookResponse.asks:type_name -> quayside.v1.Level
-	8,   // 48: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 49: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
-	10,  // 50: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
-	46,  // 51: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
-	0,   // 52: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
-	14,  // 53: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
-	47,  // 54: quayside.v1.GetWithdrawalResponse.sale:type_name -> quayside.v1.Sale
-	8,   // 55: quayside.v1.QuoteWithdrawalRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 56: quayside.v1.QuoteWithdrawalResponse.position:type_name -> quayside.v1.Position
-	10,  // 57: quayside.v1.QuoteWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
-	50,  // 58: quayside.v1.QuoteWithdrawalResponse.quotes:type_name -> quayside.v1.WithdrawalQuote
-	8,   // 59: quayside.v1.OfferSaleRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 60: quayside.v1.OfferSaleResponse.position:type_name -> quayside.v1.Position
-	10,  // 61: quayside.v1.OfferSaleResponse.freshness:type_name -> quayside.v1.Freshness
-	47,  // 62: quayside.v1.OfferSaleResponse.sale:type_name -> quayside.v1.Sale
-	54,  // 63: quayside.v1.ProviderTerms.assets:type_name -> quayside.v1.ProviderAsset
-	46,  // 64: quayside.v1.CheckPurchaseResponse.withdrawals:type_name -> quayside.v1.Payout
-	59,  // 65: quayside.v1.CheckPurchaseResponse.funds:type_name -> quayside.v1.ProviderFunds
-	8,   // 66: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 67: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
-	10,  // 68: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
-	21,  // 69: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
-	62,  // 70: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
-	62,  // 71: quayside.v1.ProveBalanceResponse.listed_cells:type_name -> quayside.v1.CellProof
-	64,  // 72: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
-	8,   // 73: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 74: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
-	10,  // 75: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
-	66,  // 76: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
-	0,   // 77: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
-	4,   // 78: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
-	5,   // 79: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
-	67,  // 80: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
-	2,   // 81: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
-	68,  // 82: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
-	37,  // 83: quayside.v1.Operation.order_events:type_name -> quayside.v1.OrderEvent
-	46,  // 84: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
-	2,   // 85: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
-	8,   // 86: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 87: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
-	10,  // 88: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
-	71,  // 89: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
-	71,  // 90: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
-	72,  // 91: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
-	8,   // 92: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 93: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
-	10,  // 94: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	68,  // 95: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
-	8,   // 96: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 97: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
-	10,  // 98: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
-	77,  // 99: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
-	8,   // 100: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 101: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
-	10,  // 102: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
-	80,  // 103: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
-	0,   // 104: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
-	81,  // 105: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
-	14,  // 106: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
-	1,   // 107: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
-	6,   // 108: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
-	8,   // 109: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 110: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
-	10,  // 111: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
-	80,  // 112: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
-	85,  // 113: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
-	86,  // 114: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
-	84,  // 115: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
-	1,   // 116: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
-	7,   // 117: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
-	87,  // 118: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
-	7,   // 119: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
-	88,  // 120: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
-	8,   // 121: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 122: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
-	10,  // 123: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
-	91,  // 124: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
-	10,  // 125: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
-	66,  // 126: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
-	10,  // 127: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
-	10,  // 128: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	68,  // 129: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
-	10,  // 130: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
-	37,  // 131: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
-	10,  // 132: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
-	102, // 133: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
-	2,   // 134: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
-	11,  // 135: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
-	15,  // 136: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
-	19,  // 137: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
-	24,  // 138: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
-	26,  // 139: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
-	28,  // 140: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
-	31,  // 141: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
-	34,  // 142: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
-	41,  // 143: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
-	38,  // 144: quayside.v1.VerifierService.ListTradingFees:input_type -> quayside.v1.ListTradingFeesRequest
-	44,  // 145: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
-	60,  // 146: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
-	63,  // 147: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
-	69,  // 148: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
-	73,  // 149: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
-	48,  // 150: quayside.v1.VerifierService.QuoteWithdrawal:input_type -> quayside.v1.QuoteWithdrawalRequest
-	51,  // 151: quayside.v1.VerifierService.OfferSale:input_type -> quayside.v1.OfferSaleRequest
-	55,  // 152: quayside.v1.VerifierService.PostTerms:input_type -> quayside.v1.PostTermsRequest
-	57,  // 153: quayside.v1.VerifierService.CheckPurchase:input_type -> quayside.v1.CheckPurchaseRequest
-	75,  // 154: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
-	78,  // 155: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
-	82,  // 156: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
-	89,  // 157: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
-	92,  // 158: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
-	94,  // 159: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
-	96,  // 160: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
-	98,  // 161: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
-	100, // 162: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
-	103, // 163: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
-	12,  // 164: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
-	16,  // 165: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
-	20,  // 166: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
-	25,  // 167: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
-	27,  // 168: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
-	29,  // 169: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
-	32,  // 170: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
-	35,  // 171: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
-	42,  // 172: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
-	39,  // 173: quayside.v1.VerifierService.ListTradingFees:output_type -> quayside.v1.ListTradingFeesResponse
-	45,  // 174: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
-	61,  // 175: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
-	65,  // 176: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
-	70,  // 177: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
-	74,  // 178: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
-	49,  // 179: quayside.v1.VerifierService.QuoteWithdrawal:output_type -> quayside.v1.QuoteWithdrawalResponse
-	52,  // 180: quayside.v1.VerifierService.OfferSale:output_type -> quayside.v1.OfferSaleResponse
-	56,  // 181: quayside.v1.VerifierService.PostTerms:output_type -> quayside.v1.PostTermsResponse
-	58,  // 182: quayside.v1.VerifierService.CheckPurchase:output_type -> quayside.v1.CheckPurchaseResponse
-	76,  // 183: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
-	79,  // 184: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
-	83,  // 185: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
-	90,  // 186: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
-	93,  // 187: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
-	95,  // 188: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
-	97,  // 189: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
-	99,  // 190: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
-	101, // 191: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
-	104, // 192: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
-	164, // [164:193] is the sub-list for method output_type
-	135, // [135:164] is the sub-list for method input_type
-	135, // [135:135] is the sub-list for extension type_name
-	135, // [135:135] is the sub-list for extension extendee
-	0,   // [0:135] is the sub-list for field type_name
+	3,   // 48: quayside.v1.GetBookResponse.status:type_name -> quayside.v1.MarketStatus
+	8,   // 49: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 50: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
+	10,  // 51: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
+	46,  // 52: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
+	0,   // 53: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
+	14,  // 54: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
+	47,  // 55: quayside.v1.GetWithdrawalResponse.sale:type_name -> quayside.v1.Sale
+	8,   // 56: quayside.v1.QuoteWithdrawalRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 57: quayside.v1.QuoteWithdrawalResponse.position:type_name -> quayside.v1.Position
+	10,  // 58: quayside.v1.QuoteWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
+	50,  // 59: quayside.v1.QuoteWithdrawalResponse.quotes:type_name -> quayside.v1.WithdrawalQuote
+	8,   // 60: quayside.v1.OfferSaleRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 61: quayside.v1.OfferSaleResponse.position:type_name -> quayside.v1.Position
+	10,  // 62: quayside.v1.OfferSaleResponse.freshness:type_name -> quayside.v1.Freshness
+	47,  // 63: quayside.v1.OfferSaleResponse.sale:type_name -> quayside.v1.Sale
+	54,  // 64: quayside.v1.ProviderTerms.assets:type_name -> quayside.v1.ProviderAsset
+	46,  // 65: quayside.v1.CheckPurchaseResponse.withdrawals:type_name -> quayside.v1.Payout
+	59,  // 66: quayside.v1.CheckPurchaseResponse.funds:type_name -> quayside.v1.ProviderFunds
+	8,   // 67: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 68: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
+	10,  // 69: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
+	21,  // 70: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
+	62,  // 71: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
+	62,  // 72: quayside.v1.ProveBalanceResponse.listed_cells:type_name -> quayside.v1.CellProof
+	64,  // 73: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
+	8,   // 74: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 75: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
+	10,  // 76: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
+	66,  // 77: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
+	0,   // 78: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
+	4,   // 79: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
+	5,   // 80: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
+	67,  // 81: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
+	2,   // 82: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
+	68,  // 83: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
+	37,  // 84: quayside.v1.Operation.order_events:type_name -> quayside.v1.OrderEvent
+	46,  // 85: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
+	2,   // 86: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
+	8,   // 87: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 88: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
+	10,  // 89: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
+	71,  // 90: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
+	71,  // 91: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
+	72,  // 92: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
+	8,   // 93: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 94: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
+	10,  // 95: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	68,  // 96: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
+	8,   // 97: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 98: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
+	10,  // 99: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
+	77,  // 100: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
+	8,   // 101: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 102: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
+	10,  // 103: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
+	80,  // 104: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
+	0,   // 105: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
+	81,  // 106: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
+	14,  // 107: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
+	1,   // 108: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
+	6,   // 109: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
+	8,   // 110: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 111: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
+	10,  // 112: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
+	80,  // 113: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
+	85,  // 114: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
+	86,  // 115: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
+	84,  // 116: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
+	1,   // 117: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
+	7,   // 118: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
+	87,  // 119: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
+	7,   // 120: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
+	88,  // 121: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
+	8,   // 122: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 123: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
+	10,  // 124: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
+	91,  // 125: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
+	10,  // 126: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
+	66,  // 127: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
+	10,  // 128: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
+	10,  // 129: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	68,  // 130: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
+	10,  // 131: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
+	37,  // 132: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
+	10,  // 133: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
+	102, // 134: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
+	2,   // 135: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
+	11,  // 136: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
+	15,  // 137: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
+	19,  // 138: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
+	24,  // 139: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
+	26,  // 140: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
+	28,  // 141: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
+	31,  // 142: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
+	34,  // 143: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
+	41,  // 144: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
+	38,  // 145: quayside.v1.VerifierService.ListTradingFees:input_type -> quayside.v1.ListTradingFeesRequest
+	44,  // 146: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
+	60,  // 147: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
+	63,  // 148: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
+	69,  // 149: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
+	73,  // 150: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
+	48,  // 151: quayside.v1.VerifierService.QuoteWithdrawal:input_type -> quayside.v1.QuoteWithdrawalRequest
+	51,  // 152: quayside.v1.VerifierService.OfferSale:input_type -> quayside.v1.OfferSaleRequest
+	55,  // 153: quayside.v1.VerifierService.PostTerms:input_type -> quayside.v1.PostTermsRequest
+	57,  // 154: quayside.v1.VerifierService.CheckPurchase:input_type -> quayside.v1.CheckPurchaseRequest
+	75,  // 155: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
+	78,  // 156: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
+	82,  // 157: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
+	89,  // 158: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
+	92,  // 159: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
+	94,  // 160: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
+	96,  // 161: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
+	98,  // 162: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
+	100, // 163: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
+	103, // 164: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
+	12,  // 165: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
+	16,  // 166: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
+	20,  // 167: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
+	25,  // 168: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
+	27,  // 169: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
+	29,  // 170: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
+	32,  // 171: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
+	35,  // 172: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
+	42,  // 173: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
+	39,  // 174: quayside.v1.VerifierService.ListTradingFees:output_type -> quayside.v1.ListTradingFeesResponse
+	45,  // 175: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
+	61,  // 176: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
+	65,  // 177: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
+	70,  // 178: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
+	74,  // 179: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
+	49,  // 180: quayside.v1.VerifierService.QuoteWithdrawal:output_type -> quayside.v1.QuoteWithdrawalResponse
+	52,  // 181: quayside.v1.VerifierService.OfferSale:output_type -> quayside.v1.OfferSaleResponse
+	56,  // 182: quayside.v1.VerifierService.PostTerms:output_type -> quayside.v1.PostTermsResponse
+	58,  // 183: quayside.v1.VerifierService.CheckPurchase:output_type -> quayside.v1.CheckPurchaseResponse
+	76,  // 184: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
+	79,  // 185: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
+	83,  // 186: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
+	90,  // 187: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
+	93,  // 188: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
+	95,  // 189: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
+	97,  // 190: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
+	99,  // 191: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
+	101, // 192: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
+	104, // 193: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
+	165, // [165:194] is the sub-list for method output_type
+	136, // [136:165] is the sub-list for method input_type
+	136, // [136:136] is the sub-list for extension type_name
+	136, // [136:136] is the sub-list for extension extendee
+	0,   // [0:136] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_verifier_proto_init() }

@@ -41,6 +41,9 @@ func (m marketsCmd) Run(ctx context.Context, out *Output) error {
 		lines := []string{"Assets:"}
 		for i, asset := range listed.Assets {
 			lines = append(lines, fmt.Sprintf("  %-12s in steps of %s", asset.Symbol, c.FormatAmount(uint16(i), 1)))
+			if asset.Issuer != (client.Address{}) {
+				lines[len(lines)-1] += ", issued by " + asset.Issuer.Checksummed()
+			}
 		}
 		lines = append(lines, "Markets:")
 		for i, market := range listed.Markets {
@@ -53,10 +56,10 @@ func (m marketsCmd) Run(ctx context.Context, out *Output) error {
 		lines = append(lines, "Fees:",
 			fmt.Sprintf("  in the exchange: %s to withdraw, %s to add a key, %s to open an account; transfers are free, and so are trades unless their market says otherwise",
 				fee(fees.Withdrawal), fee(fees.AddKey), fee(fees.OpenAccount)),
-			fmt.Sprintf("  when room is short: %s to rest an order in a market that is over half full, and rising fees for keys and references", fee(fees.Crowd)),
+			fmt.Sprintf("  when room is short: %s to rest an order in a market that is over half full, as much for a first balance of a listed asset, and rising fees for keys and references", fee(fees.Crowd)),
 			fmt.Sprintf("  on the ledger: %s to send, %s to deposit or to force a transaction, and %s more if a deposit opens an account",
 				fee(fees.Ledger), fee(fees.Ledger+fees.InboxItem), fee(fees.DepositToKey)))
-		return out.Result(map[string]any{"chain_id": c.Genesis().ID(), "assets": listed.Assets, "markets": listed.Markets, "fees": fees, "trading_fees": append([]*api.TradingFees{}, trading.GetMarkets()...)}, "%s", strings.Join(lines, "\n"))
+		return out.Result(map[string]any{"chain_id": c.Genesis().ID(), "admin": listed.Admin, "assets": listed.Assets, "markets": listed.Markets, "fees": fees, "trading_fees": append([]*api.TradingFees{}, trading.GetMarkets()...)}, "%s", strings.Join(lines, "\n"))
 	})
 }
 
@@ -79,7 +82,11 @@ func (b bookCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 		warnIfStale(out, book.Freshness)
-		lines := []string{fmt.Sprintf("%s, as of block %d:", c.MarketName(market), book.Position.Height)}
+		name := c.MarketName(market)
+		if book.Status != api.MarketStatus_MARKET_STATUS_OPEN {
+			name += " (" + word(book.Status, "MARKET_STATUS_") + ")"
+		}
+		lines := []string{fmt.Sprintf("%s, as of block %d:", name, book.Position.Height)}
 		add := func(side string, level *api.Level) {
 			lines = append(lines, fmt.Sprintf("  %-4s %16s at %s", side, c.FormatLots(market, level.Lots), c.FormatPrice(market, level.Price)))
 		}

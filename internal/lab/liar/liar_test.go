@@ -38,7 +38,9 @@ type stage struct {
 	up     *ledgerclient.Client
 	people *workload.Population
 	frames func() [][]byte // of the next chunk
-	inbox  uint64          // the items that chunks ask for
+	// office, if set, returns what the admin sends next, or nil. It takes the place of frames.
+	office func(*ledger.State) ledger.Body
+	inbox  uint64 // the items that chunks ask for
 
 	waits bool // the honest player backs nothing until the liar has
 
@@ -123,6 +125,9 @@ func (s *stage) defend(ctx context.Context) error {
 			chunk = ledger.Sign(validatortest.Key("operator"), id, &ledger.Chunk{Number: n + 1, Prev: previous, Inbox: s.inbox, Frames: s.frames()})
 		}
 		txs, g := [][]byte{chunk}, w.ledger.Game()
+		if s.office != nil {
+			txs[0] = s.administer(w.ledger)
+		}
 		if back, _ := player.Backing(g, me, honestFunds, w.engine.Root); back != nil && (!s.waits || g.Counts().Stakes > 0) {
 			txs = append(txs, ledger.Sign(key, id, &ledger.Play{Tx: back}))
 		}

@@ -188,6 +188,7 @@ func (s *service) GetBook(ctx context.Context, r *api.GetBookRequest) (*api.GetB
 		var bids, asks []exchange.Level
 		h := s.readHead(func(v exchange.View) {
 			ended, market := s.endedIn(v), uint16(r.Market)
+			out.Status = api.MarketStatus(v.MarketStatus(uint16(r.Market)))
 			bids, asks = ended.LiveDepth(v, market, frame.Buy, depth+1), ended.LiveDepth(v, market, frame.Sell, depth+1)
 		})
 		out.Bids, out.Asks = side(bids), side(asks)
