@@ -31,7 +31,7 @@ func (j *judge) faultInProof(request *api.ProveBalanceRequest, got *api.ProveBal
 		return noSuchAccount
 	}
 	var cells []exchange.ProvedCell
-	for _, told := range got.GetCells() {
+	for _, told := range slices.Concat(got.GetCells(), got.GetListedCells()) {
 		cell, top := climb(told)
 		if top != root {
 			return fmt.Sprintf("a cell %#x that does not hash to the root", told.GetIndex())
@@ -39,9 +39,13 @@ func (j *judge) faultInProof(request *api.ProveBalanceRequest, got *api.ProveBal
 		cells = append(cells, cell)
 	}
 	// Only the rules know the cells' layout. What they read from them is compared with the model.
-	account, _, err := exchange.VerifyAccount(root, request.GetAccount(), cells)
-	if err != nil {
+	account, _, err := exchange.VerifyAccount(root, request.GetAccount(), cells[:len(got.GetCells())])
+	listed, _, unlisted := exchange.VerifyListed(root, request.GetAccount(), cells[len(got.GetCells()):])
+	if err := cmp.Or(err, unlisted); err != nil {
 		return err.Error()
+	}
+	for _, b := range listed {
+		account.Balances = append(account.Balances, b.Balance)
 	}
 	var proved []*api.Balance
 	for _, b := range account.Balances {

@@ -79,6 +79,7 @@ func (x *Exchange) close(market uint16) string {
 			}
 			first := (*s)[0].orders.Front().Value.(*Order)
 			x.release(first, first.Lots)
+			x.changed(first.Account)
 		}
 	}
 	for i := 0; i < len(x.Keys) && int(market) >= x.foundingMarkets; i++ {
