@@ -69,9 +69,9 @@ func (h *Host) TryDecoded(f *decoded.Frame, txs []frame.Tx, height, paid uint64)
 }
 
 // TryTurn is [rules.Host.TryTurn]. If the chain allows no turns, it keeps the order and finds none.
-func (h *Host) TryTurn(f *decoded.Frame, txs []frame.Tx, height, paid uint64, order []int) (_ []int, turn int) {
+func (h *Host) TryTurn(f *decoded.Frame, txs []frame.Tx, height, paid uint64, unposted *rules.Unposted, order []int) (_ []int, turn int) {
 	if h.Width() > 1 {
-		return h.runner(Edition).(*rules.Host).TryTurn(f, txs, height, paid, order)
+		return h.runner(Edition).(*rules.Host).TryTurn(f, txs, height, paid, unposted, order)
 	}
 	h.TryDecoded(f, txs, height, paid)
 	for i := range txs {

@@ -141,10 +141,9 @@ func (x *Executor) Try(txs []frame.Tx, height, paid uint64, recorder *exchange.R
 // get the same outcomes in a turn, and keeps the order of each account's. It returns their places in the order in which it ran and
 // recorded them, and how many a turn may have. So may a shorter turn, but not one that starts later.
 func (x *Executor) TryTurn(txs []frame.Tx, height, paid uint64, recorder *exchange.Recorder) (order []int, turn int) {
-	x.host.Recorder = recorder
-	x.host.NewBlock()
-	x.frames[0].DecodeTxs(txs)
-	return x.host.TryTurn(&x.frames[0], txs, height, paid, make([]int, 0, len(txs)))
+	tried := func(_ int, places []int, count int) { order, turn = slices.Clone(places), count }
+	x.TryTurns(Plan{Frames: [][]frame.Tx{txs}, Tried: tried}, height, paid, recorder)
+	return order, turn
 }
 
 // perform decodes and runs up to stageFrames frames. Only the caller's goroutine runs them.

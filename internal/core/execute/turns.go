@@ -51,7 +51,7 @@ func (t *turns) run(frames []frame.Placed, authentic []bool, unpacked []decoded.
 	for worker, h := range t.team.Hosts {
 		if h.Recorder = nil; recorder != nil {
 			h.Recorder = &t.records[worker].Recorder
-			h.Recorder.NoEvents = recorder.NoEvents
+			h.Recorder.NoEvents, h.Recorder.KeepsCredits = recorder.NoEvents, recorder.KeepsCredits
 			h.Recorder.Reset()
 		}
 	}
@@ -119,6 +119,9 @@ func (t *turns) splice(splices []events.Splice, recorder *events.Recorder) {
 		splices[i].Reserve(recorder)
 	}
 	t.each(len(splices), func(_ *rules.Host, i int) { splices[i].Fill(recorder) })
+	for i := range t.records {
+		recorder.Credits = append(recorder.Credits, t.records[i].Credits...)
+	}
 	alone := &t.records[0]
 	recorder.Withdrawals, recorder.Keys = append(recorder.Withdrawals, alone.Withdrawals...), append(recorder.Keys, alone.Keys...)
 }

@@ -10,6 +10,8 @@ import "github.com/tidewell/quayside/internal/core/frame"
 type Recorder struct {
 	// NoEvents leaves Events, Withdrawals and Keys empty.
 	NoEvents bool
+	// KeepsCredits fills Credits, which costs far less than Events.
+	KeepsCredits bool
 
 	Frames      []FrameResult
 	Txs         []TxResult // a deposit is one, with one outcome; a skipped frame has none
@@ -17,10 +19,18 @@ type Recorder struct {
 	Events      []Event
 	Withdrawals []Withdrawal // one for each Withdrew event
 	Keys        []Key        // one for each AccountOpened or KeyAdded event
+	Credits     []Credit     // in no order
 
 	// Where the frame and the transaction in progress begin.
 	frameTx, txOutcome, txEvent int
 	lapsed                      uint32
+}
+
+// Credit is money that an account got from elsewhere.
+type Credit struct {
+	Account uint32
+	Asset   uint16
+	Amount  uint64
 }
 
 // FrameResult is what became of a frame.
@@ -57,8 +67,8 @@ type Event struct {
 // Reset empties the recorder and keeps its memory.
 func (r *Recorder) Reset() {
 	*r = Recorder{
-		NoEvents: r.NoEvents,
-		Frames:   r.Frames[:0], Txs: r.Txs[:0], Outcomes: r.Outcomes[:0],
+		NoEvents: r.NoEvents, KeepsCredits: r.KeepsCredits, Credits: r.Credits[:0],
+		Frames: r.Frames[:0], Txs: r.Txs[:0], Outcomes: r.Outcomes[:0],
 		Events: r.Events[:0], Withdrawals: r.Withdrawals[:0], Keys: r.Keys[:0],
 	}
 }

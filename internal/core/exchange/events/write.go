@@ -71,6 +71,9 @@ func (r *Recorder) Add(kind EventKind, account uint32, amount, after uint64) *Ev
 
 // AddBalance reports a credit or a debit.
 func (r *Recorder) AddBalance(kind EventKind, account, other uint32, asset uint16, amount, after uint64, why Reason) {
+	if kind == Credited && r != nil && r.KeepsCredits {
+		r.Credits = append(r.Credits, Credit{account, asset, amount})
+	}
 	if e := r.Add(kind, account, amount, after); e != nil {
 		e.Other, e.Asset, e.Reason = uint64(other), asset, why
 	}

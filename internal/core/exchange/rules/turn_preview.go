@@ -27,20 +27,23 @@ const (
 // TryTurn is [Host.Try] for the transactions of one frame, which it may reorder. It first runs those that get the
 // serial outcome in a turn, and then the others, so that each account's keep their order. It appends their places
 // to order as it runs them, and returns how many the turn has.
-func (h *Host) TryTurn(f *decoded.Frame, txs []frame.Tx, height, paid uint64, order []int) (_ []int, turn int) {
+//
+// Unposted may be nil. Otherwise the recorder must keep credits, and the frame's are added to it.
+func (h *Host) TryTurn(f *decoded.Frame, txs []frame.Tx, height, paid uint64, unposted *Unposted, order []int) (_ []int, turn int) {
 	s := &h.scratch
 	s.Frame = f
 	var x exchange
 	x.begin(h, false)
 	x.height, x.paid = height, paid
 	var wanted [frame.MaxSignatures]draw
-	x.tryDraws(s, txs, wanted[:])
+	x.tryDraws(s, txs, wanted[:], unposted)
+	unposted.beginTurn(h.Recorder)
 
 	var tail []uint8
 	delays := map[uint32]delay{}
 	for i := range txs {
 		if x.canTryInTurn(&txs[i]) && delays[s.draws[i].account] != delayAll {
-			if x.spendFrom(s.draws[:], i); x.spendsAsIfSerial(&wanted[i], delays) {
+			if x.spendFrom(s.draws[:], i); x.spendsAsIfSerial(&wanted[i], delays) && !unposted.couldSpoil(h.Recorder, i, &wanted[i], txs[i].Desk) {
 				x.try(s, i, &txs[i])
 				order, turn = append(order, i), turn+1
 				continue
@@ -56,6 +59,7 @@ func (h *Host) TryTurn(f *decoded.Frame, txs []frame.Tx, height, paid uint64, or
 		order = append(order, int(i))
 	}
 	x.end()
+	unposted.endTurn(h.Recorder)
 	return order, turn
 }
 
@@ -64,7 +68,7 @@ func (x *exchange) canTryInTurn(tx *frame.Tx) bool {
 }
 
 // tryDraws draws for all that could be in a turn. One that is put off changes only its account's later draws, which are put off too.
-func (x *exchange) tryDraws(s *Scratch, txs []frame.Tx, wanted []draw) {
+func (x *exchange) tryDraws(s *Scratch, txs []frame.Tx, wanted []draw, unposted *Unposted) {
 	x.host.prefetch(s)
 	clear(s.chains.newest[:])
 	for i := range txs {
@@ -77,6 +81,7 @@ func (x *exchange) tryDraws(s *Scratch, txs []frame.Tx, wanted []draw) {
 	copy(wanted, s.draws[:len(txs)])
 	for i := range txs {
 		x.take(&s.draws[i])
+		unposted.noteLeft(x, i, &s.draws[i])
 	}
 	for i := range txs {
 		x.putBack(&s.draws[i])
