@@ -22,7 +22,7 @@ import (
 type benchReplayCmd struct {
 	Accounts int            `default:"3000000" help:"Accounts in the opening state."`
 	Txs      int            `default:"1200000" help:"Transactions to replay, in blocks of 80,000 and batches of 15 blocks."`
-	Mix      workload.Mix   `default:"transfers" enum:"transfers,exchange" help:"The traffic: ${enum}."`
+	Mix      workload.Mix   `default:"transfers" enum:"transfers,exchange,lean,tight" help:"The traffic: ${enum}."`
 	Skew     workload.Skew  `default:"zipf" enum:"zipf,hot" help:"With hot, one market takes 70% of orders, one account sends 40%, and one receives 90% of payments."`
 	Markets  int            `placeholder:"N" help:"Trade in N markets that were listed after genesis, each with its own asset. By default, in the 12 founding ones."`
 	OpsPerTx int            `default:"1" help:"Operations under each signature."`

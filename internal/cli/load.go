@@ -22,7 +22,7 @@ type trafficFlags struct {
 	Rate        float64       `default:"40000" help:"Operations a second that this process offers."`
 	Duration    time.Duration `default:"2m" help:"How long it offers them."`
 	OpsPerTx    int           `default:"1" help:"Operations under each signature."`
-	Mix         workload.Mix  `default:"exchange" enum:"transfers,exchange" help:"The traffic: ${enum}."`
+	Mix         workload.Mix  `default:"exchange" enum:"transfers,exchange,lean,tight" help:"The traffic: ${enum}."`
 	Skew        workload.Skew `default:"zipf" enum:"zipf,hot" help:"With hot, one market takes 70% of orders, one account sends 40%, and one receives 90% of payments."`
 	Connections int           `default:"6" help:"Streams to the sequencers, each with its own keys."`
 	Single      bool          `help:"Send one transaction to a request, and wait for its answer. Use thousands of --connections."`

@@ -25,14 +25,18 @@ const (
 	Transfers Mix = "transfers"
 	// Exchange is mostly orders and cancels, with fills, payments, and a few withdrawals and new accounts.
 	Exchange Mix = "exchange"
+	// Tight is traders with no spare funds, each of whom cancels a bid and at once puts that money into another.
+	Tight Mix = "tight"
+	// Lean is a fifth Tight, and the rest Exchange.
+	Lean Mix = "lean"
 )
 
 // ParseMix returns the mix with that name.
 func ParseMix(name string) (Mix, error) {
-	if mix := Mix(name); mix == Transfers || mix == Exchange {
+	if mix := Mix(name); mix == Transfers || mix == Exchange || mix == Lean || mix == Tight {
 		return mix, nil
 	}
-	return "", fmt.Errorf("there is no mix %q: choose %s or %s", name, Transfers, Exchange)
+	return "", fmt.Errorf("there is no mix %q: choose %s, %s, %s or %s", name, Transfers, Exchange, Lean, Tight)
 }
 
 // Config says what a generator sends.
@@ -65,6 +69,7 @@ type Generator struct {
 	skew       struct{ senders, receivers, dealers, markets, depth zipf }
 	quotes     []quote // resting, and not yet cancelled
 	bookTarget int     // the length that quotes tends to
+	tight      tight
 
 	ops       []frame.Op // of the last transaction
 	hashed    []byte     // its R ‖ key ‖ message

@@ -48,6 +48,9 @@ func (g *Generator) chooseOps() (sender int) {
 	if g.config.Mix == Transfers {
 		return g.repeat(g.cashTransfer)
 	}
+	if g.config.Mix == Tight || g.config.Mix == Lean && (g.tight.freed || g.random.IntN(choicesPerMove) == 0) {
+		return g.moveBid()
+	}
 	switch roll := g.random.IntN(10_000); {
 	case roll < offerShare:
 		return g.repeat(g.offer)
@@ -94,6 +97,10 @@ func (g *Generator) cancelQuote() int {
 	i, last := g.random.IntN(len(g.quotes)), len(g.quotes)-1
 	q := g.quotes[i]
 	g.quotes[i], g.quotes = g.quotes[last], g.quotes[:last]
+	return g.cancel(q)
+}
+
+func (g *Generator) cancel(q quote) int {
 	for n := range uint32(g.config.OpsPerTx) {
 		g.ops = append(g.ops, frame.Op{Kind: frame.Cancel, Market: q.market, OrderID: q.firstID + n})
 	}
