@@ -15,7 +15,7 @@ import (
 // onboarding opens one file's accounts from two offices at once.
 func (w *world) onboarding(t *testing.T) {
 	count := sized(1_200, 200_000)
-	public := func(row int) client.Address { return client.AddressOf(keyOf(-row)) }
+	public := func(row int) client.Address { return client.AddressOf(keyOf(-1_000_000 - row)) }
 	var file strings.Builder
 	fmt.Fprintf(&file, "\ufeffName;Public Key\r\n=founder;%s\r\n", client.AddressOf(keyOf(carrier)).Checksummed())
 	for row := 1; row <= count; row++ {

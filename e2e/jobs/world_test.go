@@ -101,6 +101,7 @@ func TestJobs(t *testing.T) {
 	t.Run("many keys", w.manyKeys)
 	t.Run("a key buried under newer ones", w.buriedKey)
 	t.Run("one key, many users", w.sharedKey)
+	t.Run("a lane's life", w.lane)
 	t.Run("frozen nodes", w.frozenNodes)
 	t.Run("no sequencers", w.noSequencers)
 }

@@ -75,12 +75,14 @@ func TestRandomBlocksKeepEveryInvariant(t *testing.T) {
 
 // busyWorld has something in every part of its state.
 func busyWorld(tb testing.TB) *world {
-	w := newWorld(tb)
+	w := newWorld(tb, withAdmin)
 	w.finalize(outbox(1, 2).Root())
 	batch, bond := w.seal().Number, w.genesis.Game.MinBond
 	_, decree := w.schedule(newImage, 700)
 	w.block(decree, w.sign(alice, deposits(0, 2)), w.sign(bob, w.forced(0, 1)), w.chunk(0, testFrame(9, 1, 1)),
 		w.back(alice, bond, batch, merkle.Hash{1}), w.back(bob, bond, batch, merkle.Hash{2}))
+	w.block(w.listing(newAsset(2, "LANE"), newMarket(0, "LANE-USD", 2)))
+	w.block(w.sign(bob, supply(1, 2, 10, false)))
 	return w
 }
 
@@ -121,10 +123,11 @@ func FuzzBlock(f *testing.F) {
 	saved := w.Marshal()
 	_, decree := w.schedule(newImage, 800)
 	for _, raw := range [][]byte{
-		decree, w.chunk(1, testFrame(20, 1, 1)), w.sign(alice, deposits(1, 1)), w.sign(alice, w.forced(1, 1)),
-		w.sign(alice, &Send{Sequence: 1, To: addressOf(bob), Amount: 1}), w.sign(alice, payout(outbox(1, 2), 0, 2)),
+		decree, w.chunk(1, testFrame(20, 1, 1)), w.sign(alice, deposits(2, 1)), w.sign(alice, w.forced(2, 1)),
+		w.sign(alice, &Send{Sequence: 2, To: addressOf(bob), Amount: 1}), w.sign(alice, payout(outbox(1, 2), 0, 2)),
 		w.sign(operator, &Rotate{Key: addressOf(bob)}), w.sign(alice, &Play{&game.Move{Duel: 1, Hashes: make([]merkle.Hash, 64)}}),
 		w.change(w.Validators()[1:]), w.amend(w.roomier()), w.purchase(alice, w.sale(pauper, 0, 1, 1)),
+		w.listing(newAsset(3, "NEXT"), newMarket(1, "NEXT-USD", 3)), w.sign(alice, supply(2, 2, 1, false)), w.sign(alice, supply(2, 2, 1, true)),
 	} {
 		f.Add(raw[0], raw[headSize:len(raw)-64])
 	}

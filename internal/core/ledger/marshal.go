@@ -169,7 +169,7 @@ func (m Machines) Unmarshal(g *genesis.Genesis, data []byte) (*State, error) {
 	if version != s.version() {
 		return nil, fmt.Errorf("%w: it says version %d, and is of version %d", ErrDamaged, version, s.version())
 	}
-	if !bytes.HasPrefix(data, s.appendHead(nil)) {
+	if !bytes.HasPrefix(data, s.appendListed(s.appendCore(s.appendHead(nil)))) { // the hashes in these were computed afresh
 		return nil, fmt.Errorf("%w: its head is not that of its content", ErrDamaged)
 	}
 	if err := s.CheckMoney(); err != nil {

@@ -32,6 +32,20 @@ func TestEmptying(t *testing.T) {
 	require.Equal(t, []client.Op{client.CancelAll(client.AllMarkets), out(usd, 40)}, held.ops)
 }
 
+func TestManyAssetsLeaveInTurnsAndTheCashGoesLast(t *testing.T) {
+	balances := []*api.Balance{{Available: 10_000}}
+	for asset := range uint32(assetsAtOnce + 1) {
+		balances = append(balances, &api.Balance{Asset: 300 + asset, Available: 1})
+	}
+	first := emptying(balances, client.Address{}, 10, true)
+	require.True(t, first.partial)
+	require.Len(t, first.ops, assetsAtOnce)
+
+	last := emptying(balances[:1+assetsAtOnce], client.Address{}, 10, true)
+	require.False(t, last.partial)
+	require.Equal(t, client.Withdraw(client.Address{}, 0, 10_000-10*(assetsAtOnce+1)), last.ops[assetsAtOnce])
+}
+
 func TestSurvey(t *testing.T) {
 	valid := &api.RootClaim{Verdict: api.Verdict_VERDICT_VALID, Standing: api.Standing_STANDING_LIVE}
 	beaten := &api.RootClaim{Verdict: api.Verdict_VERDICT_VALID, Standing: api.Standing_STANDING_BEATEN}
