@@ -3751,10 +3751,8 @@ type GetWithdrawalResponse struct {
 	BackingFrom uint64 `protobuf:"varint,10,opt,name=backing_from,json=backingFrom,proto3" json:"backing_from,omitempty"`
 	// Set if it has been sold. The payee then has its money, though `paid` is not yet set.
 	Sale *Sale `protobuf:"bytes,11,opt,name=sale,proto3" json:"sale,omitempty"`
-	// Once it is paid: the address that got the amount, which is the buyer's or the payee's.
-	PaidTo string `protobuf:"bytes,12,opt,name=paid_to,json=paidTo,proto3" json:"paid_to,omitempty"`
-	// The node lacks the history to give `sale` and `paid_to`.
-	SaleUnknown   bool `protobuf:"varint,13,opt,name=sale_unknown,json=saleUnknown,proto3" json:"sale_unknown,omitempty"`
+	// The node lacks the history to say whether it was sold.
+	SaleUnknown   bool `protobuf:"varint,12,opt,name=sale_unknown,json=saleUnknown,proto3" json:"sale_unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3864,13 +3862,6 @@ func (x *GetWithdrawalResponse) GetSale() *Sale {
 		return x.Sale
 	}
 	return nil
-}
-
-func (x *GetWithdrawalResponse) GetPaidTo() string {
-	if x != nil {
-		return x.PaidTo
-	}
-	return ""
 }
 
 func (x *GetWithdrawalResponse) GetSaleUnknown() bool {
@@ -9411,7 +9402,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x14GetWithdrawalRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x18\n" +
-	"\apartial\x18\x03 \x01(\bR\apartial\"\x8a\x04\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\"\xf1\x03\n" +
 	"\x15GetWithdrawalResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x123\n" +
@@ -9426,9 +9417,8 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\bovertime\x18\t \x01(\v2\x15.quayside.v1.OvertimeR\bovertime\x12!\n" +
 	"\fbacking_from\x18\n" +
 	" \x01(\x04R\vbackingFrom\x12%\n" +
-	"\x04sale\x18\v \x01(\v2\x11.quayside.v1.SaleR\x04sale\x12\x17\n" +
-	"\apaid_to\x18\f \x01(\tR\x06paidTo\x12!\n" +
-	"\fsale_unknown\x18\r \x01(\bR\vsaleUnknown\"^\n" +
+	"\x04sale\x18\v \x01(\v2\x11.quayside.v1.SaleR\x04sale\x12!\n" +
+	"\fsale_unknown\x18\f \x01(\bR\vsaleUnknown\"^\n" +
 	"\x06Payout\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +

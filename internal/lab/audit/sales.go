@@ -2,7 +2,6 @@ package audit
 
 import (
 	"encoding/binary"
-	"encoding/hex"
 	"fmt"
 	"slices"
 
@@ -76,14 +75,11 @@ func (j *judge) faultInSale(number uint64, got *api.GetWithdrawalResponse) strin
 	}
 	w := j.exchange.Withdrawals[number]
 	var sale *api.Sale
-	paidTo := hex.EncodeToString(w.To[:])
 	if deed, sold := j.money.sales.deeds[claim{number, frame.Withdrawal{To: w.To, Asset: w.Asset, Amount: w.Amount}}]; sold {
 		sale = &api.Sale{Buyer: deed.Buyer.String(), Price: deed.Price, Height: deed.Height}
-		paidTo = sale.Buyer
 	}
-	// A verifier of an earlier release does not say whom it paid.
-	if !proto.Equal(got.GetSale(), sale) || got.GetPaidTo() != "" && (!got.GetPaid() || got.GetPaidTo() != paidTo) {
-		return fmt.Sprintf("the sale {%v} and a payout to %q, where the blocks have the sale {%v}", got.GetSale(), got.GetPaidTo(), sale)
+	if !proto.Equal(got.GetSale(), sale) {
+		return fmt.Sprintf("the sale {%v}, where the blocks have the sale {%v}", got.GetSale(), sale)
 	}
 	return ""
 }

@@ -29,7 +29,7 @@ func faultsIn(damage func(*soldWithdrawal)) int64 {
 		purchase: ledger.Purchase{Basis: merkle.Hash{1}, Sales: []ledger.Sale{sale, sale}},
 		bought:   []ledger.Bought{{Withdrawal: sale.Withdrawal, Deed: deed}},
 		payment:  ledger.Payment{Withdrawal: sale.Withdrawal, Sold: new(deed)},
-		read:     &api.GetWithdrawalResponse{Paid: true, PaidTo: deed.Buyer.String(), Sale: &api.Sale{Buyer: deed.Buyer.String(), Price: 90, Height: 2}},
+		read:     &api.GetWithdrawalResponse{Paid: true, Sale: &api.Sale{Buyer: deed.Buyer.String(), Price: 90, Height: 2}},
 	}
 	damage(s)
 	j := &judge{Report: newReport()}
@@ -53,7 +53,7 @@ func TestTheAuditKnowsWhoMustBePaid(t *testing.T) {
 		"the payee is paid again":       func(s *soldWithdrawal) { s.payment.Sold = nil },
 		"a stranger is paid":            func(s *soldWithdrawal) { s.payment.Sold.Buyer[0]++ },
 		"a read hides the sale":         func(s *soldWithdrawal) { s.read.Sale = nil },
-		"a read names another as paid":  func(s *soldWithdrawal) { s.read.PaidTo = "00" },
+		"a read names another as paid":  func(s *soldWithdrawal) { s.read.Sale.Buyer = "00" },
 	} {
 		require.NotZero(t, faultsIn(damage), what)
 	}

@@ -70,11 +70,6 @@ func (s *service) tellWhoIsPaid(out *api.GetWithdrawalResponse, h *head, view *h
 		return nil
 	}
 	out.Sale = saleAsOf(h.Height, deed)
-	if out.Paid && out.Sale != nil {
-		out.PaidTo = out.Sale.Buyer
-	} else if out.Paid {
-		out.PaidTo = payout.To
-	}
 	return err
 }
 

@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -73,8 +74,9 @@ func TestProvidersWithOneKeyKeepToOneLimitAndReadsSayWhoWasPaid(t *testing.T) {
 	var paid []string
 	for number := range uint64(3) {
 		told := must(v.GetWithdrawal(ctx, &api.GetWithdrawalRequest{Number: number}))
-		require.Equal(t, told.PaidTo == buyer.String(), told.Sale.GetPrice() == 900)
-		paid = append(paid, told.PaidTo)
+		require.True(t, told.Paid && !told.SaleUnknown)
+		require.Equal(t, told.Sale != nil, told.Sale.GetPrice() == 900)
+		paid = append(paid, cmp.Or(told.Sale.GetBuyer(), told.Withdrawal.To))
 	}
 	require.ElementsMatch(t, []string{buyer.String(), buyer.String(), payee.String()}, paid)
 }
