@@ -208,14 +208,7 @@ func (c *cursor) op(op *Op) (more bool) {
 		}
 	case PlaceOrder, Replace:
 		maxFlags = tagFlags
-		op.Side, op.TimeInForce = Side(flags&1), TimeInForce(flags>>1)
-		op.Market, op.OrderID, op.Price, op.Lots = c.number(), c.uvarint32(), c.uvarint(), c.uvarint()
-		if flags&withOptions == withOptions {
-			c.options(op)
-		}
-		if op.Kind == Replace && !op.TimeInForce.Rests() {
-			c.fail(flawFlags)
-		}
+		c.order(op, flags)
 	case Cancel:
 		op.Market, op.OrderID = c.number(), c.uvarint32()
 	case CancelAll:
@@ -268,4 +261,15 @@ func (c *cursor) op(op *Op) (more bool) {
 		c.fail(flawFlags)
 	}
 	return tag&tagMore != 0 && c.flaw == flawNone
+}
+
+func (c *cursor) order(op *Op, flags byte) {
+	op.Side, op.TimeInForce = Side(flags&1), TimeInForce(flags>>1)
+	op.Market, op.OrderID, op.Price, op.Lots = c.number(), c.uvarint32(), c.uvarint(), c.uvarint()
+	if flags&withOptions == withOptions {
+		c.options(op)
+	}
+	if op.Kind == Replace && !op.TimeInForce.Rests() {
+		c.fail(flawFlags)
+	}
 }

@@ -6,8 +6,10 @@ import (
 )
 
 const (
-	// FeeScale is what a rate of trading fees is a part of, and MaxFeeRate the highest rate.
-	FeeScale, MaxFeeRate = 1_000_000, 10_000
+	// FeeScale is what a rate of trading fees is a part of.
+	FeeScale = 1_000_000
+	// MaxFeeRate is the highest rate.
+	MaxFeeRate = 10_000
 	// SlippageScale is what a market order's slippage is a part of, and the highest slippage.
 	SlippageScale = 10_000
 )

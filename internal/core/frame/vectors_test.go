@@ -193,12 +193,7 @@ func buildVectors() vectors {
 	v.Edition2 = []txVector{
 		sign("replacements", sequenced, 7, 3, 500, frame.Op{Kind: frame.Replace, Market: 3, OrderID: 128, Price: 1251, Lots: 30},
 			frame.Op{Kind: frame.Replace, Side: frame.Sell, TimeInForce: frame.PostOnly, Market: 3, OrderID: 129, Price: 1253, Lots: 30}),
-		sign("orders with options", sequenced, 7, 4, 500,
-			frame.Op{Kind: frame.PlaceOrder, TimeInForce: frame.FillOrKill, Market: 3, OrderID: 1, Price: 1251, Lots: 30},
-			frame.Op{Kind: frame.PlaceOrder, Side: frame.Sell, TimeInForce: frame.ImmediateOrCancel, Market: 3, OrderID: 2, Price: 1200, Lots: 30, AtMarket: true, Slippage: 150},
-			frame.Op{Kind: frame.PlaceOrder, TimeInForce: frame.FillOrKill, Market: 3, OrderID: 3, Price: 1300, Lots: 30, AtMarket: true},
-			frame.Op{Kind: frame.PlaceOrder, TimeInForce: frame.PostOnly, Market: 3, OrderID: 4, Price: 1240, Lots: 30, LastBlock: 900},
-			frame.Op{Kind: frame.Replace, Market: 3, OrderID: 4, Price: 1241, Lots: 30, LastBlock: 1<<32 - 1}),
+		sign("orders with options", sequenced, 7, 4, 500, ordersWithOptions...),
 		sign("a dead man's switch, and tending a book", sequenced, 7, 5, 0, frame.Op{Kind: frame.CancelAfter, LastBlock: 515}, frame.Op{Kind: frame.CancelAfter},
 			frame.Op{Kind: frame.RemoveEnded, Market: 3, Account: 300, OrderID: 128}, frame.Op{Kind: frame.CollectFees, Market: 3}),
 		sign("a grant and a sweep", sequenced, 7, 6, 0,
@@ -277,4 +272,12 @@ func TestASignatureServesOneChainAndDomain(t *testing.T) { // fault E3
 		}
 		require.Equal(t, [][]byte{vector.Message}, served, vector.Name)
 	}
+}
+
+var ordersWithOptions = []frame.Op{
+	{Kind: frame.PlaceOrder, TimeInForce: frame.FillOrKill, Market: 3, OrderID: 1, Price: 1251, Lots: 30},
+	{Kind: frame.PlaceOrder, Side: frame.Sell, TimeInForce: frame.ImmediateOrCancel, Market: 3, OrderID: 2, Price: 1200, Lots: 30, AtMarket: true, Slippage: 150},
+	{Kind: frame.PlaceOrder, TimeInForce: frame.FillOrKill, Market: 3, OrderID: 3, Price: 1300, Lots: 30, AtMarket: true},
+	{Kind: frame.PlaceOrder, TimeInForce: frame.PostOnly, Market: 3, OrderID: 4, Price: 1240, Lots: 30, LastBlock: 900},
+	{Kind: frame.Replace, Market: 3, OrderID: 4, Price: 1241, Lots: 30, LastBlock: 1<<32 - 1},
 }
