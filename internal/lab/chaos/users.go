@@ -40,6 +40,7 @@ type signer struct {
 	private ed25519.PrivateKey
 	key     uint64
 	next    uint64
+	height  uint64 // a recent block, or 0 before edition 2
 	waiting [][]byte
 	former  []uint64 // its earlier keys
 	revoked bool     // a sequencer has said so of key
@@ -135,6 +136,7 @@ func (s *signer) trade(ctx context.Context, stop <-chan struct{}) {
 		default:
 		}
 		s.changeKey(ctx, account)
+		s.learnHeight(ctx)
 		for range 1 + s.random.IntN(3) {
 			s.sign(s.oddOps()...)
 		}
@@ -197,7 +199,33 @@ func (s *signer) oddOp() frame.Op {
 		frame.Transfer, frame.Transfer, frame.CancelAll, frame.Withdraw, frame.OpenAccount, frame.AddKey, frame.RevokeKey,
 	}
 	op.Kind = kinds[n(uint64(len(kinds)))]
+	if op.Kind == frame.PlaceOrder && s.height > 0 {
+		return s.withOptions(op)
+	}
 	return op
+}
+
+// withOptions gives half of the orders something of edition 2's. Last blocks are near, so that faults fall on both sides of them.
+func (s *signer) withOptions(op frame.Op) frame.Op {
+	n := s.random.Uint64N
+	switch roll := n(16); {
+	case roll == 0:
+		return frame.Op{Kind: frame.CancelAfter, LastBlock: n(2) * (s.height + n(30))}
+	case roll < 8 && op.TimeInForce.Rests():
+		op.LastBlock = s.height + n(30)
+	case roll < 8:
+		op.TimeInForce, op.AtMarket, op.Slippage = frame.FillOrKill, n(2) == 0, uint16(n(30))
+	}
+	return op
+}
+
+// learnHeight does not wait long, since verifiers may be down.
+func (s *signer) learnHeight(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, userPace)
+	defer cancel()
+	if found, _ := s.client.References(ctx, 0, nil); found.GetRulesEdition() >= frame.OperatorEdition {
+		s.height = found.Position.Height
+	}
 }
 
 // served notes how long a user waited.

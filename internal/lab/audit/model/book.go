@@ -124,6 +124,7 @@ func (x *Exchange) rest(o *Order) {
 
 // release takes lots off a resting order, and frees their hold.
 func (x *Exchange) release(o *Order, lots uint64) {
+	x.changed(o.Account) // its hold
 	asset, amount := x.cost(o, lots)
 	b := x.balance(o.Account, asset)
 	b.Available, b.Held = b.Available+amount, b.Held-amount

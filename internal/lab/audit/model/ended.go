@@ -75,7 +75,6 @@ func (x *Exchange) tend(signer uint64, o *op) string {
 			return "no_such_order"
 		}
 		x.release(order, order.Lots)
-		x.changed(o.owner)
 	}
 	return outcomeOK
 }
