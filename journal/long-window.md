@@ -47,6 +47,29 @@ Two faults were found only by a later reader of the design:
 A verifier's checkpoint held every undecided batch's root, story and frame counts, which would have been 190 MB for each seal. The chronicle now has one story for each period, and roots and records go to pages of 256 that are written once.
 The frame counts of a period's earlier batches are dropped. So a deciding step there names its batch and frame, but not its transaction's number.
 
+## The full length
+
+`go test ./internal/node/verifier -run TenDays -week` played 453,601 blocks at the real terms in 423 s, on 3 shared cores. It had the real ledger and verifier with 200 accounts, 200 liars on the first day and again on the tenth,
+a thief during an outage of 3 days, and a late joiner. The verifier came back with 21,611 blocks of allowance, which is the six free clocks. Blocks wait for the verifier there, so catching up cost it nothing.
+
+| one run | day 1.5 | day 10.5 |
+| --- | --- | --- |
+| the verifier's heap | 31 MB | 50 MB |
+| its restart | 49 ms | 198 ms |
+| its mean time to work out a move | 0.33 ms | 1.11 ms |
+| the ledger's median time for a block | 29 µs | 40 µs |
+| the ledger's state, with 200 liars' chains through 1 period and through 8 | 39 KB | 149 KB |
+
+The aim was growth of under a fifth, and on so small a state each misses it. The amounts would vanish beside 3 million accounts, but that was not run.
+
+## Real processes lost twice
+
+`go test ./e2e/operate -run Outage -week` has 15,120 blocks of 30 ms and 201 liars, and freezes the only verifier for all 6,480 blocks of its allowance. Its stake lost on the clock both at once, in block 10,244, and in slices, in block 10,087.
+In the first run a false root then became final. Each time the verifier was still catching up, which A9 counts as lost: the liars had landed 120,000 moves, and the free clocks left it 38 s, where the real terms leave 12 hours.
+Both runs shared 3 cores with each other and with another cluster.
+
+A profile of such a catch-up showed waste. The chronicle encoded every duel at every seal, and looked at every duel in every block: 2.6 s of the first stage's 5.9. It now does each only after a change, and 2,200 such blocks took 4.2 s in place of 6.4, in one run each.
+
 ## Wrong guesses
 
 - The first simulator run with liars in the window's last block passed with no duel at all. The last two blocks were the censors', so the liars were late. Each row now checks that all its liars got in.

@@ -36,6 +36,8 @@ type Chronicle struct {
 	// duels finds a running duel, and claims a root, without a search.
 	duels  map[game.DuelID]*duel
 	claims map[game.Entry]int
+	// ownDuels are the running ones of Own. It is nil after any duel has begun or ended.
+	ownDuels []*duel
 }
 
 // saved is the part that a checkpoint holds.
@@ -64,6 +66,9 @@ type batch struct {
 	Started int     // duels, with those that were dropped before any move
 	Rounds  []round // the latest
 	Dealt   int     // rounds, with those that are no longer listed
+
+	// Packed takes the place of Duels in a checkpoint. It is kept until they change, since most stand still for days.
+	Packed []byte
 
 	shared bool // a caller has Outline.Claims, so it is copied before a change
 }
@@ -183,8 +188,25 @@ func New(floor uint64) *Chronicle {
 
 // Marshal encodes the chronicle. The caller adds a version and a checksum.
 func (c *Chronicle) Marshal() ([]byte, error) {
+	all := c.saved
+	all.Batches = make([]*batch, len(c.Batches))
+	for i, b := range c.Batches {
+		if b.Packed == nil && len(b.Duels) > 0 {
+			packed, err := encode(b.Duels)
+			if err != nil {
+				return nil, err
+			}
+			b.Packed = packed
+		}
+		all.Batches[i] = new(*b)
+		all.Batches[i].Duels = nil
+	}
+	return encode(&all)
+}
+
+func encode(value any) ([]byte, error) {
 	var out bytes.Buffer
-	err := gob.NewEncoder(&out).Encode(&c.saved)
+	err := gob.NewEncoder(&out).Encode(value)
 	return out.Bytes(), err
 }
 
@@ -193,6 +215,14 @@ func Unmarshal(data []byte, records ledger.Records) (*Chronicle, error) {
 	c := &Chronicle{Records: records}
 	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(&c.saved); err != nil {
 		return nil, err
+	}
+	for _, b := range c.Batches {
+		if b.Packed == nil { // it has no duels, or an earlier release saved them in place
+			continue
+		}
+		if err := gob.NewDecoder(bytes.NewReader(b.Packed)).Decode(&b.Duels); err != nil {
+			return nil, err
+		}
 	}
 	c.index()
 	for len(c.Batches) > 0 && c.Batches[0].decided() {
@@ -266,6 +296,7 @@ func (c *Chronicle) unindex(b *batch) {
 	for id := range b.Duels {
 		delete(c.duels, id)
 	}
+	c.ownDuels = nil
 	for _, backed := range b.Backings {
 		s := c.Stakes[backed.Stake]
 		if s.Backed = slices.DeleteFunc(s.Backed, func(at place) bool { return at.Batch == b.Number }); len(s.Backed) == 0 {

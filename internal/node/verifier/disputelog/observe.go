@@ -2,6 +2,7 @@ package disputelog
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/ledger"
@@ -62,8 +63,11 @@ func (c *Chronicle) noteFalls(outlines []Outline) {
 	if c.Own == nil {
 		return
 	}
+	if c.ownDuels == nil {
+		c.findOwnDuels()
+	}
 	outAt := map[game.StakeID]uint64{}
-	for _, d := range c.duels {
+	for _, d := range c.ownDuels {
 		for side, id := range d.Stakes {
 			runsFrom := c.Height // its rival may move at once
 			if side == d.mover() {
@@ -88,6 +92,29 @@ func (c *Chronicle) noteFalls(outlines []Outline) {
 			}
 		}
 	}
+}
+
+func (c *Chronicle) findOwnDuels() {
+	var own []game.StakeID
+	for id, s := range c.Stakes {
+		if s.Owner == *c.Own {
+			own = append(own, id)
+		}
+	}
+	c.ownDuels = []*duel{}
+	for _, d := range c.duels {
+		if slices.Contains(own, d.Stakes[0]) || slices.Contains(own, d.Stakes[1]) {
+			c.ownDuels = append(c.ownDuels, d)
+		}
+	}
+}
+
+// changing returns a running duel that is about to change, or nil.
+func (c *Chronicle) changing(d *game.Duel) *duel {
+	if b := c.batch(d.Batch); b != nil {
+		b.Packed = nil
+	}
+	return c.duels[d.ID]
 }
 
 func (c *Chronicle) observe(event game.Event, block *ledger.Effects, g *game.State) {
@@ -212,19 +239,21 @@ func (c *Chronicle) observeDuel(event game.Event, height uint64, image merkle.Ha
 			Allowances: [2]uint64{sides[0].Allowance, sides[1].Allowance},
 		}
 		b.Duels[d.ID], c.duels[d.ID] = d, d
+		b.Packed, c.ownDuels = nil, nil
 	case game.Split:
-		if d := c.duels[e.Duel.ID]; d != nil {
+		if d := c.changing(&e.Duel); d != nil {
 			d.move(move{Height: height, Start: e.Duel.Start, Steps: e.Duel.Span * uint64(len(e.Duel.Cuts)-1), Waited: e.Waited})
 		}
 	case game.Stepped:
-		if d := c.duels[e.Duel.ID]; d != nil {
+		if d := c.changing(&e.Duel); d != nil {
 			d.move(move{Height: height, Start: e.Position, Steps: 1, Waited: e.Waited})
 			d.Step = describeStep(e, image, p)
 		}
 	case game.DuelEnded:
-		if d := c.duels[e.Duel.ID]; d != nil {
+		if d := c.changing(&e.Duel); d != nil {
 			d.Ended, d.Reason, d.Loser = height, e.Reason, e.Loser
 			delete(c.duels, d.ID)
+			c.ownDuels = nil
 			if b := c.batch(e.Duel.Batch); b != nil && d.Reason == game.NotOut {
 				c.drop(b, d)
 			}
