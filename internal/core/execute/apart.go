@@ -10,15 +10,17 @@ import (
 const lightWork = 1536
 
 // IsHeavy reports whether some frames take longer, on average, than those of ordinary traffic.
-func (*Executor) IsHeavy(frames []frame.Placed) bool { return weightOf(frames) > lightWork*len(frames) }
+// Any of them may be a turn, which takes one core as long as all its work.
+func (x *Executor) IsHeavy(frames []frame.Placed) bool {
+	work := 0
+	for i := range frames {
+		_, declared := frame.Cost(frames[i].Kind, frames[i].Bytes)
+		work += min(int(declared)*int(x.host.Width()), frame.MaxFrameWork)
+	}
+	return max(work, weightOf(frames)) > lightWork*len(frames)
+}
 
-// RunApart is [Executor.Run] for up to 64 frames, and returns one piece for each.
+// RunApart is [Executor.Run], but returns one piece for each.
 func (x *Executor) RunApart(frames []frame.Placed, authentic []bool, recorder *exchange.Recorder) []*state.Wave {
-	x.host.Recorder = recorder
-	pieces := make([]*state.Wave, len(frames))
-	x.perform(len(frames), weightOf(frames), func(i int) { x.frames[i].Decode(&frames[i], authentic[i]) }, func(i int) {
-		x.host.ApplyDecoded(&x.frames[i], &frames[i], authentic[i])
-		pieces[i] = x.writer.Cut()
-	})
-	return pieces
+	return x.run(frames, authentic, recorder, true)
 }

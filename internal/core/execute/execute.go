@@ -68,17 +68,25 @@ func (x *Executor) Useful(cores int) int { return min(cores, 2*int(x.host.Width(
 // to recorder, which may be nil. An executor from [NewLaned] returns the change, in pieces
 // that the caller must append to a journal or discard. A cell may be in several.
 func (x *Executor) Run(frames []frame.Placed, authentic []bool, recorder *exchange.Recorder) (pieces []*state.Wave) {
+	return slices.DeleteFunc(x.run(frames, authentic, recorder, false), (*state.Wave).IsEmpty)
+}
+
+func (x *Executor) run(frames []frame.Placed, authentic []bool, recorder *exchange.Recorder, apart bool) (pieces []*state.Wave) {
 	x.host.Recorder = recorder
 	for first := 0; first < len(frames); {
 		count, shared := x.nextStage(frames[first:min(first+stageFrames, len(frames))])
 		some, authentic := frames[first:][:count], authentic[first:]
 		if first += count; shared {
-			pieces = appendPiece(pieces, x.team().run(some, authentic, x.frames[:], recorder))
+			pieces = x.team().run(pieces, some, authentic, x.frames[:], recorder, apart)
 			continue
 		}
 		decode := func(i int) { x.frames[i].Decode(&some[i], authentic[i]) }
-		x.perform(len(some), weightOf(some), decode, func(i int) { x.host.ApplyDecoded(&x.frames[i], &some[i], authentic[i]) })
-		pieces = appendPiece(pieces, x.writer.Cut())
+		x.perform(count, weightOf(some), decode, func(i int) {
+			x.host.ApplyDecoded(&x.frames[i], &some[i], authentic[i])
+			if apart || i == count-1 {
+				pieces = append(pieces, x.writer.Cut())
+			}
+		})
 	}
 	return pieces
 }

@@ -23,7 +23,7 @@ type turns struct {
 	splits  [stageFrames]*rules.Split
 	planned [stageFrames]bool
 	splices [stageFrames]events.Splice
-	servers [rules.MaxMarkets]int // the worker that each market prefers
+	servers [rules.Groups]int // the worker that each group prefers
 	tasks   [MaxCores][]int
 }
 
@@ -46,8 +46,8 @@ func newTurns(c *crew, store *state.Store, newLane func() *state.Writer, workers
 	return t
 }
 
-// run applies up to stageFrames, and returns their change.
-func (t *turns) run(frames []frame.Placed, authentic []bool, unpacked []decoded.Frame, recorder *events.Recorder) *state.Wave {
+// run applies up to stageFrames, and appends their change to pieces: one for all, or if apart one for each.
+func (t *turns) run(pieces []*state.Wave, frames []frame.Placed, authentic []bool, unpacked []decoded.Frame, recorder *events.Recorder, apart bool) []*state.Wave {
 	for worker, h := range t.team.Hosts {
 		if h.Recorder = nil; recorder != nil {
 			h.Recorder = &t.records[worker].Recorder
@@ -73,13 +73,20 @@ func (t *turns) run(frames []frame.Placed, authentic []bool, unpacked []decoded.
 		} else {
 			t.runAlone(&t.splices[i], 0, func(h *rules.Host) { h.Apply(&unpacked[i], &frames[i], authentic[i]) })
 		}
+		if apart || i == len(frames)-1 {
+			pieces = append(pieces, t.cut())
+		}
 	}
 	if recorder != nil {
 		t.splice(t.splices[:len(frames)], recorder)
 	}
+	t.crew.rest()
+	return pieces
+}
+
+func (t *turns) cut() *state.Wave {
 	waves := make([]*state.Wave, len(t.lanes))
 	t.crew.share(t.deal(len(waves)), func(_, lane int) { waves[lane] = t.lanes[lane].Cut() })
-	t.crew.rest()
 	return state.Join(waves)
 }
 
@@ -126,33 +133,33 @@ func (t *turns) splice(splices []events.Splice, recorder *events.Recorder) {
 	recorder.Withdrawals, recorder.Keys = append(recorder.Withdrawals, alone.Withdrawals...), append(recorder.Keys, alone.Keys...)
 }
 
-// chooseServers gives each market, the busiest first, to the worker that has least.
+// chooseServers gives each group, the busiest first, to the worker that has least.
 func (t *turns) chooseServers(frames int) {
-	var work [rules.MaxMarkets]int
-	var markets []int
+	var work [rules.Groups]int
+	var groups []int
 	for i, s := range t.splits[:frames] {
 		for _, d := range s.Desks() {
-			if t.planned[i] && d.Number < rules.MaxMarkets {
+			if t.planned[i] && d.Number < rules.Groups {
 				if work[d.Number] == 0 {
-					markets = append(markets, d.Number)
+					groups = append(groups, d.Number)
 				}
 				work[d.Number] += int(d.Work)
 			}
 		}
 	}
-	slices.SortFunc(markets, func(a, b int) int { return cmp.Compare(work[b], work[a]) })
+	slices.SortFunc(groups, func(a, b int) int { return cmp.Compare(work[b], work[a]) })
 	loads := make([]int, len(t.lanes))
-	for _, market := range markets {
-		t.servers[market] = slices.Index(loads, slices.Min(loads))
-		loads[t.servers[market]] += work[market]
+	for _, group := range groups {
+		t.servers[group] = slices.Index(loads, slices.Min(loads))
+		loads[t.servers[group]] += work[group]
 	}
 }
 
 func (t *turns) serverOf(desk int) int {
-	if desk < rules.MaxMarkets {
+	if desk < rules.Groups {
 		return t.servers[desk]
 	}
-	return desk - rules.MaxMarkets
+	return desk - rules.Groups
 }
 
 // alone begins a step that is the caller's only.

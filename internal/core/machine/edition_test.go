@@ -29,7 +29,7 @@ func crampedSetup(edition uint32) exchange.Setup {
 func modelOf(setup exchange.Setup, opening *state.Store) *model.Exchange {
 	room := setup.Room
 	terms := model.Terms{
-		Edition: int(setup.Edition), DayBlocks: uint64(setup.DayBlocks), Assets: setup.Assets, UsableKey: sig.UsableKey,
+		Edition: int(setup.Edition), DayBlocks: uint64(setup.DayBlocks), Assets: setup.Assets, UsableKey: sig.UsableKey, Width: uint64(setup.Width),
 		OpenAccountFee: setup.Fees.OpenAccount, AddKeyFee: setup.Fees.AddKey, WithdrawalFee: setup.Fees.Withdrawal,
 		Room: model.Room{
 			NewKeys: uint64(room.NewKeys), Orders: uint64(room.Orders), Outbox: uint64(room.Outbox), CrowdFee: uint64(room.CrowdFee),

@@ -62,7 +62,7 @@ func (x *venue) buryInOwnBooks(account uint64) {
 	for digit := range 8 {
 		ops = append(ops, sell(15<<(4*digit), dear))
 	}
-	for _, market := range []uint16{14, 15 << 4, 15 << 8} { // listed markets share their tries
+	for _, market := range []uint16{15 << 4, 15 << 8, 3 << 12} { // a group's listed markets share their tries
 		ops = append(ops, sell(0, dear))
 		ops[len(ops)-1].Market = market
 	}
@@ -219,6 +219,13 @@ var heavyFrames = map[string]func(*venue) [][]frame.Op{
 		x.ownOrders(40, 8)
 		return fill(frame.MaxOps, always(frame.Op{Kind: frame.CancelAll, Market: 1}))
 	},
+	"an order, and then empty cancel-alls": func(*venue) [][]frame.Op { // a turn reads them all once more
+		txs := fill(30, always(frame.Op{Kind: frame.CancelAll}))
+		for _, ops := range txs {
+			ops[0] = sweep
+		}
+		return txs[:len(txs)*9/10]
+	},
 	"transfers": func(*venue) [][]frame.Op {
 		return fill(frame.MaxOps, func(n int) frame.Op {
 			return frame.Op{Kind: frame.Transfer, Asset: 7, Account: uint64(n * 5 % heavyAccounts), Amount: 1}
@@ -273,6 +280,7 @@ func (x *venue) weighWith(t testing.TB, txs [][]frame.Op, paid uint64, work uint
 	if exchange.NewView(x.host.State).Edition() < 2 {
 		work = 0
 	} else {
+		x.requireTurnFits(t, full, did)
 		const rights, revoked = 56, 1 << 8
 		for key := range uint64(len(txs)) {
 			x.put(state.At(1, key), rights, revoked)
@@ -299,7 +307,7 @@ func requireFits(t *testing.T, full, idle replayed) {
 	t.Logf("%s: %d instructions: %d of overhead, and %d units of %d; %d cells in %d kB",
 		t.Name(), full.end.Steps, idle.end.Steps, full.work, perUnit, full.run.frame.State.Len(), full.run.frame.State.Bytes()/1000)
 	require.LessOrEqual(t, perUnit, uint32(exchange.UnitInstructions))
-	require.LessOrEqual(t, idle.end.Steps, uint32(maxOverhead))
+	require.LessOrEqual(t, idle.end.Steps, uint32(maxOverhead-turnInstructions))
 	agree(t, full.run, full.end.Steps-1)
 }
 

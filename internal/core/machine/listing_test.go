@@ -166,7 +166,7 @@ func (x *venue) inEachMarket(place func(account uint64, order frame.Op)) {
 		x.bury(account)
 		for n := range uint16(frame.TxWork / exchange.CancelWork) {
 			order := sell(0xeeeeeeee, 0xeeeeeeee-account<<31)
-			order.Market = n/2*32 + n%2*2 + 12
+			order.Market = n%64<<8 | n/64 | 1<<4
 			var others []frame.Op
 			for digit := range 8 {
 				others = append(others, sell(uint32(digit), order.Price-1<<(4*digit)))

@@ -42,7 +42,7 @@ func (x *executor) apply(b *Block, recorder *exchange.Recorder, stretch uint32, 
 			giveBack = cores.lend(x.rules.Cores)
 		}
 		if first == 0 && recorder != nil {
-			b.makeRoom(recorder)
+			b.makeRoom(recorder, exchange.NewView(x.store).Width())
 		}
 		for i := first; i < end; i++ {
 			verdicts[i] = b.verdict(i) == authentic
@@ -60,13 +60,13 @@ func (x *executor) apply(b *Block, recorder *exchange.Recorder, stretch uint32, 
 }
 
 // makeRoom grows a recorder once, to what the block usually needs.
-func (b *Block) makeRoom(r *exchange.Recorder) {
+func (b *Block) makeRoom(r *exchange.Recorder, width uint32) {
 	const usualEvents, usualWork = 2, 6 // for a transaction
 	const orderEvents = 3               // with its crowd fee, which is the most for a unit of work
 	txs, work := 0, 0
 	for i, f := range b.Frames {
 		if signatures, declared := frame.Cost(f.Kind, f.Bytes); b.verdict(i) != rejected && declared > 0 {
-			txs, work = txs+int(signatures), work+int(min(declared, frame.MaxFrameWork))
+			txs, work = txs+int(signatures), work+min(int(declared)*int(width), frame.MaxFrameWork)
 		}
 	}
 	events := usualEvents*txs + max(work-usualWork*txs, 0)/exchange.OrderWork*orderEvents

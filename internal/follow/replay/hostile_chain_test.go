@@ -264,7 +264,7 @@ func (c *hostileChain) changes() frame.Changes {
 	return frame.Changes{
 		NextNumber:     maybe(c.AccountCount() + pick[uint64](c.hostile, 0, 1, 3, 140_000)),
 		OpenAccountFee: maybe(c.rng.Uint64N(50)), AddKeyFee: maybe(c.rng.Uint64N(50)), WithdrawalFee: maybe(c.rng.Uint64N(50)), CrowdFee: maybe(c.rng.Uint64N(50)),
-		Keys: maybe(c.rng.Uint64N(300)), Orders: maybe(c.rng.Uint64N(500)), Outbox: maybe(c.rng.Uint64N(100)),
+		Keys: maybe(c.rng.Uint64N(300)), Orders: maybe(c.rng.Uint64N(500)), Outbox: maybe(c.rng.Uint64N(100)), Width: c.rng.Uint64N(12),
 	}
 }
 

@@ -49,6 +49,8 @@ type hostile struct {
 	// The mood of a batch.
 	favour frame.OpKind // most operations are of this kind, unless it is 0
 	calm   bool         // few frames have to run alone
+
+	inTurn int // how many more transactions are to fit one
 }
 
 func (g *hostile) oneIn(n int) bool { return g.rng.IntN(n) == 0 }
@@ -208,12 +210,49 @@ func (g *hostile) tx(domain frame.Domain, sent map[uint64]uint64, mostOps int, m
 	for i := range ops {
 		ops[i] = g.op(key.Account, modern)
 	}
+	if g.inTurn > 0 {
+		g.inTurn--
+		g.shareDesk(ops)
+	}
 	private := hostileKeys()[max(0, slices.IndexFunc(hostileKeys(), func(k ed25519.PrivateKey) bool { return [32]byte(k[32:]) == key.PublicKey }))]
 	tx = frame.SignExpiring(private, testChain, domain, index, sequence, lastBlock, ops)
 	if r := g.public(); !sig.UsableKey(&r) && (isPoint(r) || g.oneIn(40)) {
 		return signWithR(private, domain, tx[:len(tx)-frame.SignatureSize], r), key.PublicKey
 	}
 	return tx, key.PublicKey
+}
+
+func (g *hostile) shareDesk(ops []frame.Op) {
+	market, asset := uint16(g.rng.IntN(len(g.setup.Markets))), uint16(g.rng.IntN(g.setup.Assets))
+	for i := range ops {
+		op := &ops[i]
+		op.Market, op.Asset, op.Reference, op.Aliases = market, asset, frame.Reference{}, frame.Aliases{}
+		if ops[0].Kind == frame.Transfer {
+			op.Kind = frame.Transfer
+		} else if !slices.Contains([]frame.OpKind{frame.PlaceOrder, frame.Replace, frame.CancelAll, frame.RemoveEnded}, op.Kind) {
+			op.Kind = frame.Cancel
+		}
+	}
+}
+
+// turn returns a frame with one, which declares about its span.
+func (g *hostile) turn() []byte {
+	turn := frame.Turn{Txs: pick(g, 1, 4, 30, 256), Spare: pick(g, 0, 8, 100, g.rng.Uint32N(frame.TxWork+2))}
+	g.inTurn = turn.Txs
+	txs, s := g.txs(true)
+	g.inTurn, turn.Txs = 0, min(turn.Txs, len(txs))
+	data := frame.AppendFrame(nil, txs, &s, frame.MaxFrameWork)
+	if len(data)+frame.MaxTurnSize+len(txs)*frame.MaxExtraSize > frame.MaxFrameSize {
+		return data
+	}
+	entries, extras := make([]frame.Entry, len(txs)), make([]uint32, len(txs))
+	for i := range txs {
+		entries[i], extras[i] = must(frame.ParseTx(txs[i])).Entry, pick[uint32](g, 0, 8, 16)
+		entries[i].Extra = extras[i]
+	}
+	span, _ := exchange.SpanOf(g.Width(), entries, turn)
+	young := uint32(len(txs)) * exchange.YoungKeyWork
+	return frame.AppendTurn(nil, data, min(pick(g, span-1, span, span+young, frame.MaxFrameWork, frame.MaxFrameWork), frame.MaxFrameWork), turn, extras)
 }
 
 func isPoint(encoded [32]byte) bool {
@@ -263,6 +302,8 @@ func (g *hostile) frame() (p frame.Placed) {
 	case roll < 10:
 		p.Kind = frame.Forced
 		p.Bytes, _ = g.tx(frame.DomainForced, map[uint64]uint64{}, pick(g, 1, 4, 30, 256), modern)
+	case roll == 10 || roll < 25 && g.Width() > 1:
+		p.Bytes = g.turn()
 	default:
 		txs, s := g.txs(modern)
 		young := uint32(len(txs)) * exchange.YoungKeyWork

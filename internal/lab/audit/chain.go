@@ -96,6 +96,7 @@ func openModel(g *genesis.Genesis, opening []byte) (*model.Exchange, error) {
 		Room: model.Room{NewKeys: uint64(g.Room.NewKeys), Orders: uint64(g.Room.Orders), Outbox: uint64(g.Room.Outbox), CrowdFee: uint64(g.Room.CrowdFee)},
 	}
 	setup := g.Setup()
+	terms.Width = uint64(setup.Width)
 	terms.Edition, terms.DayBlocks, terms.Room.References = int(setup.Edition), uint64(setup.DayBlocks), uint64(setup.ReferenceRoom)
 	for _, m := range g.Markets {
 		terms.Markets = append(terms.Markets, model.Market{Base: m.Base, Quote: m.Quote, Lot: m.Lot, Tick: m.Tick})

@@ -60,13 +60,16 @@ func (h *Host) oldKeyWasRevoked(account uint32) bool {
 	return next != 0
 }
 
-// alarmCell repeats the last blocks of the orders in as many cells of the market region, and has 0 for any other
+// alarmCell repeats the last blocks of the orders in as many cells of a market's part, and has 0 for any other
 // cell. No rule reads it. It lets a [Finder] pass over millions of orders in a few milliseconds.
 type alarmCell [alarmsPerCell]uint32
 
 const alarmsPerCell = 16
 
-func alarmIndex(cell uint64) uint64 { return alarmRegion + (cell-marketRegion)/alarmsPerCell }
+// alarmIndex puts those of the common parts after those of the founding markets.
+func alarmIndex(cell uint64) uint64 {
+	return alarmRegion + (cell-marketRegion)%(2<<regionShift)/alarmsPerCell
+}
 
 func (m *market) setAlarm(at ref, lastBlock uint32) {
 	edit[alarmCell](m.host, alarmIndex(m.at(at)))[m.at(at)%alarmsPerCell] = lastBlock

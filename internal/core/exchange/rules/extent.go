@@ -39,17 +39,23 @@ func (v View) Extents() []state.Extent {
 			extent(aliasRegion, 1, min(read[aliasRing](v, aliasRingIndex).aliases, read[terms](v, termsIndex).aliasRoom())+1))
 	}
 	markets := read[params](v, paramsIndex).markets
-	if markets > marketsPerWord {
+	hasListed := read[listed](v, listedIndex).markets != 0
+	if markets > marketsPerWord || hasListed {
 		extents = append(extents, byAccount(presenceRegion, 2))
 	}
-	for number := range uint16(markets) {
-		if pooled := read[marketCell](v, marketsStart+uint64(number)).pooled; pooled != 0 {
-			extents = append(extents, extent(partAt(number), 0, uint64(pricesAt+pooled)+1), alarmsOf(partAt(number), pooled))
+	if hasListed {
+		extents = append(extents, extent(0, marketsStart, marketsStart+frame.MaxMarkets))
+	}
+	addPart := func(first, pool uint64) {
+		if pooled := read[marketCell](v, pool).pooled; pooled != 0 {
+			extents = append(extents, extent(first, 0, uint64(pricesAt+pooled)+1), alarmsOf(first, pooled))
 		}
 	}
-	if pooled := read[marketCell](v, commonIndex).pooled; pooled != 0 {
-		common := partAt(uint16(markets))
-		extents = append(extents, extent(0, marketsStart, marketsStart+frame.MaxMarkets), extent(common, 0, uint64(pricesAt+pooled)+1), alarmsOf(common, pooled))
+	for number := range uint16(markets) {
+		addPart(partOf(number, uint16(markets)), marketsStart+uint64(number))
+	}
+	for part := range uint64(linksPart + 1) {
+		addPart(commonAt(part), poolsStart+part)
 	}
 	if l := read[listed](v, listedIndex); l.assets != 0 {
 		extents = append(extents, extent(0, assetsStart, assetsStart+frame.MaxAssets), extent(holdingRegion, 1, uint64(l.pooled)+1))

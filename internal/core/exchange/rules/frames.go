@@ -74,7 +74,7 @@ func (x *exchange) checkFrame(scratch *Scratch, kind frame.Kind, data []byte, au
 	signatures, work := frame.Cost(kind, data)
 	turn := scratch.Turn
 	if turn.Txs != 0 {
-		kept, wellFormed = x.checkTurn(scratch, entries, turn)
+		kept, wellFormed = x.checkTurn(entries, turn)
 	}
 	if !wellFormed || work < kept {
 		return nil, 0, Malformed

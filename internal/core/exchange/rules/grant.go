@@ -231,16 +231,38 @@ func (m *market) addGrant(index uint64, key *keyCell) ref {
 	m.orders++
 	m.host.Commit()
 	if m.isListed {
-		m.find(&p, linksRoot(), index<<marketBits|uint64(m.number))
+		m.setLinked(index, true)
+		key.flags |= listedGrants
+	}
+	return at
+}
+
+// setLinked adds or removes a key's link to this market. It reports whether a removed one was its last.
+func (m *market) setLinked(index uint64, linked bool) (last bool) {
+	var own marketCell
+	first := m.first
+	own.copyPool(&m.marketCell)
+	m.first = commonAt(linksPart)
+	m.copyPool(glance[marketCell](m.host, poolsStart+linksPart))
+
+	var p path
+	m.find(&p, linksRoot(), index<<marketBits|uint64(m.number))
+	if linked {
 		leaf := m.take()
 		link := edit[grantLink](m.host, m.at(leaf))
 		*link = grantLink{}
 		link.name = p.key
 		m.insert(&p, leaf)
-		m.host.Commit()
-		key.flags |= listedGrants
+	} else {
+		last = p.isAlone(marketBits)
+		m.remove(&p)
 	}
-	return at
+
+	edit[marketCell](m.host, poolsStart+linksPart).copyPool(&m.marketCell)
+	m.host.Commit()
+	m.first = first
+	m.copyPool(&own)
+	return last
 }
 
 // nextGrant returns the market of the next grant to free, of a key that has one.
@@ -249,7 +271,9 @@ func (x *exchange) nextGrant(index uint64, key *keyCell) uint16 {
 		return uint16(key.grants) - 1
 	}
 	var p path
-	x.commonPart(x.host.founded).findFrom(&p, linksRoot(), index<<marketBits)
+	links := x.toSearch(0, 0)
+	links.first = commonAt(linksPart)
+	links.findFrom(&p, linksRoot(), index<<marketBits)
 	x.host.Commit()
 	return uint16(p.key)
 }
@@ -264,12 +288,7 @@ func (m *market) removeGrant(index uint64, key *keyCell) {
 	m.remove(&p)
 	m.orders--
 	m.host.Commit()
-	if m.isListed {
-		m.find(&p, linksRoot(), index<<marketBits|uint64(m.number))
-		if p.isAlone(marketBits) {
-			key.flags &^= listedGrants
-		}
-		m.remove(&p)
-		m.host.Commit()
+	if m.isListed && m.setLinked(index, false) {
+		key.flags &^= listedGrants
 	}
 }

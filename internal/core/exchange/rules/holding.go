@@ -88,23 +88,44 @@ func (x *exchange) freeHolding(index uint64) {
 	x.host.Store(index, raw(&spare))
 }
 
-// crowdsHoldings reports whether crediting an account would take room for a holding, while over half of that is in use.
-func (x *exchange) crowdsHoldings(account uint32, asset uint16) bool {
+// scarcity is how it stands with the room for one account's balance of one asset.
+type scarcity uint8
+
+const (
+	ample   scarcity = iota // it needs none, or at most half is in use
+	crowded                 // it costs the crowd fee
+	full
+)
+
+func (x *exchange) scarcityOf(account uint32, asset uint16) scarcity {
 	if !x.isListed(asset) || x.listed.holdings <= x.params.holdingRoom()/2 {
-		return false
+		return ample
 	}
-	lacks := x.findHolding(account, asset).index == 0
+	has := x.findHolding(account, asset).index != 0
 	x.host.Commit()
-	return lacks
+	switch {
+	case has:
+		return ample
+	case x.listed.holdings >= x.params.holdingRoom():
+		return full
+	}
+	return crowded
 }
 
-// holdingFee returns what it costs to credit an account with an asset, or that there is no room.
+// holdingFee returns what it costs to credit an account with an asset, or that there is no room. A turn goes by how it stood at the draw.
 func (x *exchange) holdingFee(account uint32, asset uint16) (uint64, Outcome) {
-	switch {
-	case !x.crowdsHoldings(account, asset):
+	var room scarcity
+	if x.draw != nil {
+		room = x.draw.scarcities[x.draw.place(asset)]
+	} else {
+		room = x.scarcityOf(account, asset)
+	}
+	switch room {
+	case ample:
 		return 0, OK
-	case x.listed.holdings >= x.params.holdingRoom():
+	case crowded:
+		return uint64(x.params.room.CrowdFee), OK
+	default:
 		return 0, StateFull
 	}
-	return uint64(x.params.room.CrowdFee), OK
 }

@@ -27,7 +27,7 @@ const (
 // A cell's index is region ‖ offset. Each region, or market's part of one, is used densely from its start.
 //
 // This layout extends edition 1's, so a [View] reads old states too. Cell 3, regions 4
-// and 5, and the fields named Edition0 are edition 0's books, and empty from edition 1 on.
+// and 5, and the fields named Edition0 are edition 0's books, which edition 1 has emptied.
 const (
 	regionShift = 36
 
@@ -36,14 +36,15 @@ const (
 	termsIndex     uint64 = 2
 	aliasRingIndex uint64 = 4
 	listedIndex    uint64 = 5
-	commonIndex    uint64 = 6       // a marketCell that has only the listed markets' pool and room
 	totalsStart    uint64 = 8       // eight assets to a cell
+	poolsStart     uint64 = 32      // for each common part, a marketCell that has only its pool and room
 	marketsStart   uint64 = 256     // one market to a cell
 	assetsStart    uint64 = 1 << 15 // one listed asset to a cell, by its number
 
 	keyRegion       uint64 = 1 << regionShift
 	accountRegion   uint64 = 2 << regionShift
 	walletRegion    uint64 = 3 << regionShift // balances that do not fit their account's cell
+	commonRegion    uint64 = 4 << regionShift // the listed markets; see [site]
 	referenceRegion uint64 = 6 << regionShift
 	annexRegion     uint64 = 7 << regionShift
 	openerRegion    uint64 = 8 << regionShift // the index of the keys that opened accounts, at 1 + the key's number

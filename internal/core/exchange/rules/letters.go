@@ -75,6 +75,9 @@ const (
 // lettersAhead are fetched for at a time.
 const lettersAhead = 128
 
+// blockedBalances is the size of a shard's filter of the balances that a letter is waiting to empty.
+const blockedBalances = 1024
+
 type answer struct {
 	balance uint64
 	event   uint32
@@ -190,13 +193,19 @@ func (p *post) sortByTx(boxes [][]letter) []letter {
 	return p.sorted
 }
 
-// deliver reports whether it could, which it cannot if the account has no place for the asset.
-func (x *exchange) deliver(l *letter) bool {
+// deliver reports whether it could. It cannot if that would take or free a cell, or if an earlier letter to the balance may be waiting.
+func (x *exchange) deliver(l *letter, blocked *[blockedBalances]bool) bool {
 	switch l.kind {
 	case adjustment:
 		p := x.findPurse(l.account, l.subject)
 		if p.index == 0 {
 			return false
+		}
+		if p.index >= holdingRegion {
+			b, waits := &get[holdingCell](x.host, p.index).balance, &blocked[p.index*x.host.post.team.secret>>32%blockedBalances]
+			if *waits = *waits || b.available+l.available+b.held+l.held == 0; *waits {
+				return false
+			}
 		}
 		x.host.post.answer(l, x.adjustIn(p, l.available, l.held))
 	case orderOpened:
@@ -217,7 +226,7 @@ func (h *Host) scoutLetters(letters []letter) {
 	for i := range letters {
 		if l := &letters[i]; l.kind == adjustment {
 			h.scoutBalance(uint64(l.account), l.subject)
-		} else if l.subject >= marketsPerWord {
+		} else if h.bitOf(l.subject) >= marketsPerWord {
 			h.fetch(presenceIndex(l.account))
 		}
 	}
@@ -225,3 +234,10 @@ func (h *Host) scoutLetters(letters []letter) {
 }
 
 func (h *Host) scoutDraw(d *draw) { h.scoutBalances(uint64(d.account), d.assets[1], d.assets[2]) }
+
+func (h *Host) prefetchDraws(draws []draw) {
+	for i := range draws {
+		h.scoutDraw(&draws[i])
+	}
+	h.finishScouting()
+}

@@ -28,8 +28,17 @@ type assetCell struct {
 func (x *exchange) assetCount() uint64  { return x.params.assets + uint64(x.listed.assets) }
 func (x *exchange) marketCount() uint64 { return x.params.markets + uint64(x.listed.markets) }
 
-// commonRoom is what the listed markets have together.
-func (p *params) commonRoom() uint32 { return min(p.room.Orders, maxMarketOrders) }
+// commonRoom is what the listed markets of one group have together. Those of all groups could fill one part with [grantLink]s.
+func (p *params) commonRoom() uint32 { return max(min(p.room.Orders, maxMarketOrders)/Groups, 1) }
+
+// shareCommonRoom also keeps the cells for each common part's roots out of its pool.
+func (x *exchange) shareCommonRoom() {
+	for part := range uint64(Groups) {
+		pool := edit[marketCell](x.host, poolsStart+part)
+		pool.pooled, pool.room = max(pool.pooled, groupRows), x.params.commonRoom()
+		x.host.Commit()
+	}
+}
 
 func (x *exchange) listingFrame(data []byte) Verdict {
 	var item frame.ListingItem
@@ -80,11 +89,10 @@ func (x *exchange) listMarket(item *frame.ListingItem) {
 	m := edit[marketCell](x.host, marketsStart+uint64(item.Number))
 	m.lot, m.tick = item.Lot, item.Tick
 	m.assets[0], m.assetsHigh[0], m.assets[1], m.assetsHigh[1] = uint8(item.Base), uint8(item.Base>>8), uint8(item.Quote), uint8(item.Quote>>8)
-	if x.listed.markets == 0 {
-		common := edit[marketCell](x.host, commonIndex)
-		common.pooled, common.room = frame.MaxMarkets, x.params.commonRoom()
-	}
 	x.host.Commit()
+	if x.listed.markets == 0 {
+		x.shareCommonRoom()
+	}
 	x.listed.markets++
 }
 

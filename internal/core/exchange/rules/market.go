@@ -59,6 +59,7 @@ type change struct {
 	side               frame.Side
 	gone               bool // the order has left the book
 	last               bool // and its owner has no other in this market
+	absent             bool // nor in its part
 }
 
 // maxChanges are settled at a time: enough for their cache misses to overlap.
@@ -85,7 +86,7 @@ func (m *market) open(h *Host, number uint16) {
 	m.host, m.changed, m.count, m.placer.grant = h, false, 0, 0
 	m.locate(number, h.founded)
 	if m.isListed {
-		m.copyPool(glance[marketCell](h, commonIndex))
+		m.copyPool(glance[marketCell](h, m.poolIndex()))
 	}
 }
 
@@ -95,7 +96,7 @@ func (m *marketCell) copyPool(from *marketCell) {
 
 func (m *market) close() {
 	if m.changed && m.isListed {
-		edit[marketCell](m.host, commonIndex).copyPool(&m.marketCell)
+		edit[marketCell](m.host, m.poolIndex()).copyPool(&m.marketCell)
 		m.spares, m.spare, m.pooled, m.orders, m.room = 0, 0, 0, 0, 0
 	}
 	if m.changed {
@@ -139,7 +140,7 @@ func (m *market) note(kind EventKind, why Reason, order *restingCell, lots, queu
 	m.count++
 	c.lots, c.queueLots, c.account, c.id, c.price = lots, queueLots, order.account(), order.id, order.price
 	c.by, c.rate = order.by, order.rate
-	c.kind, c.why, c.side, c.gone, c.last = kind, why, order.side, false, false
+	c.kind, c.why, c.side, c.gone = kind, why, order.side, false
 	return c
 }
 
@@ -238,7 +239,7 @@ func (m *market) dropQueue(side frame.Side, at ref, rank uint64) {
 
 // forget takes a dequeued order out of its owner's trie, and frees it.
 func (m *market) forget(name *path, c *change) {
-	c.last = name.isAlone(idBits)
+	c.last, c.absent = name.isAlone(idBits), name.isAlone(m.ownBits())
 	m.remove(name)
 	m.host.Commit()
 }

@@ -57,7 +57,7 @@ const (
 	toPresence             // an account, on the way to its orders in a market or in all
 )
 
-func (h *Host) partOf(market uint16) uint64 { return partAt(min(market, h.founded)) }
+func (h *Host) partOf(market uint16) uint64 { return partOf(market, h.founded) }
 
 func (h *Host) site(market uint16) (s site) {
 	s.locate(market, h.founded)
@@ -282,6 +282,9 @@ func (h *Host) advanceAtOwner(s *search, present uint32) {
 // scoutStakes starts the searches for both of an account's balances that a market trades.
 func (h *Host) scoutStakes(market uint16, account uint32) {
 	index := marketsStart + uint64(market%frame.MaxMarkets)
+	if h.bitOf(market) >= marketsPerWord && !h.isAtDesk() {
+		h.fetch(presenceIndex(account))
+	}
 	if market >= h.founded {
 		h.search(index, toStakes, market, uint64(account))
 		return

@@ -27,3 +27,4 @@ func (*Host) isAtDesk() bool                                      { return false
 func (*Host) postsAdjustment(uint32, uint16, uint64, uint64) bool { return false }
 func (*Host) postsOpening(uint32, uint16) bool                    { return false }
 func (*Host) postsClosing(uint32, uint16, bool) bool              { return false }
+func (*Host) prefetchDraws([]draw)                                {}

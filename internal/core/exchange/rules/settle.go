@@ -48,7 +48,7 @@ func (x *exchange) settle(m *market) {
 			m.traded = true
 		}
 		if c.gone {
-			x.discountOrder(c.account, m.number, c.last)
+			x.discountOrder(c.account, m.number, c.absent)
 		}
 	}
 	m.count = 0

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/tidewell/quayside/internal/core/exchange/decoded"
 	. "github.com/tidewell/quayside/internal/core/exchange/events"
@@ -19,7 +20,7 @@ import (
 //	step    a task for each       writes                      reads besides
 //	Plan    frame                 nothing                     what no sequenced frame changes
 //	Draw    shard of accounts     its keys and balances
-//	Serve   market, and shard     that market, and letters    keys, and which accounts exist
+//	Serve   group, and shard      its markets, and letters    keys, and which accounts exist
 //	Close   shard                 its balances                its letters
 //	Finish  frame                 new balances, and the tail's
 type Split struct {
@@ -33,7 +34,7 @@ type Split struct {
 
 // Desk is a task of [Split.Serve].
 type Desk struct {
-	Number int // a market's, or [MaxMarkets] + the shard whose transfers it has
+	Number int // a group's, or [Groups] + the shard whose transfers it has
 	Work   uint32
 	Txs    []uint8
 }
@@ -43,8 +44,10 @@ type aside struct {
 	status           Status
 	rights           rights
 	revoked, limited bool
-	_                [20]byte
+	_                [12]byte
 }
+
+var _ [64]byte = [unsafe.Sizeof(draw{})]byte{}
 
 // Plan reports whether a decoded frame has a turn to run. Any other needs [Host.Apply]. Its block must have begun, and
 // only sequenced frames may run between this call and its own steps.
@@ -64,13 +67,13 @@ func (s *Split) Plan(h *Host, f *decoded.Frame, p *frame.Placed, authentic bool)
 		s.signers[shard] = s.signers[shard][:0]
 	}
 	s.desks = s.desks[:0]
-	var places [MaxMarkets + MaxHosts]uint16 // 1 + where each desk is
+	var places [Groups + MaxHosts]uint16 // 1 + where each desk is
 	for i := range entries[:f.Turn.Txs] {
 		x.want(&s.scratch, entries, i, nil)
 		shard := s.team.shardOf(s.scratch.draws[i].account)
 		s.signers[shard] = append(s.signers[shard], uint8(i))
-		number := int(deskOf(&entries[i]))
-		if number == transferDesk {
+		number := int(groupOf(&entries[i]))
+		if number == transferGroup {
 			number += shard
 		}
 		if places[number] == 0 {
@@ -149,10 +152,11 @@ func (s *Split) Serve(h *Host, desk int) {
 func (s *Split) Close(h *Host, shard int) {
 	var x exchange
 	s.begin(&x, h)
+	var blocked [blockedBalances]bool
 	for some := range slices.Chunk(h.post.collect(shard), lettersAhead) {
 		h.scoutLetters(some)
 		for i := range some {
-			if l := &some[i]; !x.deliver(l) {
+			if l := &some[i]; !x.deliver(l, &blocked) {
 				h.post.waiting = append(h.post.waiting, *l)
 			}
 		}

@@ -96,7 +96,7 @@ func (x *exchange) sweepOrders(s *sweepState) bool {
 		return open == 0
 	}
 	m := &x.host.market
-	for number, found := x.presentFrom(uint64(s.market)); found; number, found = x.presentFrom(uint64(number) + 1) {
+	for number, found := x.presentFrom(s.market, 0); found; number, found = x.presentFrom(number, 1) {
 		m.open(x.host, number)
 		finished := x.sweepMarket(m, s, paid)
 		m.close()

@@ -228,15 +228,14 @@ func (x *exchange) cancelAll(number uint16) Outcome {
 		}
 		return x.tradeIn(number, &op)
 	}
-	for from := uint64(0); x.openOrders() != 0; {
+	for market := uint16(0); x.openOrders() != 0; {
 		if !x.work.affordsRemoval() {
 			return More
 		}
-		market, _ := x.presentFrom(from)
+		market, _ = x.presentFrom(market, 0)
 		if x.tradeIn(market, &op) == More {
 			return More
 		}
-		from = uint64(market) + 1
 	}
 	return OK
 }

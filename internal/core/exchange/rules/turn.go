@@ -14,8 +14,8 @@ import (
 // Say Ann has 100 dollars, and bids 60 in one market and 70 in another. They draw 60 and 40, so the second fails,
 // even if the first is refused, or Bob has paid her meanwhile. A sequencer sees that, and puts the second after the turn.
 //
-// Here the transactions still run one after another, and draws last only for the frame. But no desk now needs anything
-// of another, so a [Split] can run them side by side, and the frame need declare only its span.
+// Here the transactions still run one after another, and draws last only for the frame. But no group of markets
+// now needs anything of another, so a [Split] can run them side by side, and the frame need declare only its span.
 
 // LeastSpan pays for handing a turn to other cores, and for waiting for them.
 const LeastSpan = 128
@@ -23,95 +23,102 @@ const LeastSpan = 128
 // draw is what a transaction of a turn may spend.
 type draw struct {
 	aside
-	amounts [3]uint64
-	assets  [3]uint16 // that of fees, and the desk's. Of two that are equal, the first counts.
-	orders  uint16    // that it may leave open
-	account uint32
-	follows uint16 // 1 + the account's last transaction at this desk, or 0
+	amounts    [3]uint64
+	assets     [3]uint16 // that of fees, and the desk's. Of two that are equal, the first counts.
+	scarcities [3]scarcity
+	orders     uint16 // that it may leave open
+	account    uint32
+	follows    uint16 // 1 + the account's last transaction at this desk, or 0
 }
 
-func (d *draw) of(asset uint16) *uint64 {
+func (d *draw) place(asset uint16) int {
 	switch asset {
 	case FeeAsset:
-		return &d.amounts[0]
+		return 0
 	case d.assets[1]:
-		return &d.amounts[1]
+		return 1
 	}
-	return &d.amounts[2]
+	return 2
 }
 
-// byDesk has a number for each founding market, and one for all transfers.
-type byDesk [transferDesk + 1]uint32
+func (d *draw) of(asset uint16) *uint64 { return &d.amounts[d.place(asset)] }
 
-const transferDesk = MaxMarkets
+// byGroup has a number for each group of markets, and one for all transfers.
+type byGroup [transferGroup + 1]uint32
 
-func deskOf(tx *frame.Entry) uint8 {
+const transferGroup = Groups
+
+func groupOf(tx *frame.Entry) uint16 {
 	if tx.Desk.IsMarket() {
-		return uint8(tx.Desk.Number())
+		return tx.Desk.Number() % Groups
 	}
-	return transferDesk
+	return transferGroup
 }
 
-// fitsTurn leaves out what is listed, whose cells come from pools that all such markets and balances share.
-func (p *params) fitsTurn(tx *frame.Entry) bool {
+// fitsTurn leaves out transfers of a listed asset, whose fee depends on what the payee holds.
+func (x *exchange) fitsTurn(tx *frame.Entry) bool {
 	if tx.Desk.IsMarket() {
-		return uint64(tx.Desk.Number()) < p.markets
+		return uint64(tx.Desk.Number()) < x.marketCount()
 	}
-	return tx.Desk != frame.NoDesk && uint64(tx.Desk.Number()) < p.assets
+	return tx.Desk != frame.NoDesk && !x.isListed(tx.Desk.Number())
 }
 
-// spanOf returns what a frame with a turn must declare, and all the work that it can then use. Expired transactions
-// count, so that neither depends on the block.
-func spanOf(sums *byDesk, width uint32, txs []frame.Entry, turn frame.Turn) (span, work uint32) {
-	clear(sums[:])
+// SpanOf returns the least that a frame with a turn may declare, apart from young keys, and all the work that it can then use, which
+// must not pass [frame.MaxFrameWork]. The entries are all the frame's, with their extras. Expired ones count, so no block changes it.
+func SpanOf(width uint32, txs []frame.Entry, turn frame.Turn) (span, work uint32) {
+	var sums byGroup
 	var busiest, wide, tail uint32
 	for i := range txs {
-		kept, desk := FixedWork(&txs[i])+txs[i].Extra, deskOf(&txs[i])
+		kept, group := FixedWork(&txs[i])+txs[i].Extra, groupOf(&txs[i])
 		switch {
 		case i == turn.Txs:
 			tail = kept + turn.Spare
 		case i > turn.Txs:
 			tail += kept
-		case desk == transferDesk:
+		case group == transferGroup:
 			wide += kept
 		default:
-			if sums[desk] == 0 {
+			if sums[group] == 0 {
 				kept += turn.Spare
 			}
-			sums[desk] += kept
-			busiest, wide = max(busiest, sums[desk]), wide+kept
+			sums[group] += kept
+			busiest, wide = max(busiest, sums[group]), wide+kept
 		}
 	}
 	return max(busiest, (wide+width-1)/width, LeastSpan) + tail, wide + tail
 }
 
 // checkTurn returns the span of a frame that has a turn, if that is allowed.
-func (x *exchange) checkTurn(scratch *Scratch, txs []frame.Entry, turn frame.Turn) (span uint32, allowed bool) {
+func (x *exchange) checkTurn(txs []frame.Entry, turn frame.Turn) (span uint32, allowed bool) {
 	width := uint32(get[terms](x.host, termsIndex).width)
 	x.host.Commit()
 	for i := range txs[:turn.Txs] {
-		if width == 0 || !x.params.fitsTurn(&txs[i]) || txs[i].Key == frame.OperatorKey {
+		if width == 0 || !x.fitsTurn(&txs[i]) || txs[i].Key == frame.OperatorKey {
 			return 0, false
 		}
 	}
-	span, work := spanOf(&scratch.byDesk, width, txs, turn)
+	span, work := SpanOf(width, txs, turn)
 	return span, work <= frame.MaxFrameWork
 }
 
 func (x *exchange) runTurn(scratch *Scratch, txs []frame.Entry, data []byte, spare uint32) {
 	draws := scratch.draws[:len(txs)]
+	var spares byGroup
 	clear(scratch.chains.newest[:])
 	for i := range txs {
 		x.want(scratch, txs, i, data)
+		spares[groupOf(&txs[i])] = spare
+	}
+	x.host.prefetchDraws(draws)
+	for i := range draws {
 		x.take(&draws[i])
-		scratch.byDesk[deskOf(&txs[i])] = spare
 	}
 	for i := range draws {
 		x.putBack(&draws[i])
 	}
 	for i := range txs {
 		x.host.BeginTx(i)
-		left := &scratch.byDesk[deskOf(&txs[i])]
+		left := &spares[groupOf(&txs[i])]
 		x.spendFrom(draws, i)
 		*left = x.runKept(scratch, txs, i, data, x.signIn(&txs[i], false), *left)
 	}
@@ -137,9 +144,12 @@ func (x *exchange) want(scratch *Scratch, txs []frame.Entry, i int, data []byte)
 			d.add(op.Asset, op.Amount)
 		case op.Places() && m.checkOrder(&op) == OK:
 			d.add(m.hold(op.Side, uint32(op.Price), op.Lots, m.fees.worstRate(&op)))
-			if op.Kind == frame.PlaceOrder && op.TimeInForce.Rests() {
-				d.add(FeeAsset, uint64(x.params.room.CrowdFee))
+			rests := op.Kind == frame.PlaceOrder && op.TimeInForce.Rests()
+			if rests {
 				d.orders++
+			}
+			if rests || op.Kind == frame.PlaceOrder && tx.Desk.Number() >= x.host.founded {
+				d.add(FeeAsset, uint64(x.params.room.CrowdFee))
 			}
 		}
 	}
@@ -154,7 +164,6 @@ func (d *draw) add(asset uint16, amount uint64) {
 // turnScratch is the part of a [Scratch] that a turn uses.
 type turnScratch struct {
 	draws  [frame.MaxSignatures]draw
-	byDesk byDesk
 	chains chains
 }
 
@@ -178,6 +187,7 @@ func (s *Scratch) lastAtDesk(txs []frame.Entry, i int) uint16 {
 // take cuts a draw to what its account has, and takes that out, so that the next sees the rest.
 func (x *exchange) take(d *draw) {
 	for n := range d.amounts {
+		d.scarcities[n] = x.scarcityOf(d.account, d.assets[n])
 		if d.amounts[n] != 0 {
 			p := x.findPurse(d.account, d.assets[n])
 			if d.amounts[n] = min(d.amounts[n], x.availableIn(p)); d.amounts[n] != 0 {

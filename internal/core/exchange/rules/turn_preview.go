@@ -7,12 +7,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 )
 
-// SpanOf returns the least that a frame with a turn may declare, apart from young keys, and all the work that it can
-// then use, which must not pass [frame.MaxFrameWork]. The entries are all the frame's, with their extras.
-func SpanOf(width uint32, txs []frame.Entry, turn frame.Turn) (span, work uint32) {
-	return spanOf(new(byDesk), width, txs, turn)
-}
-
 // Width returns how many times its span a turn's work may be. At 1 no frame may have a turn.
 func (v View) Width() uint32 { return max(uint32(read[terms](v, termsIndex).width), 1) }
 
@@ -42,7 +36,7 @@ func (h *Host) TryTurn(f *decoded.Frame, txs []frame.Tx, height, paid uint64, un
 	var tail []uint8
 	delays := map[uint32]delay{}
 	for i := range txs {
-		if x.canTryInTurn(&txs[i]) && delays[s.draws[i].account] != delayAll {
+		if x.canTryInTurn(&txs[i]) && delays[s.draws[i].account] != delayAll && x.hasRoomAsIfSerial(&txs[i], &s.draws[i]) {
 			if x.spendFrom(s.draws[:], i); x.spendsAsIfSerial(&wanted[i], delays) && !unposted.couldSpoil(h.Recorder, i, &wanted[i], txs[i].Desk) {
 				x.try(s, i, &txs[i])
 				order, turn = append(order, i), turn+1
@@ -64,7 +58,7 @@ func (h *Host) TryTurn(f *decoded.Frame, txs []frame.Tx, height, paid uint64, un
 }
 
 func (x *exchange) canTryInTurn(tx *frame.Tx) bool {
-	return x.hasKey(tx.Key) && x.canTry(tx) && x.params.fitsTurn(&tx.Entry)
+	return x.hasKey(tx.Key) && x.canTry(tx) && x.fitsTurn(&tx.Entry)
 }
 
 // tryDraws draws for all that could be in a turn. One that is put off changes only its account's later draws, which are put off too.
@@ -111,4 +105,16 @@ func (x *exchange) putOff(s *Scratch, i int, delays map[uint32]delay) {
 			delays[uint32(op.Account)] = max(delays[uint32(op.Account)], delayShort)
 		}
 	}
+}
+
+// hasRoomAsIfSerial reports whether the room for balances is as it was at a transaction's draw, and will be for all its operations.
+func (x *exchange) hasRoomAsIfSerial(tx *frame.Tx, d *draw) bool {
+	const mostOpened = 2 * frame.TxWork / FillWork
+	for n, asset := range d.assets {
+		if tx.Orders > 0 && x.isListed(asset) &&
+			(d.scarcities[n] != x.scarcityOf(d.account, asset) || tx.Ops > 1 && x.listed.holdings+mostOpened > x.params.holdingRoom()/2) {
+			return false
+		}
+	}
+	return true
 }

@@ -50,8 +50,7 @@ func (x *exchange) amend(c *frame.Changes) {
 		x.host.Commit()
 	}
 	if x.listed.markets != 0 {
-		edit[marketCell](x.host, commonIndex).room = x.params.commonRoom()
-		x.host.Commit()
+		x.shareCommonRoom()
 	}
 }
 

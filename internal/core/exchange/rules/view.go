@@ -63,8 +63,10 @@ func (v View) Room() (keys, books, outbox Usage) {
 			books = Usage{uint64(m.orders), uint64(m.room)}
 		}
 	}
-	if m := read[marketCell](v, commonIndex); uint64(m.orders)*books.Limit > books.Used*uint64(m.room) {
-		books = Usage{uint64(m.orders), uint64(m.room)}
+	for part := range uint64(Groups) {
+		if m := read[marketCell](v, poolsStart+part); uint64(m.orders)*books.Limit > books.Used*uint64(m.room) {
+			books = Usage{uint64(m.orders), uint64(m.room)}
+		}
 	}
 	return Usage{uint64(v.counters().keys), uint64(p.room.NewKeys)}, books, Usage{c.withdrawals - c.cleared, uint64(p.room.Outbox)}
 }

@@ -3,6 +3,9 @@
 package rules
 
 import (
+	"iter"
+	"slices"
+
 	. "github.com/tidewell/quayside/internal/core/exchange/events"
 	"github.com/tidewell/quayside/internal/core/frame"
 )
@@ -38,17 +41,53 @@ func (v View) OrdersFrom(account uint64, market, fromMarket uint16, fromID uint3
 // visitOrders yields an account's orders in the markets first to last, from an id in the first, until yield returns false.
 func (v View) visitOrders(account uint32, first, last uint16, fromID uint32, yield func(market uint16, o *restingCell) bool) {
 	more := true
-	for number := first; more && number <= min(last, frame.MaxMarkets-1); number, fromID = number+1, 0 {
+	for number := range v.marketsOf(account, first, min(last, frame.MaxMarkets-1)) {
 		s := v.site(number)
+		if number != first {
+			fromID = 0
+		}
 		v.visit(s, ordersOf(account), s.orderKey(account, fromID), func(index uint64) bool {
 			o := read[restingCell](v, index)
-			if o.account() != account || s.marketOf(o) > last {
+			if o.holder != s.holder(account) {
 				return false
 			}
-			more = yield(s.marketOf(o), o)
+			more = yield(number, o)
 			return more
 		})
-		more = more && !s.isListed // one walk has covered those
+		if !more {
+			return
+		}
+	}
+}
+
+// marketsOf yields the founding markets from first to last, and the listed ones in which an account has orders.
+func (v View) marketsOf(account uint32, first, last uint16) iter.Seq[uint16] {
+	listedFrom := func(number uint16) uint16 {
+		s, found := v.site(number), uint16(frame.AllMarkets)
+		if number <= last {
+			v.visit(s, ordersOf(account), s.orderKey(account, 0), func(index uint64) bool {
+				if o := read[restingCell](v, index); o.account() == account {
+					found = s.marketOf(o.holder)
+				}
+				return false
+			})
+		}
+		return found
+	}
+	return func(yield func(uint16) bool) {
+		number := first
+		for ; number > last || !v.site(number).isListed; number++ {
+			if number > last || !yield(number) {
+				return
+			}
+		}
+		var next [Groups]uint16
+		for n := number; n < number+Groups; n++ {
+			next[n%Groups] = listedFrom(n)
+		}
+		for number = slices.Min(next[:]); number <= last && yield(number); number = slices.Min(next[:]) {
+			next[number%Groups] = listedFrom(number + Groups)
+		}
 	}
 }
 

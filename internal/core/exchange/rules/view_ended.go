@@ -39,8 +39,10 @@ func (f *Finder) Ended(v View, height uint64) iter.Seq[EndedOrder] {
 			f.clean, f.suspects = map[uint32]uint32{}, s.suspects()
 		}
 		f.searchAccounts(&s)
-		for number := uint16(0); number <= s.x.host.founded && !s.stopped; number++ { // the last stands for all listed markets
-			s.alarms(number)
+		for number := range uint16(anyListed + Groups) { // the last ones stand for their groups
+			if number < s.x.host.founded || number >= anyListed {
+				s.alarms(number)
+			}
 		}
 	}
 }
@@ -125,8 +127,8 @@ func (s *endedSearch) alarms(number uint16) {
 			if !isPast(lastBlock, s.x.height) {
 				continue
 			}
-			if order := read[restingCell](s.View, marketRegion+(uint64(index)-alarmRegion)*alarmsPerCell+uint64(i)); !s.searched[order.account()] {
-				s.check(part.marketOf(order), order)
+			if order := read[restingCell](s.View, (part.first/alarmsPerCell+uint64(index)-alarmIndex(part.first))*alarmsPerCell+uint64(i)); !s.searched[order.account()] {
+				s.check(part.marketOf(order.holder), order)
 			}
 		}
 	}

@@ -39,7 +39,7 @@ func (v View) Grants(index uint64) (grants []Grant) {
 	for next := key.grants; next != 0; {
 		next = add(uint16(next) - 1)
 	}
-	v.visit(v.site(MaxMarkets), linksRoot(), index<<marketBits, func(at uint64) bool {
+	v.visit(site{first: commonAt(linksPart)}, linksRoot(), index<<marketBits, func(at uint64) bool {
 		name := read[grantLink](v, at).name
 		if name>>marketBits == index {
 			add(uint16(name))

@@ -136,5 +136,5 @@ func VerifyListed(root merkle.Hash, number uint64, proof []ProvedCell) (balances
 func ListedCells(room opening.Room) uint64 {
 	const orderCells = 4 + 1 // and the holding that its fill may make, past the room for those
 	p := params{room: room}
-	return frame.MaxAssets + 2*frame.MaxMarkets + uint64(pricesAt) + orderCells*uint64(p.commonRoom()) + uint64(p.holdingRoom())
+	return frame.MaxAssets + 2*frame.MaxMarkets + (Groups+1)*uint64(pricesAt) + orderCells*Groups*uint64(p.commonRoom()) + uint64(p.holdingRoom())
 }

@@ -214,6 +214,9 @@ func (x *Exchange) place(signer uint64, p *op) string {
 	asset, amount := x.cost(o, o.Lots)
 	brought, _ := x.cost(&Order{OrderName: o.OrderName, Sell: !o.Sell}, 0)
 	holdingFee, roomToHold := x.holdingFee(account, brought)
+	if drawn, inTurn := x.barred.holdings[brought]; inTurn {
+		holdingFee, roomToHold = drawn.fee, drawn.room
+	}
 	fee, rests := max(x.crowdFee(o.Market, ioc), holdingFee), false
 	defer func() {
 		if rests || o.Filled > 0 && holdingFee > 0 {
@@ -226,7 +229,7 @@ func (x *Exchange) place(signer uint64, p *op) string {
 	switch {
 	case permit != outcomeOK:
 		return permit
-	case !ioc && len(open) >= maxOpenOrders:
+	case !ioc && len(open)+x.barred.orders >= maxOpenOrders:
 		return "too_many_orders"
 	case !roomToHold || !ioc && !x.roomForOrder(o.Market):
 		return outcomeFull
@@ -351,16 +354,17 @@ func (x *Exchange) cancel(account uint64, o *op) string {
 
 func (x *Exchange) cancelAll(account uint64, market uint16) string {
 	var orders []*Order
+	var searches bool
 	for _, order := range x.Account(account).Orders {
+		searches = searches || market != allMarkets && int(min(market, order.Market)) >= x.foundingMarkets && market%groups == order.Market%groups
 		if market == allMarkets || order.Market == market {
 			orders = append(orders, order)
 		}
 	}
-	searches := market != allMarkets && int(market) >= x.foundingMarkets && len(x.Account(account).Orders) > 0
 	if searches && len(orders) == 0 && !x.payForRemoval() {
 		return "more"
 	}
-	slices.SortFunc(orders, func(a, b *Order) int { return compareNames(a.OrderName, b.OrderName) })
+	slices.SortFunc(orders, func(a, b *Order) int { return x.compareNames(a.OrderName, b.OrderName) })
 	for removed, order := range orders {
 		if !x.payForRemoval() {
 			x.Lost = x.Lost || removed > 0 && x.used.markets == nil

@@ -19,6 +19,7 @@ const (
 	keyRoom
 	orderRoom
 	outboxRoom
+	width
 )
 
 const maxRoom = 1 << 30
@@ -44,6 +45,8 @@ func (x *Exchange) change(changes []byte) {
 			room.Orders = max(room.Orders, min(value, maxRoom))
 		case outboxRoom:
 			room.Outbox = max(room.Outbox, min(value, maxRoom))
+		case width:
+			x.terms.Width = max(x.terms.Width, min(value, maxWidth))
 		}
 	}
 	for i := range x.used.markets {

@@ -88,6 +88,8 @@ type Frame struct {
 	Txs   []Tx // none if it is malformed
 	S     [32]byte
 	work  uint64
+	turn  int    // of its transactions
+	spare uint64 // for each of the turn's groups, and for the rest
 }
 
 type reader struct {
@@ -222,7 +224,7 @@ func (r *reader) tx() Tx {
 
 func (r *reader) finish(f Frame) Frame {
 	if f.S = [32]byte(r.take(32)); r.bad || len(r.rest) > 0 {
-		f.Txs = nil
+		f.Txs, f.turn = nil, 0
 	}
 	return f
 }
@@ -241,6 +243,10 @@ func DecodeSequenced(data []byte) Frame {
 	r.bad = r.bad || int(binary.LittleEndian.Uint16(header)) != len(r.rest) || f.Count > maxFrameSigners || f.work > maxFrameWork
 	for i := 0; i < f.Count && !r.bad; i++ {
 		f.Txs = append(f.Txs, r.tx())
+	}
+	if first, _ := binary.Uvarint(r.rest); len(r.rest) > len(f.S) && first > txWork {
+		turn, spare := r.varint()-txWork, r.varint()
+		f.turn, f.spare, r.bad = int(turn), spare, r.bad || turn > uint64(f.Count) || spare > txWork
 	}
 	if len(r.rest) > len(f.S) {
 		var most uint64

@@ -153,8 +153,15 @@ func (x *Exchange) endOrders(index uint64) {
 	key.named, account.sweepFrom = true, new(OrderName)
 }
 
-func compareNames(a, b OrderName) int {
-	return cmp.Or(cmp.Compare(a.Market, b.Market), cmp.Compare(a.ID, b.ID))
+// compareNames puts the founding markets first, and then each group's listed ones.
+func (x *Exchange) compareNames(a, b OrderName) int {
+	part := func(market uint16) int {
+		if int(market) < x.foundingMarkets {
+			return -1
+		}
+		return int(market % groups)
+	}
+	return cmp.Or(cmp.Compare(part(a.Market), part(b.Market)), cmp.Compare(a.Market, b.Market), cmp.Compare(a.ID, b.ID))
 }
 
 func (x *Exchange) sweep(number, index uint64) string {
@@ -162,8 +169,8 @@ func (x *Exchange) sweep(number, index uint64) string {
 		return "no_such_key"
 	}
 	if account := x.Account(number); account.sweepFrom != nil {
-		for _, name := range slices.SortedFunc(maps.Keys(account.Orders), compareNames) {
-			if compareNames(name, *account.sweepFrom) < 0 {
+		for _, name := range slices.SortedFunc(maps.Keys(account.Orders), x.compareNames) {
+			if x.compareNames(name, *account.sweepFrom) < 0 {
 				continue
 			}
 			if !x.payForMeeting() {

@@ -27,7 +27,6 @@ const (
 type catalog struct {
 	foundingAssets, foundingMarkets int
 	shut                            map[uint16]string // the outcome of an order, in each market that takes none
-	orders                          uint64            // and grants, in all listed markets
 
 	holdings map[exit]bool // the balances of listed assets that take room, apart from changes to those in touched
 	touched  map[exit]bool

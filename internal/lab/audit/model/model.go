@@ -27,6 +27,7 @@ const (
 // Terms is what genesis fixes.
 type Terms struct {
 	Edition                                  int // at first
+	Width                                    uint64
 	DayBlocks                                uint64
 	Assets                                   int
 	Markets                                  []Market
@@ -119,6 +120,7 @@ type Exchange struct {
 	waived             map[exit]bool
 
 	work   budget
+	barred draw // in a turn, what the signer has and may not use
 	trades []Trade
 }
 
@@ -128,7 +130,7 @@ func New(terms Terms) *Exchange {
 		terms: terms, books: make([][2]side, len(terms.Markets)), totals: make([]uint64, terms.Assets),
 		references: map[referenceName]payment{}, openers: map[[32]byte]uint64{}, waived: map[exit]bool{}, fees: map[uint16]MarketFees{},
 	}
-	x.catalog = catalog{terms.Assets, len(terms.Markets), map[uint16]string{}, 0, map[exit]bool{}, map[exit]bool{}}
+	x.catalog = catalog{terms.Assets, len(terms.Markets), map[uint16]string{}, map[exit]bool{}, map[exit]bool{}}
 	if terms.Edition >= 1 {
 		x.shareOut()
 	}
@@ -216,10 +218,19 @@ func (x *Exchange) Credit(d Deposit) string {
 
 // Run runs an authentic frame, and passes each transaction's result to yield.
 func (x *Exchange) Run(f Frame, forced bool, yield func(*Tx, Result)) {
-	left, kept := f.work-x.youngKeyWork(f, forced), x.keptWork(f.Txs)
-	for i := range f.Txs {
-		tx := &f.Txs[i]
-		kept -= x.keptWork(f.Txs[i : i+1])
+	if f.turn > 0 {
+		x.runTurn(f, yield)
+	} else {
+		x.runSerially(f.Txs, f.work-x.youngKeyWork(f, forced), forced, yield)
+	}
+}
+
+// runSerially returns what is left of the work.
+func (x *Exchange) runSerially(txs []Tx, left uint64, forced bool, yield func(*Tx, Result)) uint64 {
+	kept := x.keptWork(txs)
+	for i := range txs {
+		tx := &txs[i]
+		kept -= x.keptWork(txs[i : i+1])
 		budget, burned := x.budgetOf(tx, left, kept), uint64(0)
 		if x.terms.Edition >= 2 {
 			burned = x.fixedWork(tx)
@@ -242,6 +253,7 @@ func (x *Exchange) Run(f Frame, forced bool, yield func(*Tx, Result)) {
 		left -= max(x.work.used, burned) - burned
 		yield(tx, Result{Applied: true, Outcomes: outcomes, Trades: x.trades})
 	}
+	return left
 }
 
 // useNumber reports whether a transaction's sequence number is good, and uses it up.

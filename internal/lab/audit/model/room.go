@@ -27,10 +27,11 @@ type Crowded struct {
 // usage is how much room is taken.
 type usage struct {
 	newKeys, orders uint64
-	cells           uint64  // of the books
-	markets         []share // nil while the books have their room in common
-	cleared, paid   uint64  // withdrawals
-	mayPassOutbox   bool    // the running transaction is forced, and has made no withdrawal
+	cells           uint64         // of the books
+	markets         []share        // nil while the books have their room in common
+	listed          [groups]uint64 // the orders and grants in each group's listed markets
+	cleared, paid   uint64         // withdrawals
+	mayPassOutbox   bool           // the running transaction is forced, and has made no withdrawal
 }
 
 // share is one market's room for orders.
@@ -53,7 +54,7 @@ func (x *Exchange) shareOut() {
 // bookRoom returns the room that a market's orders take from.
 func (x *Exchange) bookRoom(market uint16) share {
 	if int(market) >= x.foundingMarkets {
-		return share{x.catalog.orders, min(x.terms.Room.Orders, maxShare)}
+		return share{x.used.listed[market%groups], max(min(x.terms.Room.Orders, maxShare)/groups, 1)}
 	}
 	if x.used.markets != nil {
 		return x.used.markets[market]
@@ -64,7 +65,7 @@ func (x *Exchange) bookRoom(market uint16) share {
 func (x *Exchange) countOrder(market uint16, change int) {
 	x.used.orders += uint64(change)
 	if int(market) >= x.foundingMarkets {
-		x.catalog.orders += uint64(change)
+		x.used.listed[market%groups] += uint64(change)
 	} else if x.used.markets != nil {
 		x.used.markets[market].orders += uint64(change)
 	}
@@ -128,10 +129,10 @@ func (x *Exchange) crowdFee(market uint16, ioc bool) uint64 {
 
 // checkFunds says whether an account has an amount available, and a fee beside it.
 func (x *Exchange) checkFunds(account uint64, asset uint16, amount, fee uint64) string {
-	if x.balance(account, asset).Available < amount {
+	if x.spendable(account, asset) < amount {
 		return outcomeFunds
 	}
-	spare := x.balance(account, feeAsset).Available
+	spare := x.spendable(account, feeAsset)
 	if asset == feeAsset {
 		spare -= amount
 	}
