@@ -27,7 +27,8 @@ func (x *executor) apply(b *Block, recorder *exchange.Recorder, stretch uint32, 
 	x.rules.Cores = x.rules.Useful(cores.begin(b.turn))
 	giveBack := cores.lend(x.rules.Cores)
 	verdicts := make([]bool, len(b.Frames))
-	for first, end := 0, 0; first < len(b.Frames); first = end {
+	var end int
+	for first := 0; first < len(b.Frames); first = end {
 		if b.Frames[first].First && first > 0 { // several ledger blocks were given as one
 			x.learnKeys()
 			checked = x.finishChecks(b)

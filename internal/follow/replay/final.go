@@ -2,40 +2,77 @@ package replay
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/core/state"
 )
 
-// finalRestFactor is how many times as long as a step of the final state took the next must wait, while
-// the engine is held. Moves then share the cores for a fifth of the time at most, and no liar can stop proofs and payouts.
-const finalRestFactor = 4
+// While the engine is held, the final state's next step must wait finalRestFactor times as long as its last took. Moves then share
+// the cores for a fifth of the time at most, and no liar can stop proofs and payouts. A step back from a loan stops all moves, and costs them another.
+const finalRestFactor, lentRestFactor = 4, 20
 
-// finalState is the state at the last final root. Only [Engine.keepFinal] changes it.
+// finalState is the state at the last final root. If there is no memory for a probe, it is lent out as one.
 type finalState struct {
-	ready chan struct{} // closed once there is a state
-	wake  chan struct{} // is sent to when it may have work
+	wake chan struct{} // is sent to when it may have work
+	// away is set while it is not at its checkpoint: until it is loaded, and after a loan. It changes under mu.
+	away atomic.Bool
 
 	mu sync.RWMutex
 	*cursor
-	checkpoint Checkpoint
-	lostBlob   error // why the checkpoint has none, if so
+	back       chan struct{} // closed once it is no longer away
+	checkpoint Checkpoint    // only [Engine.keepFinal] changes it
+	lostBlob   error         // why the checkpoint has none, if so
 }
 
-// ReadFinal calls read with the latest final state that the engine has reached,
-// which can make proofs against at.Root. After a restart it first waits for
-// that state to be loaded. Read should be quick, and must not keep or write store.
+// leave and arrive need the lock.
+func (f *finalState) leave() {
+	if !f.away.Swap(true) {
+		f.back = make(chan struct{})
+	}
+}
+
+func (f *finalState) arrive(at Checkpoint, lostBlob error) {
+	f.checkpoint, f.lostBlob = at, lostBlob
+	if f.away.Swap(false) {
+		close(f.back)
+	}
+}
+
+func (f *finalState) lend() (_ *cursor, giveBack func()) {
+	f.mu.Lock()
+	f.leave()
+	return f.cursor, func() {
+		f.mu.Unlock()
+		signal(f.wake)
+	}
+}
+
+// ReadFinal calls read with the latest final state that the engine has reached, which can make proofs against
+// at.Root. It waits while that state is being loaded, or is lent to a duel. Read should be quick, and must not keep or write store.
 func (e *Engine) ReadFinal(read func(at Checkpoint, store *state.Store)) error {
-	select {
-	case <-e.final.ready:
-	case <-e.Done():
+	for e.Err() == nil {
+		back := e.final.tryRead(read)
+		if back == nil {
+			return nil
+		}
+		select {
+		case <-back:
+		case <-e.Done():
+		}
 	}
-	e.final.mu.RLock()
-	defer e.final.mu.RUnlock()
-	if err := e.Err(); err != nil {
-		return err
+	return e.Err()
+}
+
+// tryRead returns what to wait for, if it could not call read.
+func (f *finalState) tryRead(read func(Checkpoint, *state.Store)) <-chan struct{} {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if f.away.Load() {
+		return f.back
 	}
-	read(e.final.checkpoint, e.final.store)
+	read(f.checkpoint, f.store)
 	return nil
 }
 
@@ -43,23 +80,20 @@ func (e *Engine) ReadFinal(read func(at Checkpoint, store *state.Store)) error {
 func (e *Engine) keepFinal() {
 	f, rested, sweeper := &e.final, time.Now().Add(e.disk.finalRest), e.newSweeper()
 	for e.Err() == nil {
-		m, loaded := e.catalog.marks(), f.at != position{}
-		target := min(m.decided, m.saved)
+		m := e.catalog.marks()
 		var wait <-chan time.Time
-		if f.at != endOf(target) {
-			if began := time.Now(); !e.pace.held.Load() || !began.Before(rested) {
-				e.moveFinal(target)
-				rested = time.Now().Add(max(finalRestFactor*time.Since(began), e.disk.finalRest))
+		if target := min(m.decided, m.saved); f.away.Load() || f.checkpoint.Batch != target {
+			if !e.pace.held.Load() || !time.Now().Before(rested) {
+				rest := e.moveFinal(target)
+				rested = time.Now().Add(max(rest, e.disk.finalRest))
 				continue
 			}
 			wait = time.After(time.Until(rested))
 		}
-		if loaded {
-			if _, ok := e.catalog.imageBy(f.checkpoint.Batch); !ok {
-				e.takeImage(f.checkpoint.Batch, f.store)
-			}
-			sweeper.sweep(f.checkpoint.Batch)
+		if _, ok := e.catalog.imageBy(f.checkpoint.Batch); !ok {
+			f.tryRead(func(at Checkpoint, store *state.Store) { e.takeImage(at.Batch, store) })
 		}
+		sweeper.sweep(f.checkpoint.Batch)
 		select {
 		case <-f.wake:
 		case <-wait:
@@ -68,20 +102,22 @@ func (e *Engine) keepFinal() {
 	}
 }
 
-func (e *Engine) moveFinal(target uint64) {
+// moveFinal returns how long the next step should wait.
+func (e *Engine) moveFinal(target uint64) (rest time.Duration) {
 	f := &e.final
 	b, _ := e.catalog.batch(target)
 	saved, lostBlob := e.disk.readCheckpoint(target)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	loaded := f.at != position{}
+	began, factor := time.Now(), finalRestFactor
+	if f.away.Load() && f.checkpoint.Root != (merkle.Hash{}) {
+		factor = lentRestFactor
+	}
 	if err := e.stateAfter(f.cursor, target); err != nil {
-		f.at = position{}
-		e.stop(err) // before any reader sees a state that is half moved
-		return
+		f.leave()
+		e.stop(err)
+		return 0
 	}
-	f.checkpoint, f.lostBlob = Checkpoint{target, b.Height, b.Root, saved.Blob}, lostBlob
-	if !loaded {
-		close(f.ready)
-	}
+	f.arrive(Checkpoint{target, b.Height, b.Root, saved.Blob}, lostBlob)
+	return time.Duration(factor) * time.Since(began)
 }

@@ -51,16 +51,6 @@ func (e *Engine) takeImage(number uint64, store *state.Store) {
 	}
 }
 
-// mayCopyState reports whether one more copy would leave the memory for a first probe, and half as much again.
-func (e *Engine) mayCopyState() bool {
-	halves := uint64(3)
-	if !e.disk.Watcher && e.probeCount() == 0 {
-		halves += 2
-	}
-	spare, unknown := e.disk.Spare()
-	return unknown != nil || spare >= halves*uint64(e.DuelBytes())/2
-}
-
 func (e *Engine) writeImage(m takenImage) error {
 	f := e.disk.imageFile(m.batch)
 	if err := f.writeWith(m.Drain); err != nil {

@@ -45,8 +45,8 @@ func Create(cfg Config, store *state.Store, at Checkpoint) (*Engine, error) {
 	if err := e.disk.writeFirst(at.Batch); err != nil {
 		return nil, err
 	}
-	e.final.cursor, e.final.checkpoint = &cursor{store: store.Copy(), at: endOf(at.Batch)}, at
-	close(e.final.ready)
+	e.final.cursor = &cursor{store: store.Copy(), at: endOf(at.Batch)}
+	e.final.arrive(at, nil)
 	e.startWriting()
 	e.start(store, at)
 	return e, nil
@@ -155,7 +155,8 @@ func newEngine(cfg Config) *Engine {
 		images: make(chan takenImage, 1), recheck: make(chan struct{}, 1),
 	}
 	e.surveys, _ = lru.New[uint64, survey](cachedSurveys) // it fails only for a size below 1
-	e.final.ready, e.final.wake, e.final.cursor = make(chan struct{}), make(chan struct{}, 1), e.newCursor()
+	e.final.wake, e.final.cursor = make(chan struct{}, 1), e.newCursor()
+	e.final.leave()
 	e.probes.wanted, e.probes.freed.L = make(chan struct{}, 1), &e.probes.mu
 	e.pace.held.Store(cfg.Held)
 	e.stopped, e.stop = context.WithCancelCause(context.Background())

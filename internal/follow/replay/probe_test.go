@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -195,4 +196,27 @@ func TestADuelRunsNoHeavyWaveAgainAndALightOneOnce(t *testing.T) {
 		require.Equal(t, roots, must(e.allRoots(1)))
 		require.False(t, mustRun())
 	}
+}
+
+func TestWithNoMemoryToSpareDuelsBorrowTheFinalStateAndReadersSeeOnlyFinalRoots(t *testing.T) {
+	const final, last = 6, 12
+	s, cfg := shared(), small(t.TempDir())
+	cfg.Held, cfg.Spare = true, func() (uint64, error) { return 0, nil }
+	e := s.create(t, cfg)
+	s.play(t, e, 1, last, true)
+	e.ExpectDuel()
+	var duels sync.WaitGroup
+	for batch := uint64(final + 1); batch <= last; batch++ {
+		duels.Go(func() {
+			if err := s.dispute(e, batch); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	for batch := range uint64(final + 1) {
+		s.finalize(t, e, batch)
+	}
+	duels.Wait()
+	s.finalize(t, e, final)
+	require.Zero(t, e.probeCount())
 }

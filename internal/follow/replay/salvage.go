@@ -19,7 +19,7 @@ func (e *Engine) Salvage() (*state.Store, Checkpoint, error) {
 	f := &e.final
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.at == endOf(f.checkpoint.Batch) && f.lostBlob == nil {
+	if !f.away.Load() && f.lostBlob == nil {
 		return f.store.Copy(), f.checkpoint, nil
 	}
 	return salvage(Config(e.disk), e.catalog.marks().decided)

@@ -87,11 +87,7 @@ func TestARestartAnswersBeforeItLoadsTheFinalState(t *testing.T) {
 	for _, batch := range []uint64{7, 20, 6, 12, 8, 19, 9} {
 		check(t, s.dispute(e, batch))
 	}
-	select {
-	case <-e.final.ready:
-		t.Error("the final state went ahead of the moves")
-	default:
-	}
+	require.True(t, e.final.away.Load(), "the final state went ahead of the moves")
 	e.Finalize(11)
 	e.Hold(false)
 	s.finalize(t, e, 11)
@@ -106,10 +102,8 @@ func TestTheFinalStateAdvancesThoughMovesNeverCease(t *testing.T) {
 	reaches := func(batch uint64) {
 		eventually(t, "the final state", func() (reached bool) {
 			check(t, s.dispute(e, 9))
-			select {
-			case <-e.final.ready:
+			if !e.final.away.Load() {
 				check(t, e.ReadFinal(func(at Checkpoint, store *state.Store) { reached = at.Batch == batch && store.Root() == s.root(batch) }))
-			default:
 			}
 			return reached
 		})

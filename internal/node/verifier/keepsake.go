@@ -36,7 +36,7 @@ func (n *node) makeKeepsake(height uint64) error {
 	free, err := disk.FreeBytes(n.data)
 	if err != nil {
 		return err
-	} else if free < keepsakeShare*int64(n.engine.DuelBytes()) {
+	} else if free < keepsakeShare*int64(n.engine.CopyBytes()) {
 		return fmt.Errorf("the disk has only %d MiB free", free>>20)
 	}
 	return follow.WriteKeepsake(n.data, height, n.writeSnapshot)

@@ -21,6 +21,7 @@ import (
 
 var (
 	windowDir  = flag.String("dir", "", "for BenchmarkWholeDuels: a window that replay's BenchmarkFullWindow has kept")
+	oneProbe   = flag.Bool("one-probe", false, "for BenchmarkWholeDuels: as if no memory were spare")
 	wholeDuels = flag.Int("duels", 216, "for BenchmarkWholeDuels")
 )
 
@@ -49,7 +50,11 @@ func BenchmarkWholeDuels(b *testing.B) {
 	}
 	gctune.Keep(b.Context())
 	require.NoError(b, os.RemoveAll(filepath.Join(*windowDir, "answers")))
-	engine, err := replay.Open(replay.Config{Dir: *windowDir, Chain: testChain, Held: true})
+	cfg := replay.Config{Dir: *windowDir, Chain: testChain, Held: true}
+	if *oneProbe {
+		cfg.Spare = func() (uint64, error) { return 0, nil }
+	}
+	engine, err := replay.Open(cfg)
 	require.NoError(b, err)
 	defer engine.Close()
 	var busy []runKey
