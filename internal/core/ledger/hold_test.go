@@ -58,7 +58,7 @@ func TestAnUpgradeHoldsBackLaterPeriodsAndNotData(t *testing.T) {
 	}
 
 	judged := false
-	w.State.machines = Machines{newImage: toyStep, oldImage: func(frame.ChainID, Batch, uint64, merkle.Hash, []byte) (merkle.Hash, error) {
+	w.machines = Machines{newImage: toyStep, oldImage: func(frame.ChainID, Batch, uint64, merkle.Hash, []byte) (merkle.Hash, error) {
 		judged = true
 		return merkle.Hash{}, errors.New("seen")
 	}}

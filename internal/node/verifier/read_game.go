@@ -1,7 +1,6 @@
 package verifier
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -28,10 +27,7 @@ func (s *service) ListBatches(ctx context.Context, r *api.ListBatchesRequest) (*
 	return out, s.heavy(ctx, func() (err error) {
 		judge, _, view := s.judge()
 		if r.Periods && !r.Disputed && view.params.IsLong() {
-			out.Position, out.Freshness = s.stamp(view.Position)
-			out.Batches, out.Partial, err = s.listPeriods(judge, view, r.From, limit)
-			out.FinalBatch = view.final.Batch
-			return cmp.Or(err, allowPartial(out.Partial, r.Partial || r.From == 0))
+			return s.tellPeriods(out, judge, view, r, limit)
 		}
 		first, last := window(r.From, limit, view.sealed)
 		stored := limit
@@ -55,15 +51,7 @@ func (s *service) ListBatches(ctx context.Context, r *api.ListBatchesRequest) (*
 			}
 			out.Partial = lacking || !r.Disputed && uint64(len(out.Batches)) <= min(last, view.floor)-first
 		}
-		for number := max(first, view.floor+1); number <= last; number++ {
-			period := view.outline(number)
-			if r.Disputed {
-				number = period.Number
-			}
-			if b := judge.BatchIn(period, number, history.ListedRoots); b.InvalidRoots > 0 || !r.Disputed {
-				out.Batches = append(out.Batches, b)
-			}
-		}
+		out.Batches = append(out.Batches, view.batches(judge, first, last, r.Disputed)...)
 		if extra := len(out.Batches) - limit; extra > 0 && r.From == 0 {
 			out.Batches = out.Batches[extra:]
 		} else if extra > 0 {
@@ -74,6 +62,20 @@ func (s *service) ListBatches(ctx context.Context, r *api.ListBatchesRequest) (*
 		out.Partial = out.Partial && (r.From != 0 || len(out.Batches) < limit)
 		return allowPartial(out.Partial, r.Partial || r.From == 0 && !r.Disputed) // the latest show by their numbers where they start
 	})
+}
+
+// batches lists those of a run that the chronicle has.
+func (v *ledgerView) batches(judge disputelog.Judge, first, last uint64, disputed bool) (list []*api.Batch) {
+	for number := max(first, v.floor+1); number <= last; number++ {
+		period := v.outline(number)
+		if disputed {
+			number = period.Number
+		}
+		if b := judge.BatchIn(period, number, history.ListedRoots); b.InvalidRoots > 0 || !disputed {
+			list = append(list, b)
+		}
+	}
+	return list
 }
 
 // lacksBatches reports whether history lacks the first batch of a list. A list of disputed batches cannot show

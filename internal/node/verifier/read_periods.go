@@ -9,6 +9,13 @@ import (
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 )
 
+func (s *service) tellPeriods(out *api.ListBatchesResponse, judge disputelog.Judge, view *ledgerView, r *api.ListBatchesRequest, limit int) (err error) {
+	out.Position, out.Freshness = s.stamp(view.Position)
+	out.Batches, out.Partial, err = s.listPeriods(judge, view, r.From, limit)
+	out.FinalBatch = view.final.Batch
+	return cmp.Or(err, allowPartial(out.Partial, r.Partial || r.From == 0))
+}
+
 // listPeriods lists the last batch of up to limit periods: from that of a batch on, or with 0 the latest.
 func (s *service) listPeriods(judge disputelog.Judge, view *ledgerView, from uint64, limit int) (list []*api.Batch, partial bool, _ error) {
 	number := from
