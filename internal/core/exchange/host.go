@@ -85,6 +85,7 @@ func (h *Host) Width() uint32 { return rules.NewView(h.State).Width() }
 
 // The limits of a turn.
 const (
+	Groups    = rules.Groups
 	LeastSpan = rules.LeastSpan
 	MaxWidth  = opening.MaxWidth
 )

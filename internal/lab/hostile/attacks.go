@@ -67,7 +67,11 @@ func (o *Operator) heavyTx(attack Attack) tx {
 	case Signatures, Young:
 		return tx{}
 	case Transfers:
-		return o.repeat(o.dealer(), frame.MaxOps, o.transfer)
+		t := o.repeat(o.dealer(), frame.MaxOps, o.transfer)
+		for i := 0; i < len(t.ops) && o.Turns != 0; i++ {
+			t.ops[i].Asset = t.ops[0].Asset
+		}
+		return t
 	case Dust:
 		return o.repeat(o.dealer(), min(frame.MaxOps, o.allDust()-o.dusted), o.dust)
 	case Keys:

@@ -1,6 +1,9 @@
 package hostile
 
-import "github.com/tidewell/quayside/internal/core/frame"
+import (
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
 
 const teeth = digits
 
@@ -16,8 +19,12 @@ type combs struct {
 // combShape returns how many dealers have combs, and how many each has.
 func (o *Operator) combShape() (dealers, each int) {
 	const firstDigits = 16
-	dealers = max(1, min(len(o.dealers)-1, o.room()/teeth))
-	each = max(1, min(firstDigits, o.room()/teeth/dealers)) * len(o.books.markets)
+	room, books := o.room(), len(o.books.markets)
+	if o.Attack == Lanes { // each group has its own room, and a few prices to keep open
+		room, books = room*books/(exchange.Groups+1), exchange.Groups
+	}
+	dealers = max(1, min(len(o.dealers)-1, room/teeth))
+	each = max(1, min(firstDigits, room/teeth/dealers)) * books
 	return dealers, min(each, lanesEach)
 }
 
@@ -30,11 +37,13 @@ func (o *Operator) combTx() tx {
 	c, markets := &o.combs, len(o.books.markets)
 	dealers, each := o.combShape()
 	if c.steps == nil {
-		c.steps, c.built = make([]int, dealers*markets), make([]int, markets)
+		c.steps, c.built = make([]int, dealers*max(markets, each)), make([]int, max(markets, each))
 	}
 	first := 0
 	if o.Turns != 0 && o.Attack == Combs {
 		first, each, markets = o.anyMarket(), each/markets, 1
+	} else if o.Turns != 0 {
+		first, each = o.anyMarket()+exchange.Groups*o.rng.IntN(each/exchange.Groups), 1
 	}
 	// All combs grow together, so that each one's cells lie far apart.
 	dealer := o.rng.IntN(dealers)
@@ -53,7 +62,7 @@ func (o *Operator) combTx() tx {
 		op := inMarket(first + nth%markets)
 		op.Kind, op.OrderID, op.Price = kind, uint32(nth/markets)<<(4*(digits-1))|tooth, nearFrom+o.rng.Uint64N(near)
 		if o.Attack == Lanes {
-			op.Market, op.Price = uint16(o.laneOf(dealer, nth)), lanePrices[op.Price%2]
+			op.Market, op.Price = uint16(o.laneOf(dealer, first+nth)), lanePrices[op.Price%2]
 		}
 		nth++
 		return op

@@ -150,18 +150,18 @@ func (o *Operator) Draft(load ledger.Load, bytes int) (sign func() [][]byte) {
 	return func() [][]byte {
 		frames := make([][]byte, len(drafts))
 		parallel.For(len(frames), func(i int) {
-			d := &drafts[i]
-			if d.forged {
-				frames[i] = o.Population.ForgeFrame(d.signers, d.bodies, d.work)
+			if d := &drafts[i]; d.forged {
+				frames[i] = o.forge(d)
 			} else {
-				frames[i] = o.Population.SignFrame(o.Chain, d.signers, d.bodies, d.work)
-			}
-			if d.extras != nil {
-				frames[i] = frame.AppendTurn(nil, frames[i], d.work, frame.Turn{Txs: len(d.extras)}, d.extras)
+				frames[i] = d.declare(o.Population.SignFrame(o.Chain, d.signers, d.bodies, d.work))
 			}
 		})
 		return frames
 	}
+}
+
+func (o *Operator) forge(d *draft) []byte {
+	return d.declare(o.Population.ForgeFrame(d.signers, d.bodies, d.work))
 }
 
 // spendWork stops while the largest transaction would still fit, with its tricks, since each is made only once.

@@ -3,6 +3,7 @@ package hostile
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,6 +21,9 @@ func prepared(t *testing.T, cfg Config) (*Operator, *state.Store) {
 	t.Helper()
 	cfg.Population, cfg.Setup, cfg.Resting, cfg.Seed = population, workload.Setup(), 1<<30, 1
 	cfg.Setup.Room, cfg.Setup.ReferenceRoom = exchange.Room{NewKeys: 1 << 16, Orders: 1 << 14, CrowdFee: 100, Outbox: 1 << 16}, 1<<17
+	if cfg.Turns > 0 {
+		cfg.Setup.Width = 4
+	}
 	o, err := New(cfg)
 	require.NoError(t, err)
 	store := state.New()
@@ -38,8 +42,8 @@ func TestEveryAttackFillsItsBlocksAndDoesTheWorkThatItDeclares(t *testing.T) {
 		Walls: {exchange.More, exchange.CutShort, exchange.Unfilled}, Ended: {exchange.More}, Revocations: {exchange.NoSuchKey, exchange.OwnKey},
 	}
 	for _, attack := range Attacks() {
-		for _, tricks := range []Tricks{{ForgedEvery: 3}, {ForgedEvery: 5, Padding: true, Decoys: true, Echoes: true, Twins: true, Burst: true}} {
-			t.Run(fmt.Sprint(attack, tricks.Twins), func(t *testing.T) {
+		for _, tricks := range []Tricks{{ForgedEvery: 3}, {ForgedEvery: 5, Padding: true, Decoys: true, Echoes: true, Twins: true, Burst: true}, {ForgedEvery: 3, Turns: 512}} {
+			t.Run(fmt.Sprint(attack, tricks.Twins, tricks.Turns), func(t *testing.T) {
 				t.Parallel()
 				o, store := prepared(t, Config{Attack: attack, Tricks: tricks})
 				host := exchange.NewHost(store)
@@ -51,7 +55,7 @@ func TestEveryAttackFillsItsBlocksAndDoesTheWorkThatItDeclares(t *testing.T) {
 					size := 0
 					o.Draft(block, bytes)
 					for i, d := range o.drafts {
-						data := population.ForgeFrame(d.signers, d.bodies, d.work)
+						data := o.forge(&d)
 						load, size = load.Plus(ledger.LoadOf(frame.Sequenced, data)), size+len(data)
 						host.Recorder.Reset()
 						host.Apply(frame.Placed{Kind: frame.Sequenced, First: i == 0, Height: height, Bytes: data}, !d.forged)
@@ -71,6 +75,9 @@ func TestEveryAttackFillsItsBlocksAndDoesTheWorkThatItDeclares(t *testing.T) {
 				}
 				if attack != Young {
 					require.GreaterOrEqual(t, used, declared*95/100)
+				}
+				if tricks.Turns > 0 && slices.Contains([]Attack{Combs, Lanes, Queues, Transfers}, attack) {
+					require.Greater(t, used, 3*declared)
 				}
 				allowed := append([]exchange.Outcome{exchange.OK, exchange.Expired}, expected[attack]...)
 				if tricks.Twins {

@@ -52,3 +52,11 @@ func (o *Operator) endTurn() {
 	}
 	d.turn = nil
 }
+
+// declare gives a draft's frame its turn, if it has one.
+func (d *draft) declare(data []byte) []byte {
+	if d.extras == nil {
+		return data
+	}
+	return frame.AppendTurn(nil, data, d.work, frame.Turn{Txs: len(d.extras)}, d.extras)
+}
