@@ -27,6 +27,7 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | | [floor](floor.md) | How did the floor get from 300,000 to 425,000, and what do the drills show? |
 | exchange | [exchange-cells](exchange-cells.md) | How are accounts and books laid out in 64-byte cells? |
 | | [references](references.md) | How does the chain refuse a repeated invoice, in bounded work and state? |
+| | [listings](listings.md) | Where do thousands of markets and assets live, at no cost while idle? |
 | | [edition-1](edition-1.md) | How do the rules know the height, with no clock in the state? |
 | | [editions](editions.md) | How does a new edition avoid a third set of branches, and what did losing speculation cost? |
 | | [grants](grants.md) | What bounds a stolen trading key, and how do 65,535 orders end in one step? |

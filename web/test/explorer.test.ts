@@ -1,5 +1,6 @@
 /** The explorer as a verifier serves it, on a chain that works. */
 import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -148,6 +149,19 @@ test("a withdrawal is found by its number and by its address", async () => {
   provider.kill();
   await see("sold", "The payee got 12.11 USD", "after a fee of 0.23 USD");
   await look("sold-withdrawal");
+});
+
+test("an open page shows markets that are listed or halted later, a page at a time", async () => {
+  await open("markets");
+  const file = join(devnet.folder, "lanes.csv");
+  const lanes = Array.from({ length: 20 }, (_, n) => `N${n}-USD,,,LAX,USD,1,0.01\n`);
+  await writeFile(file, ["name,decimals,supply,base,quote,lot,tick\n", ...lanes].join(""));
+  await devnet.quayside("market", "import", file, "--key", devnet.faucet);
+  await devnet.quayside("market", "halt", "N19-USD", "--key", devnet.faucet);
+  await see("N0-USD", "Page 1 of 2");
+  await page.getByRole("link", { name: "Next" }).click();
+  await see("N19-USD (halted)");
+  await look("markets");
 });
 
 test("what a user types stays text", async () => {

@@ -9,7 +9,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
-	"github.com/tidewell/quayside/internal/core/ledger/wallet"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 )
 
@@ -42,7 +41,7 @@ func TestALieInsideEachListingLoses(t *testing.T) {
 			forced := frame.Sign(s.people.PrivateKey(0), s.config.Genesis.ID(), frame.DomainForced, 0, 0, ops)
 			return []ledger.Body{
 				list(s.newAsset(asset), newMarket(market, asset)),
-				&ledger.Supply{Supply: wallet.Supply{Sequence: 1, Asset: asset, Amount: 1000}},
+				&ledger.Supply{Sequence: 1, Asset: asset, Amount: 1000},
 				&ledger.Inbox{Sequence: 2, Deposits: []ledger.Deposit{{Asset: asset, Amount: 1000}}, Forced: [][]byte{forced}},
 			}
 		},

@@ -44,6 +44,29 @@ async function provide() {
 const shipper = await trader("shipper", "1,000,000 USD");
 const carrier = await trader("carrier", "100 USD", "1,000,000 LAX");
 
+test("a running client learns of a listing, and trades in a market past 255", async () => {
+  const file = join(devnet.folder, "lanes.csv");
+  const lanes = Array.from({ length: 300 }, (_, n) => `N${n},1,,,,,\nN${n}-USD,,,N${n},USD,1,0.01\n`);
+  await writeFile(file, ["name,decimals,supply,base,quote,lot,tick\n", ...lanes].join(""));
+  await devnet.quayside("market", "import", file, "--key", devnet.faucet);
+  await devnet.quayside("asset", "issue", "50 N299", "--key", devnet.faucet);
+  const [issuer, buyer] = [await trader("issuer", "50 N299"), await trader("buyer", "10 USD")];
+  const order = { market: client.catalog.market("N299-USD").id, orderId: 1, price: 100, lots: 2 };
+  await issuer.signer.execute([
+    placeOrder({ ...order, side: "sell" }),
+    transfer(buyer.signer.account, amount("0.5 N299")),
+  ]);
+  await buyer.signer.execute(placeOrder({ ...order, side: "buy" }));
+  const { balances } = await client.account(buyer.signer.account);
+  assert.deepEqual(
+    balances.map(({ asset, available }) => client.catalog.formatAmount(asset, available)),
+    ["8.00 USD", "2.5 N299"],
+  );
+  await devnet.quayside("market", "halt", "N299-USD", "--key", devnet.faucet);
+  await assert.rejects(buyer.signer.execute(placeOrder({ ...order, side: "buy" })), { outcome: "market_halted" });
+  assert.equal((await client.refreshCatalog()).market("N299-USD").status, quayside.verifier.MarketStatus.HALTED);
+});
+
 test("every operation works on the real rules, and outcomes and errors come back", async () => {
   const [owner, quoter] = [await newKey(), await newKey()];
   await assert.rejects(client.signer(owner), { name: "NoAccountError" });

@@ -19,7 +19,7 @@ type listed struct {
 
 // assetCell is a listed asset. No rule reads its name, which is here so that a proof of a balance can show it.
 type assetCell struct {
-	total    uint64 // as in [totals]
+	total    uint64 //nolint:unused // it is read as [totals]
 	symbol   [frame.MaxSymbol]byte
 	decimals uint8
 	Unused   [39]byte

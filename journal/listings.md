@@ -1,0 +1,23 @@
+# Listings: 16,384 markets that cost nothing while idle
+
+A founding market has a range of addresses to itself, and every account has a place for every founding asset. Neither scales to thousands.
+
+| question | options | choice |
+| --- | --- | --- |
+| where a listed book lives | a range each takes about 4 MB a market, and 16,384 do not fit in 2³⁶ cells; a room fixed at listing is never given back, and the admin must guess it; one pool for all | one pool. Its price is that dust in one lane raises the crowd fee in all |
+| how cancel-all finds an account's markets | a bit for each market is 2 KB an account; the market inside the key of the account's trie of orders | the key: one walk finds them all |
+| where listed balances live | a table for each account has no bound on the total; a search tree of cells, in a priced room | the tree, with paths of at most 8 cells |
+| a wide number on the wire | 255 as an escape leaves a hole, since it already means all markets; a prefix with the high byte | the prefix. Old signatures keep their meaning |
+| closing a deep book | all at once is unbounded; 511 orders a frame, which the admin repeats | frames |
+| whom the Go client asks for the catalog | a verifier could lie about decimals; the ledger | the ledger, so `markets` and `pay` need it |
+
+## What went wrong
+
+- The differential test found that a transfer with a reference overwrote the root of its account's holdings. Both are in one cell.
+- Cancel-all in one market first took 1,389 instructions a unit of work, against a limit of 1,300. It takes 1,269.
+- A saved ledger state was accepted with a changed byte in a part that loading computes afresh. The test that flips every byte had no listing in its state.
+
+## Speed
+
+Replay with 1,000 markets first ran at 0.73 of the rate with 12, in one run. The scout skipped prices near the best, which stay in the cache only while books are few. With that changed, the medians of three give 0.79, within wide noise.
+The largest part of the remaining difference in the profile is hashing the state.
