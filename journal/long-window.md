@@ -62,13 +62,16 @@ a thief during an outage of 3 days, and a late joiner. The verifier came back wi
 
 The aim was growth of under a fifth, and on so small a state each misses it. The amounts would vanish beside 3 million accounts, but that was not run.
 
-## Real processes lost twice
+## Real processes have lost three times
 
 `go test ./e2e/operate -run Outage -week` has 15,120 blocks of 30 ms and 201 liars, and freezes the only verifier for all 6,480 blocks of its allowance. Its stake lost on the clock both at once, in block 10,244, and in slices, in block 10,087.
 In the first run a false root then became final. Each time the verifier was still catching up, which A9 counts as lost: the liars had landed 120,000 moves, and the free clocks left it 38 s, where the real terms leave 12 hours.
 Both runs shared 3 cores with each other and with another cluster.
 
 A profile of such a catch-up showed waste. The chronicle encoded every duel at every seal, and looked at every duel in every block: 2.6 s of the first stage's 5.9. It now does each only after a change, and 2,200 such blocks took 4.2 s in place of 6.4, in one run each.
+
+That was not enough. A third run, at once and with no other cluster beside it, lost in block 10,131, just as it reached the tip. It caught up at about 250 blocks a second even where the duels stood still,
+against about 2,700 in the test of length, which had one duel. Why is not known yet. The test has not been changed, and has not passed with 200 liars.
 
 ## Wrong guesses
 
