@@ -164,13 +164,26 @@ func TestGuestNativeAndModelAgreeOnEveryEdition(t *testing.T) {
 			outcomes[outcome]++
 		}
 	}
-	for _, outcome := range slices.Concat(deal(t, 0, 1200).Outcomes, dealListed(t, 1, 500).Outcomes) {
+	for _, outcome := range slices.Concat(deal(t, 0, 1200).Outcomes, dealListed(t, 1, 500).Outcomes, openOnce(t)) {
 		outcomes[outcome]++
 	}
 	t.Log(outcomes)
 	for outcome := exchange.Expired; outcome < exchange.Outcomes; outcome++ {
 		require.NotZero(t, outcomes[outcome], "no operation ended in %s", outcome)
 	}
+}
+
+// openOnce opens a key's account once, in the same transaction and in a later block.
+func openOnce(t *testing.T) []exchange.Outcome {
+	x, once := withOneKey(2), frame.Op{Kind: frame.OpenAccount, PublicKey: publicKey(1), Once: true}
+	for index := range uint64(2) {
+		tx := frame.Sign(seeded.PrivateKey(1, 0), testChain, frame.DomainForced, index, 0, []frame.Op{once, once})
+		x.add(frame.Placed{Kind: frame.Forced, First: true, Height: index + 1, Bytes: tx}, true)
+	}
+	_, did := x.replay(t)
+	requireModelAgrees(t, setupOf(exchange.Edition), x)
+	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.AlreadyOpen, exchange.AlreadyOpen, exchange.AlreadyOpen}, did.Outcomes)
+	return did.Outcomes
 }
 
 // Random traffic does not come to a waived fee, a revoked opening key or a long sweep.

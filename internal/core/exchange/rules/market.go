@@ -252,12 +252,17 @@ func (m *market) cancel(name *path, why Reason) {
 
 // findLowest fills in the path to an account's order with the lowest id, and reports whether it has any.
 func (m *market) findLowest(name *path, account uint32) bool {
-	root := ordersOf(account)
+	return m.findLowestIn(name, account, idBits)
+}
+
+// findLowestIn looks among the keys that differ from those of the account's orders in this market only in so many low bits.
+func (m *market) findLowestIn(name *path, account uint32, bits uint) bool {
+	root, key := ordersOf(account), m.orderKey(account, 0)
 	l, depth := m.linkAt(root), 0
 	for ; l.isFork(); depth++ {
 		name.links[depth] = l
-		if f := glance[fork](m.host, m.at(l.ref())); l.shift() >= idBits {
-			l = f[l.digit(m.orderKey(account, 0))]
+		if f := glance[fork](m.host, m.at(l.ref())); l.shift() >= bits {
+			l = f[l.digit(key)]
 		} else {
 			l = f.first()
 		}
@@ -266,7 +271,7 @@ func (m *market) findLowest(name *path, account uint32) bool {
 		return false
 	}
 	name.key, name.root, name.depth, name.links[depth] = m.keyOf(l), root, depth, l
-	return uint32(name.key>>idBits) == m.holder(account)
+	return name.key>>bits == key>>bits
 }
 
 // reaches reports whether an incoming order would meet the other side's best price.

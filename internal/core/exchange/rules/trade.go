@@ -67,7 +67,8 @@ func (x *exchange) tradeIn(number uint16, op *frame.Op) (outcome Outcome) {
 	case frame.CollectFees:
 		outcome = x.collectFees(m)
 	default:
-		outcome = x.cancelEach(m)
+		var name path
+		outcome = x.cancelEach(m, &name, false)
 	}
 	m.close()
 	return outcome
@@ -187,55 +188,4 @@ func (x *exchange) match(m *market, op *frame.Op, lots *uint64) (finished bool) 
 	}
 	x.settle(m)
 	return finished
-}
-
-func (x *exchange) cancel(m *market, id uint32) Outcome {
-	var name path
-	if !m.find(&name, ordersOf(x.account), m.orderKey(x.account, id)) {
-		return NoSuchOrder
-	}
-	m.cancel(&name, ByCancel)
-	x.settle(m)
-	return OK
-}
-
-// cancelEach removes the signer's orders in one market, lowest id first. A search that finds none costs as much as one order.
-func (x *exchange) cancelEach(m *market) Outcome {
-	var name path
-	for last := false; !last; x.settle(m) {
-		if !x.work.removal() {
-			return More
-		}
-		if !m.findLowest(&name, x.account) {
-			break
-		}
-		m.cancel(&name, ByCancel)
-		last = m.changes[0].last
-	}
-	return OK
-}
-
-// cancelAll searches no book that it could not pay to remove an order from, since its own unit of work would not cover that.
-func (x *exchange) cancelAll(number uint16) Outcome {
-	var op frame.Op
-	op.Kind = frame.CancelAll
-	if number != frame.AllMarkets {
-		if !x.mayBePresent(number) {
-			return OK
-		}
-		if !x.work.affordsRemoval() {
-			return More
-		}
-		return x.tradeIn(number, &op)
-	}
-	for market := uint16(0); x.openOrders() != 0; {
-		if !x.work.affordsRemoval() {
-			return More
-		}
-		market, _ = x.presentFrom(market, 0)
-		if x.tradeIn(market, &op) == More {
-			return More
-		}
-	}
-	return OK
 }
