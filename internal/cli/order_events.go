@@ -10,6 +10,7 @@ import (
 
 var whyCancelled = map[string]string{
 	"self_trade":   ", since an order of the same account met it",
+	"closed":       ", since its market was closed",
 	"replaced":     ", and replaced",
 	"revoked":      ", since its key was revoked",
 	"new_grant":    ", since its key has a new limit",

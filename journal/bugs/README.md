@@ -289,6 +289,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [SQ10](SQ10-first-to-die-cannot-return.md) | a sequencer could not rejoin once a second had died | fixed |
 | [SQ11](SQ11-torn-write-taken-for-damage.md) | a user's bytes made a torn write look like damage | fixed |
 | [SQ12](SQ12-questions-fill-the-room.md) | one client with no key filled the room for `NextSequence` | fixed |
+| [TR1](TR1-a-close-cancelled-orders-silently.md) | closing a market cancelled orders with no event | fixed |
+| [TR2](TR2-a-cancel-all-passed-the-ceiling.md) | a cancel-all over listed markets passed the ceiling on instructions | fixed |
 | [U1](U1-output-replaced-a-key.md) | an output file replaced a private key | fixed |
 | [U2](U2-init-deleted-anothers-keys.md) | a failed `init` deleted another's keys | fixed |
 | [U3](U3-key-added-again.md) | a key had other rights than `key add` said | fixed |

@@ -14,7 +14,7 @@ import (
 type Tx struct {
 	Number, Height uint64 // 0 if it is not posted
 	Account        uint64
-	Body           []byte
+	Body           []byte // nil if the ledger made it
 	Outcomes       []exchange.Outcome
 	Events         []exchange.Event // any that are not about orders are passed over
 }
@@ -56,8 +56,8 @@ func Fees(events []exchange.Event) (taker, maker uint64) {
 // Describe returns the transaction's events, in order.
 func (tx *Tx) Describe() (told []*api.OrderEvent) {
 	body, err := frame.ParseBody(tx.Body)
-	if err != nil { // a deposit
-		return nil
+	if err != nil {
+		return tx.describeUnsigned()
 	}
 	ops, events := body.OpReader(), tx.Events
 	var op frame.Op
@@ -90,6 +90,18 @@ func (tx *Tx) Describe() (told []*api.OrderEvent) {
 		}
 		for _, e := range told[first:] {
 			e.Transaction, e.Height, e.Operation = tx.Number, tx.Height, uint32(i)
+		}
+	}
+	return told
+}
+
+// describeUnsigned is for the ledger's own frames, of which only a market's close touches orders.
+func (tx *Tx) describeUnsigned() (told []*api.OrderEvent) {
+	for i := range tx.Events {
+		if e := &tx.Events[i]; e.Kind == exchange.Cancelled {
+			cancelled := recorded(e, "cancelled")
+			cancelled.Reason, cancelled.Transaction, cancelled.Height = e.Reason.String(), tx.Number, tx.Height
+			told = append(told, cancelled)
 		}
 	}
 	return told

@@ -33,10 +33,10 @@ func (p *page) involves(tx *entry, account uint64) bool {
 // orderEvents describes what the page's i'th transaction did to orders.
 func (p *page) orderEvents(i int) []*api.OrderEvent {
 	stored := &p.txs[i]
-	if !stored.signed() {
-		return nil
+	tx := orderevents.Tx{Number: p.first + uint64(i), Height: p.height, Account: stored.account}
+	if stored.signed() {
+		tx.Body = stored.body
 	}
-	tx := orderevents.Tx{Number: p.first + uint64(i), Height: p.height, Account: stored.account, Body: stored.body}
 	for _, outcome := range stored.outcomes {
 		tx.Outcomes = append(tx.Outcomes, exchange.Outcome(outcome))
 	}

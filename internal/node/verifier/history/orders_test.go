@@ -118,3 +118,27 @@ func TestAnOwnerIsToldWhenAStrangerRemovesItsEndedOrder(t *testing.T) {
 	require.Len(t, events, 1)
 	require.Equal(t, []string{"cancelled", "revoked"}, []string{events[0].Kind, events[0].Reason})
 }
+
+func TestAnOwnerIsToldWhenACloseCancelsItsOrder(t *testing.T) { // TR1
+	const owner = 1
+	s, store := dealersOn(exchange.Edition), open(t, 1<<30)
+	tx := append(frame.AppendBody(nil, owner, 0, []frame.Op{client.Place(client.Order{ID: 7, Price: 5, Lots: 1})}), make([]byte, frame.SignatureSize)...)
+	closing := frame.ListingItem{Action: frame.CloseMarket}
+	b := &Block{Results: new(exchange.Recorder), Frames: []frame.Placed{
+		{First: true, Bytes: frame.AppendFrame(nil, [][]byte{tx}, new([32]byte), 100)},
+		{Kind: frame.Listing, Bytes: closing.Append(nil)},
+	}}
+	s.host.Recorder = b.Results
+	for _, placed := range b.Frames {
+		s.host.Apply(placed, true)
+	}
+	s.place(b)
+	add(t, store, b)
+
+	events := must(store.View().Orders(1, owner)).Events
+	require.Equal(t, []*api.OrderEvent{{
+		Kind: "cancelled", Reason: "closed", Transaction: 1, Height: s.at.Height,
+		Account: owner, OrderId: 7, Side: api.OrderSide_ORDER_SIDE_BUY, Price: 5, Lots: 1,
+	}}, events)
+	require.Equal(t, events, must(store.View().Transactions(1, new(uint64(owner)))).Transactions[0].Operations[0].OrderEvents)
+}
