@@ -25,6 +25,7 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | | [third-reading](third-reading.md) | What broke, and what held, when a third reader attacked the open game as built? |
 | | [fourth-reading](fourth-reading.md) | Which stated bounds gave way when a fourth reader attacked the game with its longer clock? |
 | | [floor](floor.md) | How did the floor get from 300,000 to 425,000, and what do the drills show? |
+| | [drill](drill.md) | How can liars with no engine cost a verifier the most, and which caps bear that? |
 | exchange | [exchange-cells](exchange-cells.md) | How are accounts and books laid out in 64-byte cells? |
 | | [references](references.md) | How does the chain refuse a repeated invoice, in bounded work and state? |
 | | [listings](listings.md) | Where do thousands of markets and assets live, at no cost while idle? |

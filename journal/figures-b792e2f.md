@@ -32,7 +32,7 @@ No run in this table had a refusal, an unaccounted request or a violation. [Sizi
 
 - **Faults and attack** were 200 false roots, a wrong root from the operator, a dead sequencer leader and a dead ledger node. Every false root was removed, and the audit passed.
   The journal has [power loss, partitions and wiped disks](what-broke.md#the-closing-check).
-- **The ceiling** is the [cap on a block's signatures](../docs/replay.md#a-hostile-operator), with the leader on 1.9 of its 8 cores. Raising it gives up the defence against
+- **The ceiling** is the [cap on a block's signatures](../docs/drill.md#attacks), with the leader on 1.9 of its 8 cores. Raising it gives up the defence against
   a hostile operator's slow blocks. The limit is then the leader's one thread that runs the rules; at 500,000 a second †, 0.1% were refused.
 - **All 50 verifiers** staked and met 200 false roots, and 25 were killed in their duels. The batch was decided in 322 blocks, nobody lost money, and the longest block took 2.13 s.
 - **The sites** were 40, 60 and 80 ms apart, with 0.2% loss and 1,500-byte packets. With a site of two validators cut off for 50 s, all was served, and p99 to `posted`

@@ -46,7 +46,7 @@ the same run had no block over 1.36 s. The benchmark does not do that, since a v
 
 Sizing the recorder first believed a garbage frame's declared work, and asked for 740 GB. The test against the guest caught it.
 
-**The slowest block is still a miss.** [Means](../docs/replay.md#a-hostile-operator) are 0.4 to 1.0 s, and 1.4 to 1.7 with padding or authentic fillers. Single blocks took up to 2.0 s later in a run, and 3.9 s while memory grew.
+**The slowest block is still a miss.** [Means](../docs/drill.md#attacks) are 0.4 to 1.0 s, and 1.4 to 1.7 with padding or authentic fillers. Single blocks took up to 2.0 s later in a run, and 3.9 s while memory grew.
 The limit is one thread that rests 1.15 million orders, which an operator can always force, and the first touch of the memory that they take.
 
 ## The drills

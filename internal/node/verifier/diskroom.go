@@ -9,8 +9,8 @@ import (
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
-// journalBytesPerWork is above what the attacks of docs/replay.md write, besides their frames.
-const journalBytesPerWork = 10
+// journalBytesPerWork is above what the attacks of docs/drill.md write, besides their frames, with a third more for images.
+const journalBytesPerWork = 20
 
 // DisputeDiskBytes returns what the undecided batches can take before the ledger stops taking data (R12).
 func DisputeDiskBytes(t genesis.Terms) int64 {
