@@ -120,3 +120,25 @@ func TestAFileThatWasRemovedBeforeAKillStaysGone(t *testing.T) {
 	defer l.Close()
 	require.Len(t, terms(l), 12)
 }
+
+func TestZerosAheadOfTheRecordsAreNeverTakenForDamage(t *testing.T) {
+	const segmentBytes = 2*fillBytes + fillBytes/2
+	luck, dir := rand.New(rand.NewPCG(1, 0)), t.TempDir()
+	d, synced := disktest.Mount(t, dir), uint64(0)
+	for len(files(dir)) < 4 {
+		l := must(Open(dir, segmentBytes))
+		next := must(l.LastIndex()) + 1
+		require.Greater(t, next, synced)
+		for range luck.IntN(100) {
+			check(l.Append([]*raft.Log{{Index: next, Term: 1, Data: make([]byte, luck.IntN(fillBytes/8))}}))
+			if luck.IntN(2) == 0 {
+				check(l.Sync())
+				synced = next
+			}
+			next++
+		}
+		d.PowerOff()
+		_ = l.Close() // the disk is off
+		d.PowerOn(luck)
+	}
+}

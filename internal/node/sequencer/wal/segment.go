@@ -37,6 +37,7 @@ type segment struct {
 	salt   uint32
 	ends   []int // the offset after each record
 	synced int   // bytes known to be on disk
+	filled int   // bytes of the file, with the zeros after its records
 }
 
 func (s *segment) next() uint64 { return s.first + uint64(len(s.ends)) }
@@ -56,6 +57,20 @@ func (s *segment) appendRecord(dst []byte, entry *raft.Log, synced int) []byte {
 	dst = append(append(dst, byte(entry.Type)), entry.Data...)
 	le.PutUint32(dst[start:], crc32.Update(s.salt, castagnoli, dst[start+4:]))
 	return dst
+}
+
+// fillBytes are written ahead at a time. A sync of a file that has not grown need not wait for the file system's journal.
+const fillBytes = 256 << 10
+
+// fillAhead appends zeros to a write that makes the file longer. A file is full
+// before the next begins, so only the newest has any, and they read as a torn write.
+func (s *segment) fillAhead(data []byte, at, full int) []byte {
+	end := at + len(data)
+	if end > s.filled && end+fillBytes <= full && len(data) < fillBytes/16 { // large ones would be written twice, for little gain
+		data = append(data, make([]byte, fillBytes)...)
+	}
+	s.filled = max(s.filled, at+len(data))
+	return data
 }
 
 // decodeRecord reads the record at the front of data, and returns its size, or 0 if it is not sound.
@@ -129,6 +144,7 @@ func (s *segment) settle(content []byte) error {
 func (s *segment) cut(index uint64) error {
 	size := s.offset(index)
 	s.ends, s.synced = slices.Clip(s.ends[:index-s.first]), size // readers may hold the old ends
+	s.filled = size
 	if err := s.file.Truncate(int64(size)); err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ func TestATornEntryIsDroppedWhateverItHolds(t *testing.T) {
 	data := new(segment).appendRecord(nil, &raft.Log{Index: 4}, 1<<31)
 	check(l.Append([]*raft.Log{{Index: 3, Term: 1, Data: append(data, make([]byte, 64)...)}}))
 	check(l.Close())
-	check(os.Truncate(files(dir)[0], must(os.Stat(files(dir)[0])).Size()-1))
+	check(os.Truncate(files(dir)[0], int64(l.segments[0].offset(4)-1)))
 	l, err := Open(dir, 1<<20)
 	require.NoError(t, err)
 	require.Equal(t, uint64(2), must(l.LastIndex()))

@@ -184,13 +184,14 @@ func (l *Log) Append(entries []*raft.Log) (err error) {
 		data = tail.appendRecord(data, entry, tail.synced)
 		tail.ends = append(tail.ends, at+len(data))
 	}
+	data = tail.fillAhead(data, at, l.segmentBytes)
 	l.buffer = data
 	if _, err := s.file.WriteAt(data, int64(at)); err != nil {
 		return err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s.ends = tail.ends
+	s.ends, s.filled = tail.ends, tail.filled
 	if at == 0 {
 		l.segments = append(l.segments, s)
 	}
