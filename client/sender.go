@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/net/pass"
@@ -58,6 +56,8 @@ type sender struct {
 	waiting  []*flight // not accepted, in sequence order
 	accepted []*flight // not posted, oldest acceptance first
 	patience time.Duration
+	took     time.Duration // the last request
+	size     int           // of that
 	maxBytes int           // of a request
 	shown    func() string // the key's pass
 }
@@ -131,15 +131,10 @@ func (s *sender) submit(node sequencer) error {
 	batch := s.waiting[:len(request.Transactions)]
 	ctx, cancel := context.WithTimeout(s.life, s.patience)
 	defer cancel()
-	ctx, call := connect.NewClientContext(ctx)
-	call.RequestHeader().Set(pass.Header, s.shown())
 	began := time.Now()
-	response, err := node.Submit(ctx, request)
-	s.adapt(size, time.Since(began), err == nil)
-	if err == nil && len(response.Receipts) != len(batch) {
-		err = fmt.Errorf("%d receipts for %d transactions", len(response.Receipts), len(batch))
-	}
-	if err != nil {
+	answer := s.hedged(ctx, node, request, batch, s.hedgeAfter(size))
+	s.adapt(size, time.Since(began), answer.err == nil)
+	if err := answer.err; err != nil {
 		for _, f := range batch {
 			f.doubtful = f.doubtful || !turnedAway(err)
 			if !f.doubtful {
@@ -148,11 +143,12 @@ func (s *sender) submit(node sequencer) error {
 		}
 		return err
 	}
-	return s.take(batch, response)
+	return s.take(batch, answer.response)
 }
 
 // adapt fits the next request's time and size to how long the last one took.
 func (s *sender) adapt(size int, took time.Duration, answered bool) {
+	s.took, s.size = took, size
 	s.patience = min(max(2*took, leastPatience), attemptTimeout)
 	if took >= attemptTimeout {
 		s.maxBytes = max(size/4, leastRequestBytes)
