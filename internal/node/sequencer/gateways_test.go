@@ -91,7 +91,7 @@ func TestAGatewayAnswersAsASequencerDoes(t *testing.T) {
 			t.Errorf("got %v, want %v", got, want)
 		}
 	}
-	wrong := must(c.members[g].WatchProvisional(t.Context(), &api.WatchProvisionalRequest{Markets: []uint32{200}}))
+	wrong := must(c.members[g].WatchProvisional(t.Context(), &api.WatchProvisionalRequest{Markets: []uint32{frame.MaxMarkets}}))
 	if wrong.Receive() || connect.CodeOf(wrong.Err()) != connect.CodeInvalidArgument {
 		t.Errorf("a feed of no such market ended with %v", wrong.Err())
 	}
