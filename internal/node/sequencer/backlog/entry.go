@@ -22,6 +22,7 @@ const (
 	tagPosted = 4 // u64 number ‖ hash ‖ u64 height
 	tagAdopt  = 5 // u64 number ‖ hash ‖ u64 log id
 	tagOpen   = 6 // u64 Unix milliseconds; only from edition 2, so no earlier release meets one
+	tagJoin   = 7 // u8 count less 1 ‖ a sequenced frame; likewise
 
 	entryVersion = 1
 	entryHead    = 1 + 8 + 8
@@ -49,6 +50,11 @@ func (e Entry) Empty() bool { return len(e) == entryHead }
 
 // Frame accepts the transactions of a sequenced frame.
 func (e *Entry) Frame(data []byte) { *e = append(append(*e, tagFrame), data...) }
+
+// Join has the open chunk's last count frames posted as this one, which holds the same transactions in the same order.
+func (e *Entry) Join(count int, data []byte) {
+	*e = append(append(*e, tagJoin, byte(count-1)), data...)
+}
 
 // Inbox begins a new chunk, which asks for inbox items through this one.
 func (e *Entry) Inbox(item uint64) { *e = le.AppendUint64(append(*e, tagInbox), item) }
@@ -105,6 +111,12 @@ func (l *Log) applyRecords(records []byte) error {
 		case tag == tagFrame && len(rest) >= header.Size():
 			size = header.Size()
 			l.add(Step{Frame: rest[:size:size]})
+		case tag == tagJoin && len(rest) > 0:
+			header, _ = frame.ReadHeader(rest[1:])
+			size = 1 + header.Size()
+			if len(rest) < size || !l.join(Join{int(rest[0]) + 1, rest[1:size:size]}) {
+				return fmt.Errorf("%w: a frame is not of those that it joins", ErrGarbled)
+			}
 		case tag == tagInbox && len(rest) >= 8:
 			size = 8
 			l.cut()

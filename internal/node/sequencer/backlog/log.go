@@ -31,7 +31,7 @@ const (
 	keptMarks = 1024
 	// keptSteps stay after they are posted. A follower that has lagged learns of a step and
 	// of its block together, and running this many costs it less than a new preview.
-	keptSteps = 512
+	keptSteps = 2048
 )
 
 // Link names a chunk. The zero value comes before a chain's first.
@@ -40,11 +40,12 @@ type Link struct {
 	Hash   merkle.Hash
 }
 
-// Step is a sequenced frame or, with no Frame, a marker for the inbox.
+// Step is a sequenced frame, a join or, with neither, a marker for the inbox.
 type Step struct {
 	Frame  []byte
+	Join   *Join
 	Inbox  uint64
-	Ticket uint64 // of the frame's first transaction, or the next after a marker or the operator's own frame
+	Ticket uint64 // of the frame's first transaction, or the next after another step or the operator's own frame
 }
 
 // Chunk is a chunk that is ready to post.
@@ -180,12 +181,8 @@ func (l *Log) cut() {
 	if start == l.End() {
 		return
 	}
-	chunk := Chunk{Body: &ledger.Chunk{Inbox: l.From(start)[0].Inbox}, end: l.End(), lastTicket: l.Tickets}
-	for _, step := range l.From(start) {
-		if step.Frame != nil {
-			chunk.Body.Frames, chunk.Size = append(chunk.Body.Frames, step.Frame), chunk.Size.Plus(SizeOf(step.Frame))
-		}
-	}
+	chunk := Chunk{Body: &ledger.Chunk{Inbox: l.From(start)[0].Inbox, Frames: framesOf(l.From(start))}, end: l.End(), lastTicket: l.Tickets}
+	chunk.Size = sizeOfAll(chunk.Body.Frames)
 	l.attach(chunk)
 }
 
@@ -210,12 +207,7 @@ func (l *Log) drop(through Link, height uint64) {
 	dropped := slices.Concat(l.dropped, l.steps[:end-l.first])
 	l.dropped = slices.Clone(dropped[max(0, len(dropped)-keptSteps):])
 	l.Chunks, l.steps = slices.Clone(l.Chunks[count:]), slices.Clone(l.From(end))
-	l.Head, l.first, l.Size = through, end, Size{}
-	for _, step := range l.steps {
-		if step.Frame != nil {
-			l.Size = l.Size.Plus(SizeOf(step.Frame))
-		}
-	}
+	l.Head, l.first, l.Size = through, end, sizeOfAll(framesOf(l.steps))
 }
 
 // Adopted returns the number of the last chunk that was a stranger's, or 0.

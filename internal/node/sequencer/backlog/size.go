@@ -18,6 +18,11 @@ func SizeOf(data []byte) Size { return Size{len(data), ledger.LoadOf(frame.Seque
 // Plus returns the sum of two sizes.
 func (s Size) Plus(t Size) Size { return Size{s.Bytes + t.Bytes, s.Load.Plus(t.Load)} }
 
+// Minus returns what is left of s without a part of it.
+func (s Size) Minus(t Size) Size {
+	return Size{s.Bytes - t.Bytes, ledger.Load{Frames: s.Frames - t.Frames, Signatures: s.Signatures - t.Signatures, Work: s.Work - t.Work}}
+}
+
 // Per returns how many times s fills unit, by the measure in which it is fullest.
 func (s Size) Per(unit Size) float64 {
 	return max(float64(s.Bytes)/float64(unit.Bytes), float64(s.Frames)/float64(unit.Frames),

@@ -31,9 +31,12 @@ func (l *Log) Snapshot() []byte {
 		records.Open(time.UnixMilli(l.Open))
 	}
 	for i, step := range l.steps {
-		if step.Frame != nil {
+		switch {
+		case step.Frame != nil:
 			records.Frame(step.Frame)
-		} else {
+		case step.Join != nil:
+			records.Join(step.Join.Count, step.Join.Frame)
+		default:
 			records.Inbox(step.Inbox)
 		}
 		if len(chunks) > 0 && chunks[0].end == l.first+uint64(i)+1 {

@@ -217,9 +217,6 @@ func (g *Gate) Admit(address, pass string, transactions [][]byte) *Request {
 	}
 	full, pressure := r.lane.refusal(), g.pressure(r.lane, g.crowdOf(r.lane).hosts.part(r.source.host), now)
 	r.apportion(g.shares.ration(r.source, pressure, totalLoad(r.job.Txs)), full)
-	r.signers = make([]Signer, len(r.job.Txs))
-	g.node.Signers(r.job.Txs, r.signers)
-	r.sift(func(i int) job.Verdict { return r.signers[i].Refusal })
 	r.load = totalLoad(r.job.Txs)
 	r.lane.held.Add(r.weight)
 	r.lane.hosts.hold(r.host, r.weight)

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// A batch starts a [job.Gather] after the last, unless a full one is waiting. Beyond provenBatch signatures,
-	// a larger one saves little and delays all. In the other lanes any stranger can spoil a batch, so theirs are smaller.
+	// A batch costs much the same up to some dozens of signatures. So one that is not full starts when the last has been passed on, or after longestGather.
+	longestGather = time.Millisecond
+	// Beyond provenBatch signatures, a larger one saves little and delays all. In the other lanes any stranger can spoil a batch, so theirs are smaller.
 	provenBatch, otherBatch = 2048, 512
 	// A new connection costs nothing, and a bad signature ten times what a good one does. So its requests are checked
 	// in rounds that double from firstRound, and the rest of one is refused once over mostForged have failed.
@@ -37,7 +38,7 @@ type lane struct {
 	ready     chan struct{} // has a token for each
 
 	turn   sync.Mutex    // held by the worker who is gathering a batch
-	due    time.Time     // when the next batch may start
+	due    time.Time     // when the next batch starts, at the latest
 	passed chan struct{} // closed once the last batch gathered has been passed on
 }
 
@@ -79,10 +80,16 @@ func (l *lane) dequeue() *Request {
 	return l.hosts.pop()
 }
 
+// checker is one worker's memory.
+type checker struct {
+	sig.Checker
+	txs []job.Tx
+}
+
 // work checks batches beside the other workers, and passes them on in the
 // order that they were gathered, so that a key's transactions stay in sequence.
 func (l *lane) work(ctx context.Context) {
-	var checker sig.Checker
+	var checker checker
 	var batch []*Request
 	for ctx.Err() == nil {
 		mine := make(chan struct{})
@@ -127,14 +134,21 @@ func (l *lane) gather(ctx context.Context, batch []*Request) []*Request {
 		if paced {
 			break
 		}
-		time.Sleep(time.Until(l.due))
+		l.awaitLast()
 		paced = true
 	}
-	l.due = time.Now().Add(job.Gather(len(batch)))
+	l.due = time.Now().Add(longestGather)
 	return batch
 }
 
-func (l *lane) check(checker *sig.Checker, batch []*Request) {
+func (l *lane) awaitLast() {
+	select {
+	case <-l.passed:
+	case <-time.After(time.Until(l.due)):
+	}
+}
+
+func (l *lane) check(checker *checker, batch []*Request) {
 	tooOld := time.Now().Add(-job.CheckWithin)
 	for _, r := range batch {
 		l.unchecked.Add(-r.weight)
@@ -145,11 +159,12 @@ func (l *lane) check(checker *sig.Checker, batch []*Request) {
 			r.sift(func(int) job.Verdict { return job.Throttled })
 		}
 	}
+	l.findSigners(checker, batch)
 	round := job.MaxTxs
 	if l.shared() {
 		round = firstRound
 	}
-	for l.checkRound(checker, batch, round) {
+	for l.checkRound(&checker.Checker, batch, round) {
 		round *= 2
 	}
 	for _, r := range batch {
@@ -167,6 +182,21 @@ func (l *lane) check(checker *sig.Checker, batch []*Request) {
 			}
 			return r.Answers[r.places[i]].Verdict
 		})
+	}
+}
+
+// findSigners asks the node once for a whole batch, since each call can wait for a frame of a block to be run.
+func (l *lane) findSigners(c *checker, batch []*Request) {
+	for _, r := range batch {
+		c.txs = append(c.txs, r.job.Txs...)
+	}
+	signers := make([]Signer, len(c.txs))
+	l.gate.node.Signers(c.txs, signers)
+	clear(c.txs)
+	c.txs = c.txs[:0]
+	for _, r := range batch {
+		r.signers, signers = signers[:len(r.job.Txs)], signers[len(r.job.Txs):]
+		r.sift(func(i int) job.Verdict { return r.signers[i].Refusal })
 	}
 }
 

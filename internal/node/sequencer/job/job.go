@@ -25,15 +25,6 @@ const (
 	AnswerWithin = 1800 * time.Millisecond
 )
 
-// Gather returns how long after one batch the next should start, given how many requests were in it.
-// Each batch costs a wake-up, a message or a sync however small it is. A client that is alone has nobody to wait for.
-func Gather(requests int) time.Duration {
-	if requests <= 1 {
-		return time.Millisecond
-	}
-	return 4 * time.Millisecond
-}
-
 // Tx is a transaction whose signature holds. With no Bytes, it is a question:
 // which sequence number must Key use next?
 type Tx struct {

@@ -22,6 +22,9 @@ var (
 	benchAccounts = flag.Int("accounts", 3_000_000, "how many accounts the benchmark has")
 	benchTxs      = flag.Int("txs", 20_000_000, "how many transactions it sends")
 	benchRate     = flag.Int("rate", 0, "how many a second; 0 is as fast as they are accepted")
+	benchMix      = flag.String("mix", "exchange", "their mix")
+	benchWidth    = flag.Uint("width", 1, "the chain's width")
+	benchWork     = flag.Uint64("work", 25_000_000, "a block's cap on work")
 	benchSeed     = flag.Uint64("seed", 1, "the seed of its accounts and traffic")
 	benchAllRun   = flag.Bool("all", false, "have its followers run the rules too, on the same cores")
 	benchProfile  = flag.String("profile", "", "a file for a processor profile of the timed part")
@@ -45,11 +48,11 @@ type requestTx struct {
 	end           int
 }
 
-func makeRequests(population *workload.Population, chain frame.ChainID, edition uint32, txs int) []request {
+func makeRequests(population *workload.Population, chain frame.ChainID, edition uint32, mix workload.Mix, txs int) []request {
 	requests := make([]request, txs/txsPerJob)
 	parallel.For(shards, func(shard int) {
 		generator := must(population.NewGenerator(
-			workload.Config{Chain: chain, Mix: workload.Exchange, Edition: edition, Shard: shard, Shards: shards}))
+			workload.Config{Chain: chain, Mix: mix, Edition: edition, Shard: shard, Shards: shards}))
 		var data, buffer []byte
 		for i := shard; i < len(requests); i += shards {
 			r := request{txs: make([]requestTx, txsPerJob)}
@@ -133,8 +136,9 @@ func processorTime() time.Duration {
 func BenchmarkLeader(b *testing.B) {
 	gctune.Keep(b.Context())
 	g, population := roomyGenesis(), workload.NewPopulation(*benchSeed, *benchAccounts)
-	requests := makeRequests(population, g.ID(), g.Setup().Edition, *benchTxs)
-	r, count := startRig(b, g, population, *benchAllRun), float64(len(requests)*txsPerJob)
+	g.Limits.BlockWork = *benchWork
+	requests := makeRequests(population, g.ID(), g.Setup().Edition, workload.Mix(*benchMix), *benchTxs)
+	r, count := startWideRig(b, g, population, *benchAllRun, uint32(*benchWidth)), float64(len(requests)*txsPerJob)
 	runtime.GC()
 	if *benchProfile != "" {
 		file := must(os.Create(*benchProfile))
@@ -162,5 +166,9 @@ func BenchmarkLeader(b *testing.B) {
 	b.ReportMetric(waits[len(waits)/2].Seconds()*1000, "p50-ms")
 	b.ReportMetric(waits[len(waits)*99/100].Seconds()*1000, "p99-ms")
 	b.ReportMetric(waits[len(waits)-1].Seconds()*1000, "max-ms")
+	r.making.Lock()
+	defer r.making.Unlock()
+	b.ReportMetric(float64(r.posted.Work)/count, "work/tx")
+	b.ReportMetric(count/float64(r.posted.Frames), "txs/frame")
 	b.ReportMetric(float64(rebuilds), "rebuilds")
 }

@@ -2,10 +2,8 @@ package leader
 
 import (
 	"log/slog"
-	"slices"
 	"time"
 
-	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
@@ -29,21 +27,23 @@ const (
 
 // batch is what one turn of the session decided.
 type batch struct {
-	posted  []posted.Taken
-	head    *posted.Head       // if a block has come
-	inbox   []ledger.InboxItem // that may be asked for
-	open    bool               // the leader takes transactions, or would but for the load
-	drafts  *drafts            // or nil
-	oldKeys uint64             // a frame that names a later key pays for that
-	doubt   uint64             // the ticket of the last transaction whose outcome the preview cannot know, or 0
-	jobs    []*job.Job         // which rest on these drafts and earlier ones
-	hurry   bool               // the leader is behind, so the drafts may take more than one core
+	posted []posted.Taken
+	head   *posted.Head       // if a block has come
+	inbox  []ledger.InboxItem // that may be asked for
+	open   bool               // the leader takes transactions, or would but for the load
+	drafts *drafts            // or nil
+	doubt  uint64             // the ticket of the last transaction whose outcome the preview cannot know, or 0
+	jobs   []*job.Job         // which rest on these drafts and earlier ones
+	oldest uint64             // the first place that a later job can name
+	hurry  bool               // the leader is behind, so the drafts may take more than one core
 }
 
 // flight is an entry that has not committed yet, and the jobs that wait for it.
 type flight struct {
 	result <-chan error
 	jobs   []*job.Job
+	moves  []move // in its frames
+	oldest uint64 // the first place that a later job can name
 }
 
 // builder runs drafts to learn their work, and writes them as frames, chunks and entries.
@@ -57,9 +57,14 @@ type builder struct {
 	outage  outage
 	sweeper sweeper
 	margins margins
-	work    []uint32 // of each transaction of a batch
-	extras  []uint32 // of each in a frame
-	frame   []byte   // the last that was written
+	pace    *pace
+	parts   parts
+	moves   []move // since the last entry
+	oldest  uint64
+	entries []frame.Entry // of a frame with a turn
+	work    []uint32      // of each transaction of a batch
+	extras  []uint32      // of each in a frame
+	frame   []byte        // the last that was written
 	entry   backlog.Entry
 	tickets uint64 // the last one framed
 	inbox   uint64 // the last marker
@@ -74,11 +79,11 @@ type builder struct {
 	blockTime time.Duration
 }
 
-func newBuilder(o *Options, w *writer, pen *preview.Pen, flights chan<- flight) *builder {
+func newBuilder(o *Options, w *writer, pen *preview.Pen, pace *pace, flights chan<- flight) *builder {
 	log, head, blockTime, limits := o.Replica.Log(), o.View.Head(), o.Genesis.BlockTime(), o.Genesis.Limits
 	return &builder{
-		writer: w, pen: pen, replica: o.Replica, flights: flights, log: o.Log, entry: w.begin(), tickets: log.Tickets, inbox: log.Inbox,
-		margins: margins{blockTime: blockTime}, height: head.Height, room: head.Room, blockTime: blockTime,
+		writer: w, pen: pen, pace: pace, replica: o.Replica, flights: flights, log: o.Log, entry: w.begin(), tickets: log.Tickets, inbox: log.Inbox,
+		margins: margins{fading{span: blockTime}}, height: head.Height, room: head.Room, blockTime: blockTime,
 		// A forced order can be kept waiting for no longer than the inbox's blocks.
 		outage:  outage{patience: o.Patience, grace: min(o.Patience, time.Duration(limits.InboxBlocks)*blockTime), lastOpen: time.UnixMilli(log.Open)},
 		sweeper: sweeper{batchBlocks: limits.BatchBlocks},
@@ -118,6 +123,7 @@ func (b *builder) build(next batch) {
 	}
 	began := time.Now()
 	if item := b.markable(next.inbox, began); item > b.inbox {
+		b.join(began)
 		b.entry.Inbox(item)
 		b.pen.Marker(backlog.Step{Inbox: item, Ticket: b.tickets + 1})
 		b.inbox, b.open, b.size = item, true, backlog.Size{}
@@ -138,59 +144,11 @@ func (b *builder) build(next batch) {
 	if now := time.Now(); b.open && !now.Before(b.cutDue()) {
 		b.cut(now)
 	}
+	b.pace.set(b.room.Block, b.pen.View().Width(), began)
+	b.oldest = max(b.oldest, next.oldest)
 	if len(next.jobs) > 0 || !b.entry.Empty() {
 		b.send(next.jobs)
 	}
-}
-
-// measure runs a batch's drafts and writes them: each as it is, unless its work is too much for one frame, or its trades must be kept apart.
-func (b *builder) measure(next batch) {
-	d := next.drafts
-	if marks := b.replica.Log().MarksFrom(next.doubt); len(marks) > 0 && b.pen.Agrees(marks[0].Height) {
-		b.settled = next.doubt
-	}
-	apart := next.doubt > b.settled
-	b.work = b.pen.Try(b.work[:0], d.parsed, next.hurry)
-	b.sweeper.due = b.sweeper.due || b.pen.LeftEnded(d.parsed)
-	for _, f := range d.frames {
-		if len(b.entry) >= entryBytes {
-			b.send(nil)
-		}
-		if cap(b.entry)-len(b.entry) <= f.size { // grown once, so that no frame is copied twice
-			b.entry = slices.Grow(b.entry, min(d.size-f.at+len(d.txs)*frame.MaxExtraSize, entryBytes+frame.MaxFrameSize)+len(d.frames)+otherRecordBytes)
-		}
-		var surcharge uint32
-		if f.newestKey >= next.oldKeys {
-			surcharge = exchange.YoungKeyWork
-		}
-		first, work, wanted, traded := f.first, uint32(0), uint32(maxMargin), false
-		for i := f.first; i < f.end; i++ {
-			margin := marginOf(&d.parsed[i].Entry, b.work[i])
-			if work+b.work[i]+surcharge+wanted+margin > frame.MaxFrameWork || traded && d.txs[i].Key != d.txs[i-1].Key {
-				b.write(appendFrame(nil, d.txs[first:i]), d.parsed[first:i], b.work[first:i], work, wanted)
-				first, work, wanted, traded = i, 0, maxMargin, false
-			}
-			work, wanted = work+b.work[i]+surcharge, wanted+margin
-			traded = traded || apart && d.parsed[i].Orders+d.parsed[i].CancelAlls > 0
-		}
-		data := d.data(f)
-		if first != f.first {
-			data = appendFrame(nil, d.txs[first:f.end])
-		}
-		b.write(data, d.parsed[first:f.end], b.work[first:f.end], work, wanted)
-	}
-}
-
-// write adds the next frame that has been run to the entry. It declares the work that was seen, in all and of each transaction, and up to the margin wanted.
-func (b *builder) write(data []byte, txs []frame.Tx, each []uint32, work, wanted uint32) {
-	now := time.Now()
-	room := b.margins.room(work, wanted, b.room.Block.Work, now)
-	b.extras = b.extras[:0]
-	if len(txs) > 1 && b.pen.ReadsExtras() {
-		b.extras = appendExtras(b.extras, txs, each, room)
-	}
-	b.frame = frame.AppendDeclared(b.frame[:0], data, work+granted(wanted, room), b.extras)
-	b.append(b.frame, len(txs), now)
 }
 
 // append adds a frame of the next count transactions that have been run to the entry.
@@ -200,11 +158,13 @@ func (b *builder) append(data []byte, count int, now time.Time) {
 		b.cut(now)
 	}
 	b.entry.Frame(data)
+	b.pace.wrote(size, now)
 	b.pen.Frame(backlog.Step{Frame: b.entry[len(b.entry)-len(data):], Ticket: b.tickets + 1}, count)
 	b.open, b.size, b.tickets = true, b.size.Plus(size), b.tickets+uint64(frame.UserTxs(data))
 }
 
 func (b *builder) cut(now time.Time) {
+	b.join(now)
 	b.entry.Cut()
 	b.open, b.size, b.lastCut = false, backlog.Size{}, now
 }
@@ -227,6 +187,6 @@ func (b *builder) cutDue() time.Time {
 }
 
 func (b *builder) send(jobs []*job.Job) {
-	b.flights <- flight{b.writer.send(b.entry), jobs}
-	b.entry = b.writer.begin()
+	b.flights <- flight{b.writer.send(b.entry), jobs, b.moves, b.oldest}
+	b.entry, b.moves = b.writer.begin(), nil
 }

@@ -57,7 +57,7 @@ func (d *doubts) look(ran uint64, posted exchange.View) {
 func (d *doubts) pace(height uint64, unposted, block backlog.Size, now time.Time) {
 	d.head, d.near = height, height+nearBlocks+uint64(math.Ceil(unposted.Per(block)))
 	d.trades, d.at = d.trades*math.Exp(-float64(now.Sub(d.at))/float64(d.blockTime)), now
-	d.apart = backlog.Size{Bytes: frame.Overhead, Frames: 1, Work: maxMargin}.Per(block)
+	d.apart = emptyFrame.Per(block)
 }
 
 // traits is what a transaction means for the preview.

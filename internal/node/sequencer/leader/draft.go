@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/parallel"
 	"github.com/tidewell/quayside/internal/core/sig"
@@ -16,15 +17,19 @@ const (
 	draftsPerCore = 4
 	// maxDraftCores keep ahead of the rules, and leave those their own.
 	maxDraftCores = 2
+	// turnWork leaves a draft room for fills that its operations do not show. What passes the limit of a frame can be in no turn.
+	turnWork = frame.MaxFrameWork * 3 / 4
 )
 
 // drafts are the transactions of one batch, in ticket order, and in frames that are complete but for their work.
 type drafts struct {
-	txs    []*job.Tx
-	parsed []frame.Tx // of txs
-	frames []draft
-	bytes  []byte // of all the frames
-	size   int    // which that will have
+	txs     []*job.Tx
+	parsed  []frame.Tx // of txs
+	frames  []draft
+	bytes   []byte // of all the frames
+	size    int    // which that will have
+	oldKeys uint64 // a frame that names a later key pays for that
+	wide    bool   // they are to have turns, so their order and their bytes are left to the builder
 	// completing is waited for before parsed and bytes are read.
 	completing sync.WaitGroup
 }
@@ -33,6 +38,8 @@ type drafts struct {
 type draft struct {
 	first, end, at, size int
 	newestKey            uint64
+	work                 uint32 // if each order meets one other
+	turn                 int    // how many of its transactions may be in one
 }
 
 // idleDrafts holds the memory of those that have been written.
@@ -49,27 +56,33 @@ func (d *drafts) data(f draft) []byte { return d.bytes[f.at : f.at+f.size : f.at
 
 // drafter gathers transactions into drafts.
 type drafter struct {
-	drafts *drafts // nil until there is a transaction
-	open   bool    // the last frame may take more
-	most   int     // transactions in a frame
+	drafts  *drafts // nil until there is a transaction
+	open    bool    // the last frame may take more
+	most    int     // transactions in a frame
+	wide    bool
+	oldKeys uint64
 }
 
-func (d *drafter) add(tx *job.Tx) {
+func (d *drafter) add(tx *job.Tx, parsed *frame.Entry) {
 	if d.drafts == nil {
 		d.drafts = idleDrafts.Get().(*drafts)
 	}
 	all, size := d.drafts, frame.PostedSize(tx.Bytes)
-	if !d.open || !all.frames[len(all.frames)-1].takes(size, d.most) {
+	work := exchange.FixedWork(parsed)
+	work += marginOf(parsed, work)
+	if !d.open || !d.fits(&all.frames[len(all.frames)-1], size, work) {
 		all.frames = append(all.frames, draft{first: len(all.txs), end: len(all.txs), at: all.size, size: frame.Overhead})
 		all.size, d.open = all.size+frame.Overhead, true
 	}
 	last := &all.frames[len(all.frames)-1]
 	last.end, last.size, last.newestKey = last.end+1, last.size+size, max(last.newestKey, tx.Key)
+	last.work += work
 	all.txs, all.size = append(all.txs, tx), all.size+size
 }
 
-func (f *draft) takes(size, most int) bool {
-	return f.end-f.first < most && f.size+size+(f.end-f.first+1)*frame.MaxExtraSize <= frame.MaxFrameSize
+func (d *drafter) fits(f *draft, size int, work uint32) bool {
+	count := f.end - f.first + 1
+	return count <= d.most && f.size+size+count*frame.MaxExtraSize+frame.MaxTurnSize <= frame.MaxFrameSize && (!d.wide || f.work+work <= turnWork)
 }
 
 // endFrame has the next transaction begin a frame.
@@ -82,6 +95,7 @@ func (d *drafter) take() *drafts {
 		return nil
 	}
 	d.drafts, d.open = nil, false
+	all.wide, all.oldKeys = d.wide, d.oldKeys
 	all.bytes, all.parsed = slices.Grow(all.bytes, all.size)[:all.size], slices.Grow(all.parsed, len(all.txs))[:len(all.txs)]
 	cores := min(1+len(all.frames)/draftsPerCore, maxDraftCores, parallel.Cores())
 	complete := func() { parallel.ForOn(cores, len(all.frames), func(i int) { all.complete(all.frames[i]) }) }
@@ -93,8 +107,12 @@ func (d *drafter) take() *drafts {
 	return all
 }
 
+func (d *drafts) aggregate(f draft) { appendFrame(d.data(f)[:0], d.txs[f.first:f.end]) }
+
 func (d *drafts) complete(f draft) {
-	appendFrame(d.data(f)[:0], d.txs[f.first:f.end])
+	if !d.wide {
+		d.aggregate(f)
+	}
 	for i := f.first; i < f.end; i++ {
 		var err error
 		d.parsed[i], err = frame.ParseTx(d.txs[i].Bytes)

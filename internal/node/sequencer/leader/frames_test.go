@@ -24,8 +24,10 @@ func (r *rig) post(t *testing.T, txs ...[]byte) (headers []frame.Header) {
 	r.offer(t, []request{next}, 0)
 	log := r.leader.replica.Log()
 	for ; start < log.End(); start++ {
-		header, _ := frame.ReadHeader(log.At(start)[0].Frame)
-		headers = append(headers, header)
+		if data := log.At(start)[0].Frame; data != nil {
+			header, _ := frame.ReadHeader(data)
+			headers = append(headers, header)
+		}
 	}
 	r.awaitPosted(log.Tickets)
 	return headers

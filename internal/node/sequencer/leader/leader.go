@@ -4,8 +4,8 @@
 //
 // Batches of jobs pass through three goroutines, and only the last waits for a disk:
 //
-//	session  checks sequence numbers, gives tickets, and has signatures aggregated on several cores
-//	builder  runs the frames to learn their work, and writes an entry of the Raft log
+//	session  checks sequence numbers, gives places, and has signatures aggregated on several cores
+//	builder  runs the frames to learn their work, orders their turns, joins small ones, and writes an entry of the Raft log
 //	answer   answers the jobs when that commits
 //
 // Answers that add nothing, such as "used", wait for an entry too, so a deposed

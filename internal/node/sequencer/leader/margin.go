@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"math"
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
@@ -24,18 +23,14 @@ func marginOf(tx *frame.Entry, work uint32) uint32 {
 }
 
 type margins struct {
-	blockTime time.Duration
-
-	recent float64 // work in about the last block time, with its orders' margins
-	at     time.Time
+	recent fading // declared work, with its orders' margins
 }
 
 // room returns the share of its margin that a frame which uses work can have, while a block takes blockWork.
 func (m *margins) room(work, wanted uint32, blockWork uint64, now time.Time) float64 {
-	m.recent = m.recent*math.Exp(-float64(now.Sub(m.at))/float64(m.blockTime)) + float64(work)
-	m.at = now
-	room := min(1, max(0, (tightShare-m.recent/float64(blockWork))/(tightShare-roomyShare)))
-	m.recent += room * float64(wanted-maxMargin)
+	recent := m.recent.add(float64(work), now)
+	room := min(1, max(0, (tightShare-recent/float64(blockWork))/(tightShare-roomyShare)))
+	m.recent.add(room*float64(wanted-maxMargin), now)
 	return room
 }
 

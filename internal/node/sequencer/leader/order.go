@@ -30,6 +30,7 @@ type task struct {
 	job      *job.Job // nil once all are decided
 	waiting  int
 	deadline time.Time
+	oldest   uint64 // the first place that its answers can name
 }
 
 type waiter struct {
@@ -56,6 +57,14 @@ func (p *parking) deadline() time.Time {
 		return time.Time{}
 	}
 	return p.tasks[0].deadline
+}
+
+// oldest returns the first place that a job which is still undecided can name, given the first that the session remembers.
+func (p *parking) oldest(remembered uint64) uint64 {
+	if len(p.tasks) == 0 {
+		return remembered
+	}
+	return p.tasks[0].oldest
 }
 
 func (p *parking) miss(at slot, now time.Time) {
@@ -111,7 +120,7 @@ func namesKeyFrom(j *job.Job, first uint64) bool {
 // order decides a job's transactions, or parks those that are early.
 func (s *session) order(j *job.Job, now time.Time) {
 	p := &s.parking
-	t := &task{job: j, waiting: 1, deadline: now.Add(earlyWait)}
+	t := &task{job: j, waiting: 1, deadline: now.Add(earlyWait), oldest: s.sequences.tickets.first}
 	s.sequences.fetchFor(j) // again, since a whole batch's keys outrun the processor's table of pages
 	for i := range j.Txs {
 		tx := &j.Txs[i]
@@ -169,7 +178,7 @@ func (s *session) decide(tx *job.Tx, first bool) job.Answer {
 	}
 	s.doubts.note(traits, s.sequences.tickets.next)
 	s.bursts.add(tx.Key, backlog.Size{Bytes: len(tx.Posted()), Signatures: 1, Work: uint64(exchange.FixedWork(&parsed.Entry))})
-	s.drafter.add(tx)
+	s.drafter.add(tx, &parsed.Entry)
 	return job.Answer{Verdict: job.Accepted, Number: s.sequences.accept(slot{tx.Key, tx.Sequence}, tx.Posted())}
 }
 

@@ -43,6 +43,8 @@ type rig struct {
 
 	making sync.Mutex // held while a block is made
 	made   uint64
+	posted backlog.Size // in all of them
+	onPost func(*ledger.Chunk)
 	empty  int // blocks to come that take no chunk
 }
 
@@ -94,6 +96,10 @@ func (atTip) Tip() ledgerclient.Tip { return ledgerclient.Tip{Height: 1} }
 
 // startRig returns a rig whose leader takes jobs. Unless allRun is set, its followers only keep the log.
 func startRig(t testing.TB, g *genesis.Genesis, population *workload.Population, allRun bool) *rig {
+	return startWideRig(t, g, population, allRun, 1)
+}
+
+func startWideRig(t testing.TB, g *genesis.Genesis, population *workload.Population, allRun bool, width uint32) *rig {
 	r, dir, log := &rig{genesis: g}, t.TempDir(), slog.New(slog.DiscardHandler)
 	ctx, stop := context.WithCancel(context.Background())
 	var parts sync.WaitGroup
@@ -125,7 +131,9 @@ func startRig(t testing.TB, g *genesis.Genesis, population *workload.Population,
 		r.nodes = append(r.nodes, n)
 	}
 	opened := state.New()
-	must(exchange.Open(opened, g.Setup(), population.Opening()))
+	setup := g.Setup()
+	setup.Width = width
+	must(exchange.Open(opened, setup, population.Opening()))
 	for ; r.leader == nil; time.Sleep(10 * time.Millisecond) {
 		for _, n := range r.nodes {
 			if consensus := n.member.Raft(); consensus != nil && consensus.State() == raft.Leader {
@@ -182,12 +190,15 @@ func (r *rig) makeBlocks(ctx context.Context, readers []*rigNode) {
 		for _, chunk := range r.leader.replica.Log().Chunks {
 			if r.empty == 0 && chunk.Number == taken+1 && size.Plus(chunk.Size).Per(room.Block) <= 1 && len(chunks) < room.Slots {
 				chunks, size, taken = append(chunks, chunk.Data), size.Plus(chunk.Size), chunk.Number
+				if r.onPost != nil {
+					r.onPost(chunk.Body)
+				}
 			}
 		}
 		for _, n := range readers {
 			n.blocks <- chunks
 		}
-		r.made, r.empty = r.made+1, max(0, r.empty-1)
+		r.made, r.empty, r.posted = r.made+1, max(0, r.empty-1), r.posted.Plus(size)
 		r.making.Unlock()
 		select {
 		case <-tick:

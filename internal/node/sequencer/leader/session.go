@@ -3,6 +3,7 @@ package leader
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
@@ -14,9 +15,10 @@ import (
 )
 
 const (
-	// A batch starts a [job.Gather] after the last, unless batchTxs are waiting.
-	// Each ends a frame, so this bounds the frames in a block and their overhead.
+	// A batch of batchTxs is full, and waits for nothing.
 	batchTxs = 4096
+	// batchesAtOnce may be unanswered, unless they are full or slow.
+	batchesAtOnce = 2
 	// maxBatchTxs are taken at once when that many wait. Each batch waits for the posted state's lock and
 	// for lanes to wake, so a leader that is behind gets faster.
 	maxBatchTxs = 16384
@@ -33,6 +35,7 @@ type session struct {
 	Options
 	logID      uint64
 	drafter    drafter
+	pace       *pace
 	sequences  *sequences
 	parking    parking
 	doubts     doubts
@@ -49,11 +52,14 @@ type session struct {
 	queued  int // transactions
 	over    bool
 	arrived chan struct{}
+
+	unanswered atomic.Int32  // batches
+	ripe       chan struct{} // one has been answered, or the next is full
 }
 
 func newSession(options Options, known *sequences) *session {
 	return &session{Options: options, logID: options.Replica.Log().ID, sequences: known, arrived: make(chan struct{}, 1),
-		doubts: doubts{blockTime: options.Genesis.BlockTime()}}
+		ripe: make(chan struct{}, 1), pace: newPace(options.Genesis.BlockTime()), doubts: doubts{blockTime: options.Genesis.BlockTime()}}
 }
 
 // Order implements [job.Orderer].
@@ -69,13 +75,16 @@ func (s *session) Order(j *job.Job) bool {
 		return true
 	}
 	s.queue, s.queued = append(s.queue, j), s.queued+len(j.Txs)
-	s.nudge()
+	nudge(s.arrived)
+	if s.queued >= batchTxs {
+		nudge(s.ripe)
+	}
 	return true
 }
 
-func (s *session) nudge() {
+func nudge(waiter chan<- struct{}) {
 	select {
-	case s.arrived <- struct{}{}:
+	case waiter <- struct{}{}:
 	default:
 	}
 }
@@ -90,7 +99,7 @@ func (s *session) take() (jobs []*job.Job, full bool) {
 	}
 	jobs, s.queue, s.queued = s.queue[:count:count], s.queue[count:], s.queued-txs
 	if len(s.queue) > 0 {
-		s.nudge()
+		nudge(s.arrived)
 	}
 	return jobs, txs >= batchTxs
 }
@@ -98,7 +107,7 @@ func (s *session) take() (jobs []*job.Job, full bool) {
 func (s *session) run(ctx context.Context, end context.CancelCauseFunc, w *writer, pen *preview.Pen) {
 	batches, flights := make(chan batch, maxDrafted), make(chan flight, maxInFlight)
 	var stages sync.WaitGroup
-	stages.Go(func() { newBuilder(&s.Options, w, pen, flights).run(batches) })
+	stages.Go(func() { newBuilder(&s.Options, w, pen, s.pace, flights).run(batches) })
 	stages.Go(func() { s.answer(ctx, end, flights) })
 	for timer := time.NewTimer(0); ctx.Err() == nil; {
 		began, block := time.Now(), s.View.Advanced.Next()
@@ -108,8 +117,10 @@ func (s *session) run(ctx context.Context, end context.CancelCauseFunc, w *write
 			break
 		}
 		jobs, full := s.take()
-		gather := job.Gather(len(jobs))
 		s.turn(&next, jobs, full, began)
+		if len(next.jobs) > 0 {
+			s.unanswered.Add(1)
+		}
 		batches <- next
 		select {
 		case <-s.arrived:
@@ -118,7 +129,7 @@ func (s *session) run(ctx context.Context, end context.CancelCauseFunc, w *write
 		case <-ctx.Done():
 		}
 		if !full {
-			time.Sleep(gather - time.Since(began))
+			s.gather(timer, began)
 		}
 	}
 	close(batches)
@@ -130,6 +141,30 @@ func (s *session) run(ctx context.Context, end context.CancelCauseFunc, w *write
 	for _, j := range append(s.queue, s.parking.jobs()...) {
 		j.Done(false)
 	}
+}
+
+// gather returns when the next batch should start. Raft has one append on its way to a follower
+// at a time, so a batch that started long before the last had committed would only be smaller.
+func (s *session) gather(timer *time.Timer, last time.Time) {
+	for !s.hasFullBatch() {
+		due := last.Add(time.Duration(s.pace.gather.Load()))
+		if s.unanswered.Load() >= batchesAtOnce {
+			due = last.Add(longestGather)
+		}
+		if !time.Now().Before(due) {
+			return
+		}
+		select {
+		case <-s.ripe:
+		case <-ringAt(timer, due):
+		}
+	}
+}
+
+func (s *session) hasFullBatch() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.queued >= batchTxs
 }
 
 // turn decides the jobs that have come and those that have waited long enough.
@@ -150,15 +185,15 @@ func (s *session) turn(next *batch, jobs []*job.Job, full bool, now time.Time) {
 	s.refusal = s.Closed()
 	next.open = s.refusal == job.NoRefusal || s.refusal == job.Overloaded
 	s.lastTicket = log.Posted().Ticket + uint64(backlog.MaxBlocks*s.head.Room.Block.Signatures)
-	next.oldKeys = s.View.OldKeys()
-	s.orderAll(jobs, next.oldKeys, now)
+	s.drafter.oldKeys, s.drafter.wide = s.View.OldKeys(), s.pace.wide.Load()
+	s.orderAll(jobs, s.drafter.oldKeys, now)
 	clear(jobs)
 	if full { // what they wait for may be in the queue
 		now = now.Add(-earlyWait / 2)
 	}
 	s.expire(now)
 	next.drafts, next.jobs, s.decided = s.drafter.take(), s.decided, nil
-	next.doubt = s.doubts.last
+	next.doubt, next.oldest = s.doubts.last, s.parking.oldest(s.sequences.tickets.first)
 	next.hurry = next.drafts != nil && len(next.drafts.txs) > batchTxs
 }
 
@@ -186,15 +221,23 @@ func (s *session) follow(next *batch) (own bool) {
 
 func (s *session) answer(ctx context.Context, end context.CancelCauseFunc, flights <-chan flight) {
 	var err error
+	var moved moves
 	for f := range flights {
 		if err == nil {
 			if err = await(ctx, f.result); err != nil {
 				end(err)
 			}
 		}
+		if len(f.jobs) > 0 {
+			s.unanswered.Add(-1)
+			nudge(s.ripe)
+		}
+		moved = append(moved, f.moves...)
 		for _, j := range f.jobs {
+			moved.giveTickets(j.Answers)
 			j.LogID = s.logID
 			j.Done(err == nil)
 		}
+		moved = moved.from(f.oldest)
 	}
 }

@@ -79,6 +79,7 @@ func (b *builder) own(ops ...frame.Op) {
 		if err != nil {
 			panic(fmt.Sprintf("leader: its own transaction does not parse: %v", err))
 		}
+		b.join(time.Now())
 		work := b.pen.Try(nil, []frame.Tx{tx}, false)
 		b.append(frame.AppendFrame(nil, [][]byte{data}, new([frame.ScalarSize]byte), work[0]), 1, time.Now())
 	}

@@ -3,27 +3,45 @@ package posted
 import (
 	"hash/maphash"
 	"math/bits"
+	"math/rand/v2"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 )
 
-var fingerprintSeed = maphash.MakeSeed()
+var (
+	fingerprintSeed = maphash.MakeSeed()
+	multiplier      = rand.Uint64() | 1<<63 | 1 // which nobody outside knows
+)
 
-// Fingerprint sums up a frame and what record says became of its transactions, for comparison
+// Fingerprint sums up a frame and what became of its transactions, for comparison
 // within one process. Two runs from one state whose frames have the same
 // fingerprints had the same effects.
-func Fingerprint(data []byte, record *exchange.Recorder, txs []exchange.TxResult) uint64 {
-	sum := maphash.Bytes(fingerprintSeed, data)
-	multiplier := sum | 1<<63 | 1 // which nobody outside knows
-	mix := func(value uint64) {
-		high, low := bits.Mul64(sum^value, multiplier)
-		sum = high ^ low
-	}
+type Fingerprint struct{ bytes, results uint64 }
+
+// FingerprintOf returns that of a frame whose transactions are in a record.
+func FingerprintOf(data []byte, record *exchange.Recorder, txs []exchange.TxResult) Fingerprint {
+	f := Fingerprint{bytes: maphash.Bytes(fingerprintSeed, data)}
 	for i := range txs {
-		mix(uint64(txs[i].Lapsed)<<32 | uint64(txs[i].Status)<<24 | uint64(txs[i].Work))
-		for _, outcome := range record.OutcomesOf(&txs[i]) {
-			mix(uint64(outcome))
+		tx := &txs[i]
+		sum := mix(mix(mix(multiplier, tx.Key), tx.Sequence), uint64(tx.Lapsed)<<32|uint64(tx.Status)<<24|uint64(tx.Work))
+		for _, outcome := range record.OutcomesOf(tx) {
+			sum = mix(sum, uint64(outcome))
 		}
+		f.results += mix(sum, 0)
 	}
-	return sum
+	return f
+}
+
+func mix(sum, value uint64) uint64 {
+	high, low := bits.Mul64(sum^value, multiplier)
+	return high ^ low
+}
+
+// Joined returns the fingerprint of a frame that holds the transactions of some others, with the same results.
+func Joined(data []byte, parts []Fingerprint) Fingerprint {
+	f := FingerprintOf(data, nil, nil)
+	for _, part := range parts {
+		f.results += part.results
+	}
+	return f
 }

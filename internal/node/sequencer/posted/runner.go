@@ -40,11 +40,11 @@ func (r *Runner) laneIfLarge() {
 }
 
 // Run applies frames, and appends the [Fingerprint] of each to prints.
-func (r *Runner) Run(prints []uint64, frames []frame.Placed, authentic []bool, hurry bool) []uint64 {
+func (r *Runner) Run(prints []Fingerprint, frames []frame.Placed, authentic []bool, hurry bool) []Fingerprint {
 	r.begin(hurry)
 	r.executor.Run(frames, authentic, &r.Record)
 	for i, result := range r.Record.Frames {
-		prints = append(prints, Fingerprint(frames[i].Bytes, &r.Record, r.Record.TxsOf(result)))
+		prints = append(prints, FingerprintOf(frames[i].Bytes, &r.Record, r.Record.TxsOf(result)))
 	}
 	return prints
 }
@@ -53,6 +53,12 @@ func (r *Runner) Run(prints []uint64, frames []frame.Placed, authentic []bool, h
 func (r *Runner) Try(txs []frame.Tx, height, paid uint64, hurry bool) {
 	r.begin(hurry)
 	r.executor.Try(txs, height, paid, &r.Record)
+}
+
+// TryTurns is [execute.Executor.TryTurns].
+func (r *Runner) TryTurns(plan execute.Plan, height, paid uint64, hurry bool) {
+	r.begin(hurry)
+	r.executor.TryTurns(plan, height, paid, &r.Record)
 }
 
 func (r *Runner) begin(hurry bool) {

@@ -96,7 +96,7 @@ func (h *Head) Items(after, through uint64) ([]ledger.InboxItem, bool) {
 type Block struct {
 	Height uint64
 	Chunk  uint64 // the number of the ledger's last
-	Frames []uint64
+	Frames []Fingerprint
 }
 
 // Ledger is what a view needs of a [ledgerclient.Client].
@@ -393,9 +393,9 @@ func (v *View) authenticate(effects *ledger.Effects, doubted bool) []bool {
 }
 
 // execute runs a block's frames, and returns their fingerprints.
-func (v *View) execute(effects *ledger.Effects, doubted bool) []uint64 {
+func (v *View) execute(effects *ledger.Effects, doubted bool) []Fingerprint {
 	began, frames, authentic := time.Now(), effects.Frames, v.authenticate(effects, doubted)
-	prints, hurry := make([]uint64, 0, len(frames)), false
+	prints, hurry := make([]Fingerprint, 0, len(frames)), false
 	for len(prints) < len(frames) {
 		asked := time.Now()
 		if done := len(prints); done > len(frames)/16 && !hurry {

@@ -12,11 +12,11 @@ import (
 )
 
 const (
-	// keptRecords is some four seconds of frames. Readers share them, so one that
+	// The feed keeps this many records and transactions, at most. Readers share them, so one that
 	// stops reading costs no memory; it is told that it has missed some.
-	keptRecords = 4096
-	// recordsPerRead bounds one message to a reader.
-	recordsPerRead = 16
+	keptRecords, keptTxs = 1 << 16, 1 << 20
+	// txsPerRead bounds one message to a reader.
+	txsPerRead = 16 * frame.MaxSignatures
 )
 
 // Cause is why a reader must forget what it has been told.
@@ -41,6 +41,7 @@ type Record struct {
 	Txs    []Tx   // nil if the feed had no reader when the frame was run
 	Forced []Tx   // the inbox's or the operator's own, which have no tickets
 	count  int
+	weight int // in plain transactions
 }
 
 // Tx is the provisional result of one transaction. Its Events are only those about orders.
@@ -51,9 +52,10 @@ type Tx struct {
 
 func newRecord(step backlog.Step, from *exchange.Recorder, txs []exchange.TxResult) *Record {
 	if frame.UserTxs(step.Frame) == 0 {
-		return &Record{Ticket: step.Ticket, Forced: results(frame.Sequenced, step.Frame, from, txs)}
+		return &Record{Ticket: step.Ticket, weight: frame.MaxSignatures, Forced: results(frame.Sequenced, step.Frame, from, txs)}
 	}
-	return &Record{Ticket: step.Ticket, count: len(txs), Txs: results(frame.Sequenced, step.Frame, from, txs)}
+	weight := max(1, len(txs), len(step.Frame)*frame.MaxSignatures/frame.MaxFrameSize)
+	return &Record{Ticket: step.Ticket, count: len(txs), weight: weight, Txs: results(frame.Sequenced, step.Frame, from, txs)}
 }
 
 // results copies what is known of a frame's transactions out of a recorder.
@@ -90,6 +92,8 @@ type Feed struct {
 	current bool
 	ring    [keptRecords]*Record
 	count   uint64 // of all records ever
+	dropped uint64 // of those
+	weight  int    // of the others
 	next    uint64 // the ticket after the last record
 	build   uint64 // counts resets
 	built   uint64 // count at the last reset
@@ -130,6 +134,10 @@ func (f *Feed) publish(record *Record) {
 	f.mu.Lock()
 	f.halted = f.halted || record.Forced == nil && record.Ticket != f.next
 	if !f.halted {
+		for f.weight += record.weight; f.weight > keptTxs || f.count-f.dropped == keptRecords; f.dropped++ {
+			f.weight -= f.ring[f.dropped%keptRecords].weight
+			f.ring[f.dropped%keptRecords] = nil
+		}
 		f.ring[f.count%keptRecords] = record
 		f.count, f.next = f.count+1, f.next+uint64(record.count)
 	}
@@ -180,14 +188,15 @@ func (f *Feed) Read(c *Cursor) (*Reset, []*Record) {
 	case c.build != f.build:
 		*c = Cursor{f.build, f.built}
 		return &Reset{Rebuilt, f.first, f.logID}, nil
-	case f.count-c.count > keptRecords:
+	case c.count < f.dropped:
 		c.count = f.count
 		return &Reset{Skipped, f.next, f.logID}, nil
 	}
 	var records []*Record
-	for ; c.count < f.count && len(records) < recordsPerRead; c.count++ {
+	for weight := 0; c.count < f.count; c.count++ {
 		record := f.ring[c.count%keptRecords]
-		if record.Forced != nil && len(records) > 0 {
+		weight += record.weight
+		if weight > txsPerRead || record.Forced != nil && len(records) > 0 {
 			break
 		}
 		records = append(records, record)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/execute"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/posted"
@@ -78,14 +79,34 @@ func (pen *Pen) LeftEnded(txs []frame.Tx) bool {
 // Try runs the next transactions, and appends the work to declare for each, which is at least its fixed work.
 // Hurry asks for more than one core.
 func (pen *Pen) Try(work []uint32, txs []frame.Tx, hurry bool) []uint32 {
+	r, head := pen.p.run, pen.p.view.Head()
+	unposted := r.unposted()
+	pen.ready(txs)
+	r.Try(txs, head.Height+1, head.Paid, hurry)
+	unposted.Add(r.Record.Credits)
+	return pen.appendWork(work, txs)
+}
+
+// TryTurns is Try for transactions that a plan divides into frames. Its Tried must put each frame of txs in the order that it is given.
+func (pen *Pen) TryTurns(work []uint32, txs []frame.Tx, plan execute.Plan, hurry bool) []uint32 {
+	r, head := pen.p.run, pen.p.view.Head()
+	plan.Unposted = r.unposted()
+	pen.ready(txs)
+	r.TryTurns(plan, head.Height+1, head.Paid, hurry)
+	return pen.appendWork(work, txs)
+}
+
+func (pen *Pen) ready(txs []frame.Tx) {
 	r := pen.p.run
 	r.Record.NoEvents = false
 	if txs[0].Key != frame.OperatorKey {
 		pen.ticket += uint64(len(txs))
 		r.recordFor(pen.ticket)
 	}
-	head := pen.p.view.Head()
-	r.Try(txs, head.Height+1, head.Paid, hurry)
+}
+
+func (pen *Pen) appendWork(work []uint32, txs []frame.Tx) []uint32 {
+	r := pen.p.run
 	pen.tried = r.Record.Txs
 	for i := range pen.tried {
 		switch result := &pen.tried[i]; {
@@ -103,10 +124,16 @@ func (pen *Pen) Try(work []uint32, txs []frame.Tx, hurry bool) []uint32 {
 // Frame says which frame holds the next count of the transactions that were last tried.
 func (pen *Pen) Frame(step backlog.Step, count int) {
 	r, txs := pen.p.run, pen.tried[:count]
-	r.prints = append(r.prints, posted.Fingerprint(step.Frame, &r.Record, txs))
+	r.prints = append(r.prints, posted.FingerprintOf(step.Frame, &r.Record, txs))
 	pen.p.ahead = append(pen.p.ahead, held{r.position, step, newRecord(step, &r.Record, txs)})
 	r.position++
 	pen.tried = pen.tried[count:]
+}
+
+// Join says that the last frames will be posted as one.
+func (pen *Pen) Join(step backlog.Step) {
+	pen.p.ahead = append(pen.p.ahead, held{position: pen.p.run.position, step: step})
+	pen.p.run.join(step.Join)
 }
 
 // Marker runs the inbox items that a marker asks for.

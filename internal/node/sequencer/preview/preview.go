@@ -107,7 +107,7 @@ func (p *Preview) advance(ran uint64) bool {
 }
 
 func sameStep(a, b backlog.Step) bool {
-	return a.Ticket == b.Ticket && a.Inbox == b.Inbox && bytes.Equal(a.Frame, b.Frame)
+	return a.Ticket == b.Ticket && a.Inbox == b.Inbox && bytes.Equal(a.Frame, b.Frame) && (a.Join == nil) == (b.Join == nil)
 }
 
 // catchUp runs and publishes the committed steps that r has not seen.

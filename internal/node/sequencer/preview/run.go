@@ -18,38 +18,43 @@ type run struct {
 	*posted.Runner
 	chain    frame.ChainID
 	logID    uint64
-	position uint64   // of the next step
-	forkedAt uint64   // the block that it began from
-	height   uint64   // blocks through this one went as foreseen
-	prints   []uint64 // of the frames run that no block has confirmed yet
-	stale    bool     // a block went otherwise
+	position uint64               // of the next step
+	forkedAt uint64               // the block that it began from
+	height   uint64               // blocks through this one went as foreseen
+	prints   []posted.Fingerprint // of the frames run that no block has confirmed yet
+	stale    bool                 // a block went otherwise
 
 	inboxPlaced uint64
 	feed        *Feed
 	finder      exchange.Finder
+	credits     credits
 }
 
-// markerOrFrames returns the first of steps if it is a marker, or else the frames that they start with.
-func markerOrFrames(steps []backlog.Step) []backlog.Step {
+// nextSteps returns the frames that steps start with, or else the first.
+func nextSteps(steps []backlog.Step) []backlog.Step {
 	if end := slices.IndexFunc(steps, func(s backlog.Step) bool { return s.Frame == nil }); end >= 0 {
 		return steps[:max(1, end)]
 	}
 	return steps
 }
 
-// take runs the first few of steps, and returns a record for each, which for a marker is nil unless it forces a transaction.
+// take runs the first few of steps, and returns a record for each, which is nil for a join, and for a marker unless it forces a transaction.
 // It runs none if the first is a marker whose items are not in hand.
 func (r *run) take(steps []backlog.Step, head *posted.Head) []*Record {
 	hurry := len(steps) > framesAtOnce
-	steps = markerOrFrames(steps[:min(len(steps), framesAtOnce)])
+	steps = nextSteps(steps[:min(len(steps), framesAtOnce)])
 	records := make([]*Record, len(steps))
+	if steps[0].Join != nil {
+		r.join(steps[0].Join)
+		return records
+	}
 	if steps[0].Frame == nil {
 		forced, inHand := r.placeInbox(steps[0].Inbox, head)
 		if !inHand {
 			return nil
 		}
 		if len(forced) > 0 {
-			records[0] = &Record{Forced: forced}
+			records[0] = &Record{Forced: forced, weight: frame.MaxSignatures}
 		}
 		r.position++
 		return records
@@ -70,6 +75,13 @@ func (r *run) take(steps []backlog.Step, head *posted.Head) []*Record {
 	return records
 }
 
+// join expects one frame of a block, in place of the last few that were run.
+func (r *run) join(j *backlog.Join) {
+	first := max(0, len(r.prints)-j.Count) // a stale run may lack some
+	r.prints = append(r.prints[:first], posted.Joined(j.Frame, r.prints[first:]))
+	r.position++
+}
+
 // recordFor readies the record for frames of which the last has this ticket.
 // Events are for the feed, and cost too much to record for nobody. A new reader waits
 // for that ticket, so frames that have none are always recorded.
@@ -81,7 +93,9 @@ func (r *run) place(frames []frame.Placed, authentic []bool, head *posted.Head, 
 	for i := range frames {
 		frames[i].First, frames[i].Paid, frames[i].Height = i == 0, head.Paid, head.Height+1
 	}
+	unposted := r.unposted()
 	r.prints = r.Run(r.prints, frames, authentic, hurry)
+	unposted.Add(r.Record.Credits)
 }
 
 func (r *run) placeInbox(through uint64, head *posted.Head) (forced []Tx, inHand bool) {
@@ -116,7 +130,7 @@ func (r *run) confirm(blocks []posted.Block, ran uint64, log *backlog.Log) {
 		if block.Height != r.height+1 || block.Height > ran {
 			continue
 		}
-		if len(block.Frames) > len(r.prints) && block.Chunk > log.LastChunk() {
+		if len(block.Frames) > 0 && block.Chunk > log.LastChunk() {
 			return
 		}
 		for i, actual := range block.Frames {
@@ -128,4 +142,5 @@ func (r *run) confirm(blocks []posted.Block, ran uint64, log *backlog.Log) {
 		r.height, r.prints = block.Height, r.prints[len(block.Frames):]
 	}
 	r.stale = r.stale || r.height < ran
+	r.ageCredits(log)
 }

@@ -56,9 +56,11 @@ const (
 	// segmentBytesPerEntry makes the kept entries of a busy log fill a few files.
 	segmentBytesPerEntry = 8 << 10
 	snapshotInterval     = 5 * time.Second
+	// usualEntryRate is how many come each second from a leader that gathers its batches.
+	usualEntryRate = 250
 )
 
-// DefaultKeptEntries is some 16 seconds of a busy log, whose entries come about 250 a second at any rate.
+// DefaultKeptEntries is some 16 seconds of a busy log.
 const DefaultKeptEntries = 4096
 
 // Options is what a member is made of.
@@ -68,6 +70,7 @@ type Options struct {
 	Machine raft.FSM
 	// KeptEntries is how many entries call for a snapshot, and how many are kept
 	// behind one. It must be more than a leader ever leaves uncommitted.
+	// When they come faster than usual they are smaller, and it rises in proportion.
 	KeptEntries uint64
 	// LeastTimeout is for tests whose leader must outlast a busy machine's pauses.
 	LeastTimeout time.Duration
@@ -195,11 +198,12 @@ func (m *Member) Run(ctx context.Context, changed func()) error {
 		helpers.Go(func() { m.keepPledge(ctx, others[1], others[0]) })
 		helpers.Go(func() { m.succeed(ctx, link, others[0], others[1]) })
 	}
+	var growth growth
 	for tick := time.Tick(nearTimeout); ctx.Err() == nil; changed() {
 		select {
 		case <-news:
 		case <-tick:
-			m.allowForDisk(r)
+			m.retune(r, growth.rate(r.LastIndex(), time.Now()))
 		case <-ctx.Done():
 		}
 	}
@@ -258,9 +262,11 @@ func (m *Member) start(link *transport, past memory) (*raft.Raft, error) {
 	return r, nil
 }
 
-// allowForDisk keeps elections from timing out while the votes are being written.
-func (m *Member) allowForDisk(r *raft.Raft) {
+// retune keeps elections from timing out while the votes are being written, and small entries from meaning frequent snapshots.
+func (m *Member) retune(r *raft.Raft, entryRate float64) {
 	config := r.ReloadableConfig()
+	kept := uint64(float64(m.KeptEntries) * max(1, entryRate/usualEntryRate))
+	config.SnapshotThreshold, config.TrailingLogs = kept, kept
 	config.ElectionTimeout = max(m.fallback(), writesPerElection*m.store.writeTime())
 	_ = r.ReloadConfig(config) // valid, as it is no less than the heartbeat timeout
 }

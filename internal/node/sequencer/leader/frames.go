@@ -1,0 +1,98 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+)
+
+// tried is a frame that has been run, and declares no work yet.
+type tried struct {
+	data   []byte
+	txs    []*job.Tx
+	parsed []frame.Tx
+	each   []uint32 // the work of txs
+	turn   int      // how many of them may be in one
+	young  uint32   // the work for naming a young key
+	work   uint32   // in all, with that
+	wanted uint32   // its margin, if there is room
+}
+
+// measure runs a batch's drafts and writes them: each as it is, unless its work is too much for one frame, or its trades must be kept apart.
+func (b *builder) measure(next batch) {
+	d := next.drafts
+	if marks := b.replica.Log().MarksFrom(next.doubt); len(marks) > 0 && b.pen.Agrees(marks[0].Height) {
+		b.settled = next.doubt
+	}
+	if d.wide {
+		b.tryTurns(d, next.hurry)
+	} else {
+		b.work = b.pen.Try(b.work[:0], d.parsed, next.hurry)
+	}
+	b.sweeper.due = b.sweeper.due || b.pen.LeftEnded(d.parsed)
+	for _, f := range d.frames {
+		if len(b.entry) >= entryBytes {
+			b.send(nil)
+		}
+		if cap(b.entry)-len(b.entry) <= f.size { // grown once, so that no frame is copied twice
+			b.entry = slices.Grow(b.entry, min(d.size-f.at+len(d.txs)*frame.MaxExtraSize, entryBytes+frame.MaxFrameSize)+len(d.frames)+otherRecordBytes)
+		}
+		for first := f.first; first < f.end; {
+			part := b.nextOf(d, f, first, next.doubt > b.settled)
+			b.write(&part)
+			first += len(part.txs)
+		}
+	}
+}
+
+// nextOf returns as much of a draft as one frame can hold, from a transaction on.
+func (b *builder) nextOf(d *drafts, f draft, first int, apart bool) tried {
+	var surcharge uint32
+	if f.newestKey >= d.oldKeys {
+		surcharge = exchange.YoungKeyWork
+	}
+	t, end := tried{data: d.data(f), wanted: maxMargin}, first
+	for traded := false; end < f.end; end++ {
+		margin := marginOf(&d.parsed[end].Entry, b.work[end])
+		if t.work+b.work[end]+surcharge+t.wanted+margin > frame.MaxFrameWork || traded && d.txs[end].Key != d.txs[end-1].Key {
+			break
+		}
+		t.work, t.young, t.wanted = t.work+b.work[end]+surcharge, t.young+surcharge, t.wanted+margin
+		traded = traded || apart && d.parsed[end].Orders+d.parsed[end].CancelAlls > 0
+	}
+	t.txs, t.parsed, t.each = d.txs[first:end], d.parsed[first:end], b.work[first:end]
+	if first == f.first { // the draws of the rest were foreseen from the wrong place
+		t.turn = min(f.turn, len(t.txs))
+	}
+	if len(t.txs) < f.end-f.first {
+		t.data = appendFrame(nil, t.txs)
+	}
+	return t
+}
+
+// write adds the next frame that has been run to the entry. It declares the work that was seen, in all and of each transaction, and up to the margin wanted.
+func (b *builder) write(t *tried) {
+	now := time.Now()
+	room := b.margins.room(t.work, t.wanted, b.room.Block.Work, now)
+	b.pace.ran(t.work, now)
+	b.extras = appendExtras(b.extras[:0], t.parsed, t.each, room)
+	work, extras := t.work+granted(t.wanted, room), b.extras
+	if len(t.txs) == 1 || !b.pen.ReadsExtras() {
+		extras = nil
+	}
+	turn, span := b.turnOf(t, work, room)
+	b.margins.recent.add(-float64(work-span), now)
+	b.frame = frame.AppendTurn(b.frame[:0], t.data, span, turn, extras)
+
+	joins := turn.Txs == 0 && t.young == 0 && b.pen.ReadsExtras()
+	if !joins || !b.parts.take(t, work) {
+		b.join(now)
+	}
+	b.append(b.frame, len(t.txs), now)
+	if joins {
+		b.parts.add(t, b.frame, b.extras, granted(maxMargin, room))
+	}
+}

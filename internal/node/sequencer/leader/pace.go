@@ -1,0 +1,72 @@
+package leader
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
+)
+
+// A batch starts as soon as the log can take it, and keeps the order in which transactions
+// came. The leader gives up either only when the block's room calls for it.
+const (
+	// longestGather is the most that a batch waits after the last.
+	longestGather = 4 * time.Millisecond
+	// From wideShare of a block's work, frames have turns if the chain allows them. A turn is made of one batch, so those are gathered.
+	wideShare = 1.0 / 3
+	// So are they while short frames, which could not be joined, waste from leastWaste to mostWaste of a block.
+	leastWaste, mostWaste = 1.0 / 16, 3.0 / 16
+)
+
+// fading is a sum over about the last span of time.
+type fading struct {
+	span time.Duration
+	sum  float64
+	at   time.Time
+}
+
+// add returns the new sum.
+func (f *fading) add(amount float64, now time.Time) float64 {
+	if now.After(f.at) {
+		f.sum, f.at = f.sum*math.Exp(-float64(now.Sub(f.at))/float64(f.span)), now
+	}
+	f.sum += amount
+	return f.sum
+}
+
+// pace is what the builder has seen of the load, and what it therefore asks of the session.
+type pace struct {
+	work   fading // as if no frame had a turn
+	excess fading // frames, beyond what full ones would need
+
+	wide   atomic.Bool
+	gather atomic.Int64 // the time from one batch to the next
+}
+
+func newPace(blockTime time.Duration) *pace {
+	return &pace{work: fading{span: blockTime}, excess: fading{span: blockTime}}
+}
+
+func (p *pace) ran(work uint32, now time.Time) { p.work.add(float64(work), now) }
+
+func (p *pace) wrote(size backlog.Size, now time.Time) {
+	p.excess.add(1-float64(size.Signatures)/frame.MaxSignatures, now)
+}
+
+func (p *pace) joined(frames int, now time.Time) { p.excess.add(float64(1-frames), now) }
+
+func (p *pace) set(block backlog.Size, width uint32, now time.Time) {
+	wide := width > 1 && p.work.add(0, now) >= wideShare*float64(block.Work)
+	waste := p.excess.add(0, now) * emptyFrame.Per(block)
+	share := min(1, max(0, (waste-leastWaste)/(mostWaste-leastWaste)))
+	if wide {
+		share = 1
+	}
+	p.wide.Store(wide)
+	p.gather.Store(int64(share * float64(longestGather)))
+}
+
+// emptyFrame is what a frame takes of a block, apart from its transactions.
+var emptyFrame = backlog.Size{Bytes: frame.Overhead, Frames: 1, Work: maxMargin}

@@ -1,0 +1,67 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/execute"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// tryTurns runs drafts, and puts each in the order that gives it the longest turn. Only
+// then can its signatures be aggregated, which another core does while the next is run.
+func (b *builder) tryTurns(d *drafts, hurry bool) {
+	ordered := make(chan draft, len(d.frames))
+	d.completing.Go(func() {
+		for f := range ordered {
+			d.aggregate(f)
+		}
+	})
+	plan := execute.Plan{Tried: func(n int, order []int, turn int) {
+		f := &d.frames[n]
+		f.turn = turn
+		if !slices.IsSorted(order) {
+			putOff(d.txs[f.first:f.end], order, turn)
+			putOff(d.parsed[f.first:f.end], order, turn)
+			b.moves = append(b.moves, newMove(b.tickets+1+uint64(f.first), order))
+		}
+		ordered <- *f
+	}}
+	for _, f := range d.frames {
+		plan.Frames = append(plan.Frames, d.parsed[f.first:f.end])
+	}
+	b.work = b.pen.TryTurns(b.work[:0], d.parsed, plan, hurry)
+	close(ordered)
+	d.completing.Wait()
+}
+
+// putOff puts items in an order that rises through the turn.
+func putOff[T any](items []T, order []int, turn int) {
+	tail := make([]T, len(order)-turn)
+	for n, i := range order[turn:] {
+		tail[n] = items[i]
+	}
+	for n, i := range order[:turn] {
+		items[n] = items[i]
+	}
+	copy(items[turn:], tail)
+}
+
+// turnOf returns a frame's turn and what it must then declare. It has none if that would be no less than its serial work.
+// Each market has the spare work of a whole serial frame, or as much as the frame's limit allows.
+func (b *builder) turnOf(t *tried, serial uint32, room float64) (frame.Turn, uint32) {
+	if t.turn < 2 || b.pen.View().Width() == 1 {
+		return frame.Turn{}, serial
+	}
+	b.entries = b.entries[:0]
+	for i := range t.parsed {
+		b.entries = append(b.entries, t.parsed[i].Entry)
+		b.entries[i].Extra = b.extras[i]
+	}
+	for turn := (frame.Turn{Txs: t.turn, Spare: granted(maxMargin, room)}); turn.Spare >= minMargin; turn.Spare /= 2 {
+		if span, work := exchange.SpanOf(b.pen.View().Width(), b.entries, turn); work <= frame.MaxFrameWork && span+t.young < serial {
+			return turn, span + t.young
+		}
+	}
+	return frame.Turn{}, serial
+}
