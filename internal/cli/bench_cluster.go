@@ -13,14 +13,15 @@ type benchClusterCmd struct {
 	trafficFlags
 	Seed *uint64 `help:"Seed of the keys and traffic. Without it, one is drawn."`
 
-	Faults     bool          `help:"Kill and restart a sequencer leader, a ledger node and a verifier, in turn, under the load."`
-	FalseRoots int           `help:"Back this many false roots under the load, and run on until they are decided."`
-	FastRate   float64       `help:"Also make this many fast withdrawals a second, through one provider."`
-	Ledger     int           `default:"7" help:"Ledger nodes."`
-	Verifiers  int           `default:"3" help:"Verifiers."`
-	Gateways   int           `help:"Gateways. If there are any, the load goes through them."`
-	BlockTime  time.Duration `default:"2s" help:"Time between ledger blocks."`
-	Keep       string        `type:"path" help:"Put the cluster's files and logs in this new folder, and keep them."`
+	Faults     bool              `help:"Kill and restart a sequencer leader, a ledger node and a verifier, in turn, under the load."`
+	FalseRoots int               `help:"Back this many false roots under the load, and run on until they are decided."`
+	FastRate   float64           `help:"Also make this many fast withdrawals a second, through one provider."`
+	Ledger     int               `default:"7" help:"Ledger nodes."`
+	Verifiers  int               `default:"3" help:"Verifiers."`
+	Gateways   int               `help:"Gateways. If there are any, the load goes through them."`
+	BlockTime  time.Duration     `default:"2s" help:"Time between ledger blocks."`
+	Set        map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Set a parameter of the genesis, such as limits.block_work=5000000."`
+	Keep       string            `type:"path" help:"Put the cluster's files and logs in this new folder, and keep them."`
 }
 
 func (benchClusterCmd) Help() string {
@@ -36,7 +37,7 @@ func (c *benchClusterCmd) Run(ctx context.Context, out *Output) error {
 		Accounts: c.Accounts, Rate: c.Rate, Duration: c.Duration, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Connections: c.Connections, Single: c.Single,
 		Lifetime: c.Lifetime, Skew: c.Skew, SignAhead: c.SignAhead << 20, Series: c.Series,
 		Seed: seed, Faults: c.Faults, FalseRoots: c.FalseRoots, FastRate: c.FastRate,
-		Ledgers: c.Ledger, Verifiers: c.Verifiers, Gateways: c.Gateways, BlockTime: c.BlockTime, Keep: c.Keep, Progress: out.Progress,
+		Ledgers: c.Ledger, Verifiers: c.Verifiers, Gateways: c.Gateways, BlockTime: c.BlockTime, Set: c.Set, Keep: c.Keep, Progress: out.Progress,
 	})
 	if r == nil {
 		return err

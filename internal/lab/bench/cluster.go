@@ -41,8 +41,9 @@ type ClusterConfig struct {
 	Ledgers, Verifiers int
 	Gateways           int
 	BlockTime          time.Duration
-	Binary             string // the quayside command; by default, this process's own
-	Keep               string // a folder for the cluster, kept afterwards; by default, a temporary one
+	Set                map[string]uint64 // parameters of the genesis
+	Binary             string            // the quayside command; by default, this process's own
+	Keep               string            // a folder for the cluster, kept afterwards; by default, a temporary one
 
 	Record   func(load.Event)
 	Progress func(format string, args ...any)
@@ -93,6 +94,11 @@ func Cluster(ctx context.Context, c ClusterConfig) (*ClusterResult, error) {
 
 	options := devnet.Options{Dir: dir, Binary: c.Binary, Ledgers: c.Ledgers, Verifiers: c.Verifiers, Gateways: c.Gateways, Provider: c.FastRate > 0}
 	options.Genesis, options.Command = load.Genesis(c.BlockTime), lowerVerifiers
+	for name, value := range c.Set {
+		if err := deploy.SetParameter(options.Genesis, name, value); err != nil {
+			return nil, err
+		}
+	}
 	attack, err := c.planAttack(&options)
 	if err != nil {
 		return nil, err

@@ -21,7 +21,9 @@ import (
 )
 
 const (
-	sendEvery = 2 * time.Millisecond
+	// A stream sends what is due this often. Its wait for that counts, so below signAheadRate it is brisk.
+	sendEvery, brisklyEvery = 2 * time.Millisecond, 500 * time.Microsecond
+	briskConnections        = 16 // more would spend the process on their ticks
 	// Below signAheadRate transactions a second, signing takes under a tenth of a core.
 	signAheadRate = 100_000
 	// Connections for single requests are opened dialLead before the start, dialsAtOnce at a time.
@@ -200,6 +202,9 @@ func (s *sender) stream(ctx context.Context) error {
 	defer hangUp()
 	tick := time.NewTicker(sendEvery)
 	defer tick.Stop()
+	if s.Rate*float64(s.Shards) < signAheadRate && s.Connections <= briskConnections {
+		tick.Reset(brisklyEvery)
+	}
 	for len(s.out) > 0 || !s.done() {
 		select {
 		case <-ctx.Done():
