@@ -57,12 +57,6 @@ func (c *benchDrillCmd) Run(ctx context.Context, out *Output) (err error) {
 		Genesis: load.Genesis(c.BlockTime), Accounts: c.Accounts, Ledgers: c.Ledger, Keep: c.Keep,
 		VerifierCPUs: c.VerifierCPUs, NoAVX512: !c.AVX512, Disk: c.Disk,
 	}
-	if slowest, _ := bench.WholeDrill(); c.Attack == "" {
-		config.Hostile.Attack = slowest.Attack
-		if c.hostileFlags == (hostileFlags{}) {
-			config.Hostile.Tricks = slowest.Tricks
-		}
-	}
 	if c.Caps != "" {
 		if err := useCaps(config.Genesis, c.Caps); err != nil {
 			return err
@@ -75,6 +69,12 @@ func (c *benchDrillCmd) Run(ctx context.Context, out *Output) (err error) {
 	}
 	if err != nil {
 		return err
+	}
+	if slowest, _ := bench.WholeDrill(config.Genesis.Limits.Width); c.Attack == "" {
+		config.Hostile.Attack = slowest.Attack
+		if c.hostileFlags == (hostileFlags{}) {
+			config.Hostile.Tricks = slowest.Tricks
+		}
 	}
 	r, err := bench.Drill(ctx, config)
 	if r == nil {

@@ -27,7 +27,7 @@ type benchReplayCmd struct {
 	Markets  int            `placeholder:"N" help:"Trade in N markets that were listed after genesis, each with its own asset. By default, in the 12 founding ones."`
 	OpsPerTx int            `default:"1" help:"Operations under each signature."`
 	Edition  *uint32        `placeholder:"N" help:"The edition of the rules. By default, this release's."`
-	Width    uint32         `default:"1" help:"The chain's width. Above 1, ordinary traffic is posted in turns."`
+	Width    uint32         `placeholder:"N" help:"The chain's width. Above 1, ordinary traffic is posted in turns. By default, that of the caps."`
 	Attack   hostile.Attack `group:"A hostile operator" help:"Replay its full blocks instead, such as queues. docs/replay.md lists the attacks."`
 	hostileFlags
 	Swell   int               `group:"A hostile operator" placeholder:"PERCENT" help:"First use up this much of the state's room."`
@@ -107,7 +107,7 @@ func (c *benchReplayCmd) Run(ctx context.Context, out *Output) error {
 		edition = *c.Edition
 	}
 	r, err := bench.Replay(ctx, bench.ReplayConfig{
-		Edition: edition, Width: c.Width, Markets: c.Markets,
+		Edition: edition, Width: cmp.Or(c.Width, g.Limits.Width), Markets: c.Markets,
 		Accounts: c.Accounts, Txs: c.Txs, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Skew: c.Skew, Seed: seed, Profile: c.Profile, Progress: out.Progress,
 		Hostile: c.config(c.Attack, c.Swell), Blocks: c.Blocks, Block: block, BlockBytes: bytes,
 	})

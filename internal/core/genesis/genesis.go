@@ -110,6 +110,8 @@ type Limits struct {
 	BlockFrames     int    `json:"block_frames"`
 	BlockSignatures int    `json:"block_signatures"`
 	BlockWork       uint64 `json:"block_work"`
+	// Width is how many times its declared work a frame may use in a turn. Left out it is 1, and there are no turns.
+	Width uint32 `json:"width,omitempty"`
 	// Floor, if there is one, takes the place of the caps while the ledger is braked.
 	Floor Floor `json:"floor,omitzero"`
 
@@ -204,6 +206,7 @@ func (g *Genesis) Setup() exchange.Setup {
 		Fees:    exchange.Fees{OpenAccount: g.Fees.OpenAccount, AddKey: g.Fees.AddKey, Withdrawal: g.Fees.Withdrawal},
 		Room:    g.Room,
 		Edition: retired.Edition(g.Image),
+		Width:   g.Limits.Width,
 
 		DayBlocks:     g.dayBlocks(),
 		ReferenceRoom: cmp.Or(g.ReferenceRoom, exchange.DefaultReferenceRoom),

@@ -11,6 +11,7 @@ import (
 type Size struct {
 	Name            string // the transactions a second that it serves, in 2 s blocks
 	Floor           Floor
+	Width           uint32
 	Cores, MemoryGB int // of AMD Zen 5
 	// Drilled says that such a verifier has passed the drill of docs/brake.md. Only benchmarks take a size that has not.
 	Drilled bool
@@ -21,9 +22,13 @@ func Sizes() []Size {
 	return []Size{
 		{Name: "110k", Floor: DefaultLimits().Floor, Cores: 8, MemoryGB: 32, Drilled: true},
 		{Name: "400k", Floor: Floor{Frames: 9216, Signatures: 840_000, Work: 4_850_000, Bytes: 38 << 20}, Cores: 12, MemoryGB: 32},
-		{Name: "1m", Floor: Floor{Frames: 11_520, Signatures: 2_100_000, Work: 11_400_000, Bytes: 96 << 20}, Cores: 24, MemoryGB: 64},
+		{Name: "1m", Floor: Floor{Frames: 11_520, Signatures: 2_100_000, Work: 3_400_000, Bytes: 96 << 20}, Width: 4, Cores: 24, MemoryGB: 64},
 	}
 }
+
+func (s Size) allWork() uint64 { return s.Floor.Work * uint64(max(s.Width, 1)) }
+
+func (l Limits) allWork() uint64 { return Size{Floor: l.AtFloor(), Width: l.Width}.allWork() }
 
 // SizeNamed finds one.
 func SizeNamed(name string) (Size, error) {
@@ -37,8 +42,11 @@ func SizeNamed(name string) (Size, error) {
 	return Size{}, fmt.Errorf("no caps are named %q; choose from %s", name, strings.Join(names, ", "))
 }
 
-// UseSize gives l those caps and that floor, and the room for their bytes.
+// UseSize gives l those caps and that floor, and the room for their bytes. A width
+// cannot fall, so if l's is greater it gets less work, and its worst block is no heavier.
 func (l *Limits) UseSize(s Size) {
+	l.Width = max(l.Width, s.Width)
+	s.Floor.Work = s.allWork() / uint64(max(l.Width, 1))
 	l.BlockSignatures, l.BlockWork, l.Floor = s.Floor.Signatures, s.Floor.Work, s.Floor
 	l.ChunkBytes, l.DataLane.Bytes = max(l.ChunkBytes, DefaultLimits().ChunkBytes), s.Floor.Bytes
 	l.BlockBytes = l.GameLane.Bytes + l.DataLane.Bytes + l.OrdinaryLane.Bytes
@@ -57,7 +65,7 @@ func (t *Terms) UseSize(s Size) {
 func (l Limits) Size() (size Size) {
 	floor := l.AtFloor()
 	for _, size = range Sizes() {
-		if floor.Signatures <= size.Floor.Signatures && floor.Work <= size.Floor.Work {
+		if floor.Signatures <= size.Floor.Signatures && l.allWork() <= size.allWork() {
 			break
 		}
 	}
@@ -73,6 +81,6 @@ func (l Limits) CoresNeeded(blockTime time.Duration) float64 {
 	}
 	share := max(
 		float64(floor.Signatures-below.Floor.Signatures)/float64(above.Floor.Signatures-below.Floor.Signatures),
-		(float64(floor.Work)-float64(below.Floor.Work))/float64(above.Floor.Work-below.Floor.Work))
+		(float64(l.allWork())-float64(below.allWork()))/float64(above.allWork()-below.allWork()))
 	return (float64(below.Cores) + share*float64(above.Cores-below.Cores)) * float64(statedBlockTime) / float64(blockTime)
 }

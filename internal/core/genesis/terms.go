@@ -110,9 +110,11 @@ func (g *Genesis) CheckTerms(from, to Terms, inUse uint64, validators int) error
 	fixed.GameLane, fixed.DataLane, fixed.OrdinaryLane = from.Limits.GameLane, from.Limits.DataLane, from.Limits.OrdinaryLane
 	fixed.ChunkBytes, fixed.BlockBytes = from.Limits.ChunkBytes, from.Limits.BlockBytes
 	fixed.BlockSignatures, fixed.BlockWork, fixed.Floor = from.Limits.BlockSignatures, from.Limits.BlockWork, from.Limits.Floor
-	fixed.InboxWork = from.Limits.InboxWork
+	fixed.InboxWork, fixed.Width = from.Limits.InboxWork, from.Limits.Width
+	p.need(max(to.Limits.Width, 1) >= from.Limits.Width && to.Limits.Width <= exchange.MaxWidth,
+		"width can only rise, up to %d, since sequencers may hold frames that need it", exchange.MaxWidth)
 	p.need(to.Limits.ChunkBytes >= from.Limits.ChunkBytes, "chunk_bytes can only rise, since sequencers may hold chunks of that size")
-	p.need(fixed == from.Limits, "of the limits, only the lanes, chunk_bytes, block_bytes, block_signatures, block_work, inbox_work and the floor can be amended")
+	p.need(fixed == from.Limits, "of the limits, only the lanes, chunk_bytes, block_bytes, block_signatures, block_work, width, inbox_work and the floor can be amended")
 	was, next := from.Limits.AtFloor(), to.Limits.AtCaps()
 	p.need(to.Limits.HasFloor() || next.Signatures <= was.Signatures && next.Work <= was.Work,
 		"without a floor no verifier can brake, so block_signatures and block_work cannot pass %d and %d", was.Signatures, was.Work)

@@ -89,7 +89,8 @@ func (s *State) planMove(a *era.Act) (Move, []*Tx, error) {
 // CheckMovedTerms says why a move could not bring these terms, with that much money in use and that many validators.
 func (s *State) CheckMovedTerms(to genesis.Terms, inUse uint64, validators int) error {
 	from := s.Terms()
-	if to.Game.Ranked() || to.Game.IsLong() || !to.Limits.References() || !to.Limits.HasFloor() || to.Game.Window != from.Game.Window || to.ChangesExchange() {
+	if to.Game.Ranked() || to.Game.IsLong() || !to.Limits.References() || !to.Limits.HasFloor() || to.Game.Window != from.Game.Window || to.ChangesExchange() ||
+		to.Limits.Width != from.Limits.Width {
 		return fmt.Errorf("%w: a move brings the open game, chunk references and a floor, and keeps the window, fees and rooms", ErrTerms)
 	}
 	if err := cmp.Or(s.genesis.CheckTerms(from, to, inUse, validators), checkChunkLimit(from.Limits, to.Limits)); err != nil {

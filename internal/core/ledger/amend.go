@@ -84,8 +84,8 @@ func (s *State) CheckAmendment(a Amendment) error {
 	if s.hold.Amendment != nil {
 		return fmt.Errorf("%w: the last amendment is under way until batch %d is final", ErrTerms, s.hold.Through)
 	}
-	if a.ChangesExchange() && s.Edition() < amendableEdition {
-		return fmt.Errorf("%w: fees and rooms can be amended once the rules have been upgraded to edition %d", ErrTerms, amendableEdition)
+	if (a.ChangesExchange() || a.Limits.Width != 0) && s.Edition() < amendableEdition {
+		return fmt.Errorf("%w: fees, rooms and the width can be amended once the rules have been upgraded to edition %d", ErrTerms, amendableEdition)
 	}
 	inUse, named := s.InUse(), map[Address]bool{}
 	for _, back := range a.Returns {

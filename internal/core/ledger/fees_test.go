@@ -93,3 +93,21 @@ func TestUnsafeFeesAndRoomsAreRefused(t *testing.T) {
 	old := newWorld(t, onEdition0(1))
 	old.refuses(ErrTerms, old.amend(old.roomier()))
 }
+
+func TestADecreeRaisesTheWidthAndNeverLowersIt(t *testing.T) {
+	widened := func(w *world, width uint32) Amendment {
+		a := Amendment{Height: w.height + 700, Terms: w.Terms()}
+		a.Limits.Width = width
+		return a
+	}
+	w := newWorld(t)
+	w.refuses(ErrTerms, w.amend(widened(w, 9)))
+	w.block(w.amend(widened(w, 4)))
+	w.runUntil(func() bool { return w.Limits().Width == 4 })
+	w.restart()
+	require.Equal(t, frame.Changes{Width: 4}, ownFrameOf(t, w.block().Frames[0]).Changes)
+	w.refuses(ErrTerms, w.amend(widened(w, 3)))
+
+	old := newWorld(t, onEdition0(1))
+	old.refuses(ErrTerms, old.amend(widened(old, 2)))
+}

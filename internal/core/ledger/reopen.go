@@ -18,7 +18,7 @@ func (s *State) ownFrame() []byte {
 		DayBlocks: setup.DayBlocks, ReferenceRoom: setup.ReferenceRoom,
 	}
 	if s.Edition() >= skippingEdition {
-		item.NextNumber = s.skip.To
+		item.NextNumber, item.Width = s.skip.To, uint64(s.Limits().Width)
 	}
 	if s.Terms().ChangesExchange() {
 		fees, room := s.Fees(), s.Room()

@@ -65,8 +65,12 @@ type DrillConfig struct {
 }
 
 // WholeDrill returns the operator and the liars that a chain's caps must bear.
-func WholeDrill() (hostile.Config, siege.Plan) {
-	return hostile.Config{Attack: hostile.Combs, Tricks: hostile.Tricks{ForgedEvery: 16, Decoys: true}, Swell: 100},
+func WholeDrill(width uint32) (hostile.Config, siege.Plan) {
+	tricks := hostile.Tricks{ForgedEvery: 16, Decoys: true}
+	if width > 1 { // a frame with decoys has no turn
+		tricks.Decoys, tricks.Turns = false, 512
+	}
+	return hostile.Config{Attack: hostile.Combs, Tricks: tricks, Swell: 100},
 		siege.Plan{Mob: game.DefaultParams().MaxOwnDuels(), Apart: 200, Crowd: 201, Batches: 18, Delay: 280}
 }
 

@@ -93,7 +93,7 @@ func TestEveryLiarOfADrillLeadsTheVerifierToItsFrameAndLosesByProof(t *testing.T
 	l := &g.Limits
 	l.BlockFrames, l.BlockSignatures, l.BlockWork, l.InboxItems, l.InboxWork = 320, 1000, 20_000, 16, frame.TxWork
 	g.Room, g.ReferenceRoom = exchange.Room{NewKeys: 1000, Orders: 10_000, CrowdFee: 100, Outbox: 100}, 1000
-	operator, _ := WholeDrill()
+	operator, _ := WholeDrill(1)
 	r, err := Drill(t.Context(), DrillConfig{
 		Hostile: operator, Liars: siege.Plan{Mob: 4, Apart: 1, Crowd: 3, Batches: 3}, Seed: 1, Progress: t.Logf,
 		Genesis: g, Accounts: 1000, Ledgers: 1, Disk: t.TempDir(), NoAVX512: true, Binary: devnettest.Binary(t),

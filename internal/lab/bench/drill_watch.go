@@ -197,7 +197,7 @@ func (w *drillWatch) finish(referee *referee) {
 	for _, node := range w.cluster.Of(deploy.Verifier) {
 		r.VerifierRSSMB = max(r.VerifierRSSMB, node.PeakRSS()>>20)
 	}
-	operator, liars := WholeDrill()
+	operator, liars := WholeDrill(g.Limits.Width)
 	r.Eased = []string{}
 	ease := func(when bool, how string) {
 		if when {

@@ -55,7 +55,7 @@ func newStage(t *testing.T) *stage {
 	t.Helper()
 	keys := validatortest.Keys(1)
 	g := validatortest.Genesis(keys)
-	g.BlockMillis, g.Assets = 25, nil
+	g.BlockMillis, g.Assets, g.Limits.Width = 25, nil, 4
 	g.Admin = keyfile.Public(validatortest.Key("admin"))
 	g.Balances = append(g.Balances, genesis.Balance{Address: g.Admin, Amount: 1 << 20})
 	for _, asset := range workload.Assets() {

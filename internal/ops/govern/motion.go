@@ -98,6 +98,9 @@ func (o Order) String() string {
 
 func describeCaps(l genesis.Limits) string {
 	describe := func(f genesis.Floor) string {
+		if l.Width > 1 {
+			return fmt.Sprintf("%d signatures, %d work at a width of %d, and %d bytes", f.Signatures, f.Work, l.Width, f.Bytes)
+		}
 		return fmt.Sprintf("%d signatures, %d work and %d bytes", f.Signatures, f.Work, f.Bytes)
 	}
 	if !l.HasFloor() {

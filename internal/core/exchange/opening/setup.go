@@ -51,6 +51,9 @@ func (s Setup) Validate() error {
 		return fmt.Errorf("there is room for %d new keys, %d orders and %d withdrawals: the last two must be at least 1, and none over %d",
 			r.NewKeys, r.Orders, r.Outbox, MaxRoom)
 	}
+	if s.Width > 1 && s.Edition < 2 {
+		return fmt.Errorf("a width of %d needs edition 2 of the rules, and these are edition %d", s.Width, s.Edition)
+	}
 	if s.Width > MaxWidth {
 		return fmt.Errorf("the width is %d, and the limit is %d", s.Width, MaxWidth)
 	}
