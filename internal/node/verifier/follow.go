@@ -155,13 +155,16 @@ func (f *follower) Execute(ctx context.Context, followed *follow.Block) (err err
 		// However large the ledger's state, a checkpoint must leave room to go on following the game.
 		b.replayBytes += min(int64(len(b.checkpoint.Chain)+len(b.checkpoint.Chronicle)), replayQueueBytes/4)
 	}
-	if f.defender != nil && b.params.IsLong() && !f.hasRoomToFollow(b.replayBytes) {
+	queued := f.queueFrames(b)
+	if f.defender != nil && b.params.IsLong() && (!queued || !f.hasRoomToFollow(b.replayBytes)) {
 		if err := f.defender.scoutFrom(ctx, base); err != nil {
 			return err
 		}
 	}
-	if err := f.queueFrames(ctx, b); err != nil {
-		return err
+	if !queued {
+		if err := f.frameRoom.Acquire(ctx, b.frameBytes); err != nil {
+			return err
+		}
 	}
 	if err := f.replayRoom.Acquire(ctx, b.replayBytes); err != nil {
 		return err

@@ -14,19 +14,21 @@ var errReopen = errors.New("the node is going back to its checkpoint")
 
 // queueFrames finds room for a block's frames to wait for replay. A challenger that has none lets
 // them go, to be fetched again: if it waited, it would see every turn of a duel as late as its replay is.
-func (n *node) queueFrames(ctx context.Context, b *block) error {
+// The result is false if the caller must wait for the room: it is a watcher, or too far behind to queue all the way to the tip.
+func (n *node) queueFrames(b *block) bool {
 	b.frameBytes = min(int64(b.Summary.Bytes), n.frameRoomBytes)
+	if n.frameRoom.TryAcquire(b.frameBytes) {
+		return true
+	}
 	if n.key == nil || b.Height+maxQueuedBlocks < n.up.Tip().Height {
-		return n.frameRoom.Acquire(ctx, b.frameBytes)
+		return false
 	}
-	if !n.frameRoom.TryAcquire(b.frameBytes) {
-		b.frameBytes = 0
-		if len(b.Frames) > 0 {
-			b.hollow, b.Frames = new(ledger.HollowOf(b.Frames)), nil
-			b.replayBytes += int64(b.hollow.Size())
-		}
+	b.frameBytes = 0
+	if len(b.Frames) > 0 {
+		b.hollow, b.Frames = new(ledger.HollowOf(b.Frames)), nil
+		b.replayBytes += int64(b.hollow.Size())
 	}
-	return nil
+	return true
 }
 
 // refetch gives a block back the frames that there was no room for.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/genesis"
@@ -180,8 +181,19 @@ func (w *week) awaitBeaten(p *peer, gang *attacker) {
 
 func TestMovesDoNotWaitForTheReplayOfAnOutage(t *testing.T) {
 	t.Parallel()
+	t.Run("of many blocks", func(t *testing.T) { moveBeforeReplay(t, frameQueueBytes) })
+	t.Run("of many bytes", func(t *testing.T) { moveBeforeReplay(t, 16<<10) })
+}
+
+func moveBeforeReplay(t *testing.T, frameRoom int64) {
+	t.Parallel()
 	w := newWeek(t, 2160) // so that two days are more than the queue for replay holds
 	p := w.challenger("honest")
+	note := p.adjust
+	p.adjust = func(n *node) {
+		n.frameRoom, n.frameRoomBytes = semaphore.NewWeighted(frameRoom), frameRoom
+		note(n)
+	}
 	replay := p.gateAt("replay")
 	thief := w.attack("thief", liar.WrongFirstStep, 1, 1)
 	w.awaitRoots(p.start(), thief)
