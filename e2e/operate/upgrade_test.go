@@ -38,7 +38,7 @@ func nextRelease(t *testing.T) (binary string) {
 	edit(exchangeDir+"editions.go", "import (", fmt.Sprintf("import (\n%s %q", old, "github.com/tidewell/quayside/"+exchangeDir+old))
 	edit(exchangeDir+"editions.go", fmt.Sprintf("\t%d: {", exchange.Edition), fmt.Sprintf(`%d: {
 		runner:   func(base *host.Base) runner { return %[2]s.NewHost(base) },
-		takeOver: func(base *host.Base) { %[2]s.NewHost(base).TakeOver() },
+		takeOver: func(base *host.Base, setup Setup) { %[2]s.NewHost(base).TakeOver(setup.Width) },
 	},
 	%d: {`, exchange.Edition, old, exchange.Edition+1))
 	edit(exchangeDir+"rules/upgrade.go", fmt.Sprint("const Edition = ", exchange.Edition), fmt.Sprint("const Edition = ", exchange.Edition+1))

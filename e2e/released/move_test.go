@@ -70,8 +70,8 @@ func TestBooksMoveToEdition1WithTheirTimePriority(t *testing.T) {
 	require.Zero(t, dispute.Duels[0].Step.Frame)
 	require.Greater(t, dispute.Duels[0].Step.Step, uint32(10_000), "an upgrade that moves nothing is over by then")
 	require.Equal(t, before, c.books(names))
-	require.Regexp(t, `(?s)Depositing .* for the withdrawal fee.*no root can be backed before block.*nothing is left`, <-left)
-	require.Regexp(t, `(?s)no root can be backed before then.*The ledger has paid`, <-paid)
+	require.Regexp(t, `(?s)Depositing .* for the withdrawal fee.*no new root can be backed before block.*nothing is left`, <-left)
+	require.Regexp(t, `(?s)no new root can be backed before then.*The ledger has paid`, <-paid)
 
 	var traded *api.Transaction
 	taker := c.signer("taker")

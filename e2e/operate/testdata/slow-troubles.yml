@@ -65,9 +65,10 @@ tests:
       - {series: 'quayside_verifier_alert{instance="a", name="slow_link"}', values: 0x9 1x9 0x10}
       - {series: 'quayside_verifier_alert{instance="a", name="low_memory"}', values: 0x9 1x9 0x10}
       - {series: 'quayside_verifier_alert{instance="a", name="low_disk"}', values: 0x9 1x9 0x10}
+      - {series: 'quayside_verifier_alert{instance="a", name="too_slow"}', values: 0x9 1x9 0x10}
     promql_expr_test:
       - {eval_time: 7m, expr: ALERTS, exp_samples: []}
-      - {eval_time: 15m, expr: 'count(ALERTS{alertstate="firing", alertname=~"Overtime|SlowLink|DuelWouldNotFit"})', exp_samples: [{labels: "{}", value: 3}]}
+      - {eval_time: 15m, expr: 'count(ALERTS{alertstate="firing", alertname=~"Overtime|SlowLink|DuelWouldNotFit|TooSlow"})', exp_samples: [{labels: "{}", value: 4}]}
       - {eval_time: 19m, expr: 'count(ALERTS{alertstate="firing", alertname="HistoryAtRisk"})', exp_samples: [{labels: "{}", value: 1}]}
       - {eval_time: 25m, expr: ALERTS, exp_samples: []}
   # One verifier brakes from minute 5 to minute 24, and is barred in minute 20.

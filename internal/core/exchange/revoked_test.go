@@ -45,6 +45,18 @@ func TestTheUpgradeEndsTheOrdersOfAKeyThatWasRevokedBeforeIt(t *testing.T) { // 
 	}
 }
 
+func TestAKeyThatWasRevokedUnusedEndsNoOrdersAtTheUpgradeOrLater(t *testing.T) {
+	x := openOld(t)
+	x.upgrade(0)
+	x.expect(exchange.OK, 1, addKey(true), buy(1, 500, 1))
+	x.expect(exchange.OK, 1, revoke(bot))
+	x.apply(upgradeTo(2, 0, frame.Changes{}))
+	x.expect(exchange.KeyRevoked, bot, cancel(1))
+	require.Empty(t, x.ended().Of(1))
+	x.expect(exchange.OK, thief, with(frame.ImmediateOrCancel, sell(1, 500, 1)))
+	x.audit()
+}
+
 // withEndedBids returns an exchange where that many bids at 500 have ended and are not swept, above a live one at 100.
 func withEndedBids(t *testing.T, ended int) *venue {
 	x := open(t)

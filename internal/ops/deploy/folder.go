@@ -43,7 +43,7 @@ func InNewFolder(dir string, mode os.FileMode, found func() error) error {
 	for _, entry := range written {
 		path := filepath.Join(dir, entry.Name())
 		// The lock does not stop `quayside key new`.
-		if isKey, _ := keyfile.Holds(path); !isKey || slices.Contains([]string{TreasuryFile, FaucetFile, CAKeyFile}, entry.Name()) {
+		if isKey, _ := keyfile.Holds(path); !isKey || slices.Contains([]string{TreasuryFile, FaucetFile, AdminFile, CAKeyFile}, entry.Name()) {
 			err = errors.Join(err, os.RemoveAll(path))
 		}
 	}

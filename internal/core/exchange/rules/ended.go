@@ -43,7 +43,7 @@ func isPast(lastBlock uint32, height uint64) bool {
 // maxOldKeys are as many as one fill's work can look at.
 const maxOldKeys = 8
 
-// oldKeyWasRevoked reports whether a key of an account may have been revoked before edition 2. Any order
+// oldKeyWasRevoked reports whether a key of an account may have been used and revoked before edition 2. Any order
 // from then may be that key's. A key that is added later keeps the answer, so the search never grows.
 func (h *Host) oldKeyWasRevoked(account uint32) bool {
 	next := get[accountCell](h, accountRegion|uint64(account)).newestKey
@@ -52,7 +52,7 @@ func (h *Host) oldKeyWasRevoked(account uint32) bool {
 		if key.flags&namedKey != 0 {
 			return key.flags&afterOldRevocation != 0
 		}
-		if key.revoked {
+		if key.revoked && key.wasUsed() {
 			return true
 		}
 		next = key.older

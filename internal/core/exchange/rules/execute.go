@@ -126,6 +126,9 @@ func (x *exchange) signIn(tx *frame.Entry, forced bool) (status Status) {
 
 	// The two counters are apart, and a revoked key's still advance, so nothing
 	// sent through the inbox can void a number that the sequencer has accepted.
+	if key.revoked && !key.wasUsed() {
+		key.flags |= revokedUnused
+	}
 	next := &key.sequence
 	if forced {
 		next = &key.forced

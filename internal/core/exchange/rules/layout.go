@@ -129,7 +129,12 @@ const (
 	namedKey                       // every order that it has placed, and that has not ended, names it
 	afterOldRevocation             // [Host.oldKeyWasRevoked] when it was added
 	listedGrants                   // it has a grant in a listed market
+	revokedUnused                  // it had signed nothing when it was revoked
 )
+
+func (k *keyCell) wasUsed() bool {
+	return k.sequence|k.forced|uint64(k.dated) != 0 && k.flags&revokedUnused == 0
+}
 
 // accountCell keeps asset 0 and the first two others that the account ever
 // holds, so that most payments and trades touch one cell for each party.

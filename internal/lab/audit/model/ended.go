@@ -35,7 +35,7 @@ func (x *Exchange) endOldOrders() {
 	keys := map[uint64]int{}
 	for _, key := range x.Keys {
 		keys[key.Account]++
-		if key.Revoked || keys[key.Account] > mostOldKeys {
+		if key.Revoked && key.Next+key.NextForced > 0 || keys[key.Account] > mostOldKeys {
 			for _, o := range x.Account(key.Account).Orders {
 				o.ended, x.mortal = true, true
 			}
