@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/genesis"
@@ -54,7 +55,7 @@ func (o onboardCmd) Run(ctx context.Context, out *Output) error {
 		} else if err != nil {
 			return err
 		}
-		return o.report(out, file)
+		return o.report(out, file, c.SeenSigningID() != c.Genesis().ID())
 	})
 }
 
@@ -107,7 +108,7 @@ func checkOpeningFees(ctx context.Context, out *Output, c *client.Client, payer,
 	return nil
 }
 
-func (o onboardCmd) report(out *Output, file *onboard.File) error {
+func (o onboardCmd) report(out *Output, file *onboard.File, restored bool) error {
 	opened, before := len(file.With(onboard.Opened)), len(file.With(onboard.AlreadyOpen))
 	left := len(file.Rows) - opened - before
 	summary := map[string]any{"rows": len(file.Rows), "opened": opened, "already_open": before, "not_open": left}
@@ -124,5 +125,19 @@ func (o onboardCmd) report(out *Output, file *onboard.File) error {
 	}
 	out.sent.Store(false) // every row's fate is known
 	first := file.Rows[slices.IndexFunc(file.Rows, func(row *onboard.Row) bool { return !row.HasAccount() })]
-	return exitError{fmt.Errorf("%s rows have no account; the first, row %d, answered %s", amount.Count(left), first.Number, first.Result), exitOutcome}
+	remedy := ""
+	if first.Result == onboard.NoRoom {
+		remedy = ": " + whyNoAccount(restored, left)
+	}
+	return exitError{fmt.Errorf("%s rows have no account; the first, row %d, answered %s%s", amount.Count(left), first.Number, first.Result, remedy), exitOutcome}
+}
+
+// whyNoAccount explains so many openings that answered state_full.
+func whyNoAccount(restored bool, count int) string {
+	const full = "the chain's room for keys is full, until `quayside decree room` raises it"
+	if !restored {
+		return full
+	}
+	return fmt.Sprintf("this chain has been restored, and opens only one account in this way for each second since. "+
+		"Unused seconds are kept, and those rows cost nothing, so give the same command again in %v. If it then opens none, %s", time.Duration(count)*time.Second, full)
 }

@@ -29,6 +29,7 @@ const (
 	Opened      Result = "opened"
 	AlreadyOpen Result = "already_open"
 	NotSent     Result = "not_sent"
+	NoRoom      Result = "state_full"
 )
 
 // Row is one key of a file.
