@@ -20,6 +20,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 	"github.com/tidewell/quayside/internal/user/network"
 )
 
@@ -297,9 +298,34 @@ func TestForcedCancelsAndRevocationsNeedOnlyTheLedger(t *testing.T) {
 	w.each(deploy.Verifier, (*devnet.Node).Pause)
 	w.each(deploy.Sequencer, (*devnet.Node).Pause)
 	w.together(t, "order cancel --force --key 1.key LAX-USD 0", "order cancel --force --key 1.key LAX-USD 1",
-		"order cancel-all --force --key 2.key --key-number 2", "key revoke --force --key 3.key "+bot)
-	w.run(t, 0, "key revoke --force --key 3.key "+bot, "`quayside key list`", "it may still work")
+		"order cancel-all --force --key 2.key --key-number 2")
+	for range 2 {
+		w.run(t, 4, "key revoke --force --key 3.key "+bot, "`quayside key list`", "it may still work")
+	}
 	w.each(deploy.Verifier, (*devnet.Node).Resume)
 	w.each(deploy.Sequencer, (*devnet.Node).Resume)
 	require.Equal(t, [][]uint32{{9}, nil, nil}, [][]uint32{w.openIDs(t, maker), w.openIDs(t, taker), w.openIDs(t, house)})
+}
+
+func TestAForcedRevocationFindsAKeyThatWasAddedAgain(t *testing.T) {
+	t.Parallel()
+	const symptom = "the key still works"
+	knownbug.Expect(t, knownbug.Bug{ID: "RU82", Symptom: symptom}, func(t *testing.T) {
+		w := smallChain(t, len(machine.Editions())-1)
+		bot := w.run(t, 0, "key new bot.key")
+		w.run(t, 0, "key add --no-limit --key 3.key "+bot)
+		w.run(t, 0, "send --key .quayside/faucet.key 10 USD --to "+client.AddressOf(keyOf(house)).Checksummed())
+		w.sync(t)
+		public := must(client.ParseAddress(bot))(t)
+		noted := must(w.KeyIn(w.ctx, public, house))(t)
+		again := must(w.signer(t, house).Do(w.ctx, client.RevokeKey(noted.Index), client.AddUnlimitedKey(public)))(t)
+
+		w.each(deploy.Verifier, (*devnet.Node).Pause)
+		w.each(deploy.Sequencer, (*devnet.Node).Pause)
+		w.run(t, 4, "key revoke --force --key 3.key "+bot)
+		w.each(deploy.Verifier, (*devnet.Node).Resume)
+		w.each(deploy.Sequencer, (*devnet.Node).Resume)
+		w.sync(t)
+		require.True(t, must(w.Key(w.ctx, again.Operations[1].GetNewKey()))(t).Key.Revoked, symptom)
+	})
 }

@@ -297,11 +297,7 @@ func (k keyRevokeCmd) Run(ctx context.Context, out *Output) error {
 			}
 		}
 		if err != nil {
-			advice := "check with `quayside key list` once one does."
-			if k.Force && !byNumber { // the ledger alone cannot say whether a noted number is still the key's
-				advice += " If the key was revoked before and then added again, it may still work: revoke its new number too."
-			}
-			return k.unconfirmed(out, err, advice)
+			return k.unconfirmed(out, err, "check with `quayside key list` once one does.")
 		}
 		return out.Result(done.Transaction, "%s", withEvents(c, fmt.Sprintf(heading, name, done.Transaction.Height), done.Events))
 	})
@@ -354,8 +350,13 @@ func (k keyRevokeCmd) revokeEach(ctx context.Context, out *Output, c *client.Cli
 		untried := func(next *api.Key) bool { return client.Signs(&account)(next) && !tried[next.Index] }
 		if blind {
 			brief, cancel := context.WithTimeout(ctx, 2*client.ReadPatience)
-			entry, _ = c.FindKeyToCancel(brief, public, untried) // with only the ledger, nobody can say
+			revoked := entry.Index
+			entry, err = c.FindKeyToCancel(brief, public, untried)
 			cancel()
+			if err != nil && k.Force { // the ledger alone cannot say whether a noted number is still the key's
+				return all, fmt.Errorf("%w: the ledger has posted the revocation of key number %d, and no other node can say whether key %s has another. "+
+					"If it was added again, it may still work: revoke its new number too, and check with `quayside key list`", client.ErrUnknown, revoked, public.Short())
+			}
 		} else if entry, err = c.FindKey(ctx, public, untried); err != nil {
 			return all, err
 		}

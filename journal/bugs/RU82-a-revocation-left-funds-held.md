@@ -1,6 +1,6 @@
 # RU82: a revocation left its orders' funds held, and could not be finished
 
-Status: fixed
+Status: partly fixed
 
 - **How it showed.** With the verifiers down, `key revoke` of a key with 1,200 orders exited with 0 and left 689. They could not trade, but held their funds and showed in the book. An interrupted command did the same.
   Run again, it said that there was no such key, so only `cancel-all` helped, which takes the account's other orders too.
@@ -12,3 +12,6 @@ Status: fixed
 **Second reading,** on real processes of 86ce690. With only the ledger up, a forced revocation freed its key's funds and left other keys' orders, also when repeated. Sweeping for a key's old number left the orders of its new one.
 But after a key was revoked and added again on another machine, a forced revocation went by the noted number, and the key still worked. The command said "not confirmed", and named `order list`, which would not show that.
 The ledger cannot tell, so the command now names `key list` and this case (`TestForcedCancelsAndRevocationsNeedOnlyTheLedger`).
+
+**Left.** It also exited with 0, which a script takes for a dead key. It now exits with 4 when no node can say whether the public key has another number. The key still works:
+`jobs.TestAForcedRevocationFindsAKeyThatWasAddedAgain` is expected to fail. A whole fix needs the rules to revoke by public key, which is a walk over any number of the account's keys.
