@@ -21,9 +21,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | partly fixed |
 | [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | partly fixed |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
-| [RU83](RU83-an-old-revocation-left-orders-live.md) | a key that was revoked under edition 1 keeps its orders through the upgrade | fixed |
-| [RU84](RU84-cancels-do-not-go-first-after-an-outage.md) | cancels do not go first after the sequencers were down, or the ledger halted | fixed |
-| [RU85](RU85-ended-orders-stay-in-the-book.md) | ended orders stay in the book until they are swept | fixed |
+| [RU82](RU82-a-revocation-left-funds-held.md) | a revocation left its orders' funds held, and could not be finished | partly fixed |
+| [RU84](RU84-cancels-do-not-go-first-after-an-outage.md) | cancels do not go first after the sequencers were down, or the ledger halted | partly fixed |
+| [RU85](RU85-ended-orders-stay-in-the-book.md) | ended orders stay in the book until they are swept | partly fixed |
 | [SQ5](SQ5-wrong-signatures-on-new-connections.md) | wrong signatures on new connections shut out every new client | partly fixed |
 | [SQ3](SQ3-one-user-spends-others-work.md) | one user voided other people's accepted transfers | partly fixed |
 | [UP84](UP84-retired-keys-forge-their-own-time.md) | retired keys can forge a proof of their own time | partly fixed |
@@ -269,7 +269,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [RU10](RU10-a-spare-key-cost-more-than-was-listed.md) | a spare key cost more than the chain and the commands said | fixed |
 | [RU80](RU80-the-upgrade-voided-accepted-frames.md) | the upgrade to edition 2 voided accepted frames | fixed |
 | [RU81](RU81-a-forced-order-took-stranded-quotes.md) | a forced order took the quotes that a backlog had stranded | fixed |
-| [RU82](RU82-a-revocation-left-funds-held.md) | a revocation left its orders' funds held, and could not be finished | fixed |
+| [RU83](RU83-an-old-revocation-left-orders-live.md) | a key that was revoked under edition 1 keeps its orders through the upgrade | fixed |
 | [RU20](RU20-starved-cancel-alls-passed-the-step-limit.md) | a frame of starved cancel-alls passed the machine's step limit | fixed |
 | [S1](S1-caps-too-high-for-one-verifier.md) | the default caps were too high for one verifier | fixed |
 | [SE1](SE1-second-disk-lost-during-catch-up.md) | a false `posted` when a second disk was lost while the first was catching up | fixed |

@@ -1,6 +1,6 @@
 # RU84: cancels do not go first after the sequencers were down, or the ledger halted
 
-Status: fixed
+Status: partly fixed
 
 **How it shows.** Every sequencer is down, or the ledger halts and goes on with no act. Quotes go stale meanwhile, and the first orders afterwards can take them ahead of their cancels.
 
@@ -19,3 +19,6 @@ Status: fixed
 **Left.** A forced order that falls due during the outage or the hold trades, as it must with the operator gone. A forced cancel or a dead man's switch guards against that.
 
 **Test.** `sequencer.TestCancelsGoFirstAfterAnOutage` has both outages on real nodes, with a forced order too, and an idle chain that must not hold. It replaces `ledger.TestCancelsGoFirstAfterTheSequencersWereDown`, which asked for the first rejected design.
+`TestAForcedOrderThatFallsDueInAnOutageWaitsForCancels` is expected to fail.
+
+**Second reading.** The test never showed that its forced order ran, and with no hold its two takers raced for one quote, so it failed at random. Each now has a quote, and all must be gone at the end. A fourth story changes the leader during the hold.

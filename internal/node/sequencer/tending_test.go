@@ -3,14 +3,18 @@ package sequencer
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 const maker, taker, bystander = 1, 2, 3
@@ -56,6 +60,15 @@ func TestCancelsGoFirstAfterAnOutage(t *testing.T) { // RU84
 			c.awaitProblem(leader, "ledger")
 			c.ledger.StartAll()
 		}, true},
+		"the leader changed during the hold": {func(c *cluster) {
+			c.stop(0, 1, 2)
+			outlast(c)
+			c.start(0, 1, 2)
+			c.post(0, c.pay(bystander, 0))
+			leader, _, _ := c.roles()
+			c.stop(leader)
+			c.start(leader)
+		}, true},
 		"the chain was only idle, and the leader changed": {func(c *cluster) {
 			outlast(c)
 			leader, _, _ := c.roles()
@@ -66,24 +79,27 @@ func TestCancelsGoFirstAfterAnOutage(t *testing.T) { // RU84
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t)
-			c.post(0, c.sign(maker, 0, ask(1, 100), ask(2, 200)))
+			c.post(0, c.sign(maker, 0, ask(1, 100), ask(2, 150), ask(3, 200)))
 			story.happen(c)
 			c.awaitReady(0, 1, 2)
 
-			stale, cancel := c.sign(taker, 0, take(100)), c.sign(maker, 1, frame.Op{Kind: frame.Cancel, OrderID: 1})
-			forced := frame.Sign(c.population.PrivateKey(taker), c.record.chain, frame.DomainForced, taker, 0, []frame.Op{take(100)})
+			// With no hold the two takers race, so there is a quote for each.
+			stale, cancel := c.sign(taker, 0, take(150)), c.sign(maker, 1, frame.Op{Kind: frame.Cancel, OrderID: 1})
+			forced := frame.Sign(c.population.PrivateKey(taker), c.record.chain, frame.DomainForced, taker, 0, []frame.Op{take(150)})
 			c.sendToLedger("rich", &ledger.Inbox{Forced: [][]byte{forced}})
 			c.awaitHeight(0, c.post(0, stale)[0].Height+2)
 			at := c.post(0, cancel)[0].Height
 			later := c.sign(taker, 1, take(200))
 			c.awaitHeight(0, at+2*c.genesis.Limits.InboxBlocks)
 			c.post(0, later)
+			last := c.sign(maker, 2, frame.Op{Kind: frame.Cancel, OrderID: 3}) // it is gone only if the forced order has traded
+			c.post(0, last)
 
-			want := []exchange.Outcome{exchange.OK, exchange.NoSuchOrder, exchange.OK}
+			want := []exchange.Outcome{exchange.OK, exchange.NoSuchOrder, exchange.OK, exchange.NoSuchOrder}
 			if story.holds {
-				want = []exchange.Outcome{exchange.Reopening, exchange.OK, exchange.OK}
+				want = []exchange.Outcome{exchange.Reopening, exchange.OK, exchange.OK, exchange.NoSuchOrder}
 			}
-			require.Equal(t, want, c.outcomesOf(stale, cancel, later))
+			require.Equal(t, want, c.outcomesOf(stale, cancel, later, last))
 		})
 	}
 }
@@ -136,6 +152,53 @@ func TestATakerGetsPastAnyWallOfEndedOrders(t *testing.T) { // RU85
 	requirePasses("a dead man's switch")
 }
 
+func TestAForcedOrderThatFallsDueInAnOutageWaitsForCancels(t *testing.T) {
+	t.Parallel()
+	const symptom = "the stale quote has traded"
+	knownbug.Expect(t, knownbug.Bug{ID: "RU84", Symptom: symptom}, func(t *testing.T) {
+		c := startCluster(t)
+		c.post(0, c.sign(maker, 0, ask(1, 100)))
+		c.stop(0, 1, 2)
+		forced := frame.Sign(c.population.PrivateKey(taker), c.record.chain, frame.DomainForced, taker, 0, []frame.Op{take(100)})
+		c.sendToLedger("rich", &ledger.Inbox{Forced: [][]byte{forced}})
+		due := c.height() + 2*c.genesis.Limits.InboxBlocks
+		c.await("the forced order is overdue", func() bool { return c.height() > due })
+		c.start(0, 1, 2)
+		cancel := c.sign(maker, 1, frame.Op{Kind: frame.Cancel, OrderID: 1})
+		c.post(0, cancel)
+		require.Equal(t, []exchange.Outcome{exchange.OK}, c.outcomesOf(cancel), symptom)
+	})
+}
+
+func TestATakerInARevocationsOwnBatchGetsPastItsOrders(t *testing.T) {
+	t.Parallel()
+	const symptom = "the wall stopped the taker"
+	knownbug.Expect(t, knownbug.Bug{ID: "RU85", Symptom: symptom, Race: true}, func(t *testing.T) {
+		const bot = accounts
+		c := startSteadyCluster(t)
+		c.post(0, c.sign(maker, 0, frame.Op{Kind: frame.AddKey, PublicKey: keyfile.Public(c.population.PrivateKey(0))}), c.sign(bystander, 0, ask(1, 101)))
+		for sequence := range uint64(5) {
+			orders := make([]frame.Op, frame.MaxOps)
+			for i := range orders {
+				orders[i] = ask(uint32(sequence)*frame.MaxOps+uint32(i), 100)
+			}
+			c.post(0, frame.Sign(c.population.PrivateKey(0), c.record.chain, frame.DomainSequenced, bot, sequence, orders))
+		}
+		taking := c.sign(taker, 0, take(101))
+		c.post(0, c.sign(maker, 1, frame.Op{Kind: frame.RevokeKey, Key: bot}), taking)
+		require.Equal(t, []exchange.Outcome{exchange.OK}, c.outcomesOf(taking), symptom)
+	})
+}
+
+func TestNoClientCanSendATransactionOfTheOperators(t *testing.T) {
+	t.Parallel()
+	c := startSteadyCluster(t)
+	for _, node := range c.members {
+		receipt := c.record.submit(node, false, frame.OperatorTx(0, []frame.Op{{Kind: frame.HoldTrading}})).Receipts[0]
+		require.Equal(t, api.Refusal_UNKNOWN_KEY, receipt.GetRefusal().GetCode())
+	}
+}
+
 func TestTheProvisionalFeedTellsOfARemovalAndOpensAfterOne(t *testing.T) {
 	t.Parallel()
 	c := startSteadyCluster(t)
@@ -158,4 +221,14 @@ func TestTheProvisionalFeedTellsOfARemovalAndOpensAfterOne(t *testing.T) {
 		require.Equal(t, "expired", f.stream.Msg().ForcedOrderEvents[0].Reason)
 		require.Len(t, f.resets, 1)
 	}
+}
+
+func TestTheProvisionalFeedTellsOfTheOrdersThatACloseCancels(t *testing.T) { // TR1
+	t.Parallel()
+	c := startClusterWith(t, 3*time.Second, func(g *genesis.Genesis) { g.Admin = keyfile.Public(validatortest.Key("rich")) })
+	c.post(0, c.sign(maker, 0, ask(1, 100)))
+	f := c.openFeed(0, &api.WatchProvisionalRequest{Accounts: []uint64{maker}})
+	c.sendToLedger("rich", &ledger.List{Changes: []genesis.Listing{{Action: frame.CloseMarket}}})
+	f.until(func() bool { return len(f.stream.Msg().ForcedOrderEvents) > 0 })
+	require.Equal(t, "closed", f.stream.Msg().ForcedOrderEvents[0].Reason)
 }

@@ -68,7 +68,7 @@ func results(kind frame.Kind, data []byte, from *exchange.Recorder, txs []exchan
 	outcomes := slices.Clone(from.Outcomes[first : last.FirstOutcome+last.Ops])
 	var kept []exchange.Event
 	var entry frame.Entry
-	for i := 0; i < len(txs) && bodies.Next(&entry); i++ {
+	for i := range txs {
 		tx, earlier := &txs[i], len(kept)
 		events := from.EventsOf(tx)
 		for j := range events {
@@ -76,8 +76,9 @@ func results(kind frame.Kind, data []byte, from *exchange.Recorder, txs []exchan
 				kept = append(kept, events[j])
 			}
 		}
-		copied[i] = Tx{
-			Key: tx.Key, Sequence: tx.Sequence, Account: tx.Account, Body: entry.Body(data), Outcomes: outcomes[tx.FirstOutcome-first:][:tx.Ops], Events: kept[earlier:],
+		copied[i] = Tx{Key: tx.Key, Sequence: tx.Sequence, Account: tx.Account, Outcomes: outcomes[tx.FirstOutcome-first:][:tx.Ops], Events: kept[earlier:]}
+		if kind.Signed() && bodies.Next(&entry) {
+			copied[i].Body = entry.Body(data)
 		}
 	}
 	return copied

@@ -114,7 +114,7 @@ func (r *run) placeInbox(through uint64, head *posted.Head) (forced []Tx, inHand
 	r.place(frames, replay.Authenticate(r.chain, r.Store, frames), head, false)
 	r.inboxPlaced = through
 	for i, placed := range frames {
-		if placed.Kind == frame.Forced {
+		if placed.Kind == frame.Forced || placed.Kind == frame.Listing {
 			forced = append(forced, results(placed.Kind, placed.Bytes, &r.Record, r.Record.TxsOf(r.Record.Frames[i]))...)
 		}
 	}
