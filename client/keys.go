@@ -38,7 +38,7 @@ func (c *Client) OwnKey(ctx context.Context, public Address) (*api.Key, error) {
 }
 
 func revokedOwner(public Address, entry *api.Key) error {
-	return fmt.Errorf("%w is known to be key %s's: it opened account %d, and %w; name the account", ErrNoAccount, public.Short(), entry.Account, ErrRevoked)
+	return fmt.Errorf("%w is known to be key %s's: it opened account %s, and %w; name the account", ErrNoAccount, public.Short(), FormatAccount(entry.Account), ErrRevoked)
 }
 
 // KeyIn returns the key-table entry with which a public key signs for an account.

@@ -207,7 +207,7 @@ func (p *BalanceProof) Check(g *Genesis, known ...Handover) (*Proved, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBadProof, err)
 	} else if !exists {
-		return nil, fmt.Errorf("%w: account %d does not exist at that root", ErrBadProof, p.Account)
+		return nil, fmt.Errorf("%w: account %s does not exist at that root", ErrBadProof, FormatAccount(p.Account))
 	}
 	proved := &Proved{Account: p.Account, Batch: root.Batch, Root: root.Root.String(), AsOf: root.SealedAt, Signed: root.Time.UTC()}
 	set := signers.Validators

@@ -142,7 +142,7 @@ func TestAnAnswerDoesNotCoverARowThatWasPaidByHandAfterIt(t *testing.T) {
 			byHand := "transfer --key 3.key --to 20 1 USD --reference INV.07"
 			w.run(t, 0, byHand+w.after(t, byHand, `"INV-7"`))
 			w.run(t, 0, "transfer --key 3.key --to 21 1 USD")
-			w.run(t, 2, "pay --key 3.key april.csv", `under "INV.07"`, "row 3: 1.00 USD to account 21", "All 2 are in")
+			w.run(t, 2, "pay --key 3.key april.csv", `under "INV.07"`, "row 3: 1.00 USD to account 21D", "All 2 are in")
 			w.answer(t, "april.csv", 2, 3)
 			w.run(t, 0, "pay --key 3.key april.csv", "1 of 1 rows are paid.")
 			w.run(t, 2, "transfer --key 3.key --to 20 1 USD --reference INV+7 --after 20270101", "its answer has no code")

@@ -79,7 +79,7 @@ func TestTutorial(t *testing.T) {
 		"Deposited 10.00 USD into account 3E.", "traded 30 LAX at 25.50 USD", "sell 10 LAX at 25.00 USD in LAX-USD",
 		"all orders are cancelled", "paid 12.50 USD", "2 of 2 rows are paid, 2 of them before",
 		`transfer of 1,250.50 USD to account 3E, for "invoice 1001": ok`, "closing balance,,USD,,,2038.00",
-		"left until it is final", "The ledger has paid 1,000.00 USD", "\n  1,000.00 USD\n", "account 3 had\n  1,037.90 USD\n  10 LAX\n",
+		"left until it is final", "The ledger has paid 1,000.00 USD", "\n  1,000.00 USD\n", "account 3E had\n  1,037.90 USD\n  10 LAX\n",
 		"The payee got 99.60 USD", "Sent 20.00 USD", `"available":"103280"`,
 	} {
 		if !strings.Contains(transcript, want) {

@@ -62,7 +62,7 @@ func (w *world) nextMonth(t *testing.T) {
 	const january, february = bare + "20,500.00,USD\n21,750.00,USD\n", bare + "20,500.00,USD\n21,750.00,USD\n22,100.00,USD\n"
 	w.payFile(t, 0, "retainers.csv", january, "2 of 2 rows are paid.")
 	w.run(t, 0, "pay --key 3.key retainers.csv", "2 of them before")
-	w.payFile(t, 2, "retainers.csv", january, "row 2: 500.00 USD to account 20: it has no reference")
+	w.payFile(t, 2, "retainers.csv", january, "row 2: 500.00 USD to account 20C: it has no reference")
 	w.payFile(t, 2, "elsewhere.csv", january, "All 2 are in")
 	w.payFile(t, 2, "retainers.csv", bare+"23,500.00,USD\n21,750.00,USD\n", "All 2 are in")
 	w.payFile(t, 2, "retainers.csv", bare+"23,500.00,USD\n", "now changed or gone")
@@ -79,7 +79,7 @@ func (w *world) nextMonth(t *testing.T) {
 	const april = heading + "20,500.00,USD,April\n30,1.11,USD,April\n"
 	w.payFile(t, 0, "monthly.csv", april, "2 of 2 rows are paid.")
 	w.payFile(t, 2, "monthly.csv", strings.Replace(april, "30,", "31,", 1), "changed or gone")
-	w.payFile(t, 2, "copy.csv", strings.Replace(april, "30,", "31,", 1), "to another account, lastly 30")
+	w.payFile(t, 2, "copy.csv", strings.Replace(april, "30,", "31,", 1), "to another account, lastly 30P")
 	w.payFile(t, 0, "monthly.csv", april+"32,2.22,USD,April\n", "3 of 3 rows are paid, 2 of them before")
 	may := strings.ReplaceAll(april, "April", "May") + "33,0,USD,May\nTotal,501.11,,\n"
 	w.payFile(t, 0, "monthly.csv", may, "2 of 2 rows are paid.")

@@ -95,20 +95,20 @@ func (w *world) badFiles(t *testing.T) {
 		w.run(t, code, "pay --key 3.key "+name, wants...)
 	}
 	pay(2, "bad.csv", good+"12,1.250,USD,c\n12,1,250.50,USD,c\n", "row 4", "ambiguous", "row 5", "quotes")
-	pay(2, "bad.csv", good+"99999999,1,USD,c\n", "row 4: there is no account 99999999")
+	pay(2, "bad.csv", good+"99999999,1,USD,c\n", "row 4: there is no account 99999999W")
 	pay(2, "bad.csv", good+"12,9000000000,USD,c\n", "available")
 	pay(2, "bad.csv", good+good, "repeats row 2")
 	w.run(t, 2, "pay --key 3.key bad.csv --results bad.csv", "overwritten")
 
 	pay(0, "april.csv", good)
-	pay(2, "april.csv", "10,1.12,USD,a\n11,2.22,USD,b\n", `row 2: "a" has paid 1.11 USD to account 10`)
+	pay(2, "april.csv", "10,1.12,USD,a\n11,2.22,USD,b\n", `row 2: "a" has paid 1.11 USD to account 10N`)
 	pay(0, "april.csv", "12,3.33,USD,c\n11,2.22,USD,b\n10,1.11,USD,a\n10,0.01,USD,d\n", "4 of 4 rows are paid, 2 of them before")
 	pay(0, "renamed.csv", good, "2 of 2 rows are paid, 2 of them before")
-	pay(2, "renamed.csv", "10,1.12,USD,a\n", `row 2: "a" has paid 1.11 USD to account 10`)
+	pay(2, "renamed.csv", "10,1.12,USD,a\n", `row 2: "a" has paid 1.11 USD to account 10N`)
 	pay(2, "renamed.csv", "13,1.11,USD,a\n", "has paid that amount to another account")
 	w.write(t, "renamed.csv", heading+good)
 	w.run(t, 0, "pay --key 3.key renamed.csv --journal april.journal", "2 of them before")
-	w.run(t, 2, "pay --key 2.key april.csv", "journal of account 3")
+	w.run(t, 2, "pay --key 2.key april.csv", "journal of account 3E")
 	w.wantPaidOnce(t, since, map[uint64]uint64{10: 112, 11: 222, 12: 333})
 }
 

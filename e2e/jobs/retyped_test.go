@@ -45,7 +45,7 @@ func TestARunThatGoesOnAsksAboutPaymentsThatWereMadeMeanwhile(t *testing.T) {
 	w.run(t, 0, "pay --key 3.key april.csv --check", "3 rows are to be paid")
 	w.run(t, 0, "transfer --key 3.key --to 21 1 USD --reference INV/01")
 	w.run(t, 0, "transfer --key 3.key --to 24 1 USD")
-	w.run(t, 2, "pay --key 3.key april.csv", `under "INV/01"`, "row 4: 1.00 USD to account 24", "All 2 are in")
+	w.run(t, 2, "pay --key 3.key april.csv", `under "INV/01"`, "row 4: 1.00 USD to account 24H", "All 2 are in")
 	w.wantPaidOnce(t, 0, map[uint64]uint64{21: 100, 24: 100})
 }
 

@@ -141,7 +141,7 @@ func showProof(out *Output, g *genesis.Genesis, proved *client.Proved, err error
 	if g.Devnet {
 		heading += " on a devnet, whose money is not real"
 	}
-	lines := []string{fmt.Sprintf("%s: after block %d, account %d had", heading, proved.AsOf, proved.Account)}
+	lines := []string{fmt.Sprintf("%s: after block %d, account %s had", heading, proved.AsOf, client.FormatAccount(proved.Account))}
 	for _, balance := range proved.Balances {
 		asset := proved.Assets[uint16(balance.Asset)]
 		unit := amount.Unit(asset.Decimals)

@@ -254,7 +254,7 @@ func failure(ctx context.Context, c *client.Client, tx *api.Transaction) error {
 			price += ", or more once the key table is full"
 		}
 		remedy = fmt.Sprintf("the available balance must cover it, and also a fee of %s, whatever the asset; "+
-			"see `quayside balance`, and anyone can pay in the fee with `quayside transfer --to %d`", price, tx.Account)
+			"see `quayside balance`, and anyone can pay in the fee with `quayside transfer --to %s`", price, client.FormatAccount(tx.Account))
 		if failed.Kind == "withdraw" && failed.Outcome == "insufficient_fee" {
 			remedy += ". An account that cannot pay it may take its whole balance of each asset out once for free"
 		}

@@ -27,7 +27,8 @@ func (r *Run) check(ctx context.Context) ([]*Row, error) {
 	f := r.File
 	for payer, row := range f.payers {
 		if payer != r.Signer.Account {
-			return nil, refused(fmt.Errorf("%s, row %d: it is to be paid from account %d, and the key signs for %d", f.Path, row, payer, r.Signer.Account))
+			return nil, refused(fmt.Errorf("%s, row %d: it is to be paid from account %s, and the key signs for %s",
+				f.Path, row, client.FormatAccount(payer), client.FormatAccount(r.Signer.Account)))
 		}
 	}
 	signingID, err := r.Client.SigningID(ctx)
@@ -129,7 +130,7 @@ func (r *Run) checkAccounts(ctx context.Context, due []*Row) (failed error) {
 	problems := &sheet.RowsError{Path: r.File.Path}
 	for _, row := range due {
 		if row.Account >= count {
-			problems.Add(row.Number, fmt.Errorf("there is no account %d; the highest is %d", row.Account, count-1))
+			problems.Add(row.Number, fmt.Errorf("there is no account %s; the highest is %s", client.FormatAccount(row.Account), client.FormatAccount(count-1)))
 		}
 	}
 	return refused(problems.Err())
@@ -156,8 +157,8 @@ func (r *Run) checkFunds(ctx context.Context, due []*Row) error {
 	var short []error
 	for i := range need {
 		if asset := uint16(i); need[i] > have[i] {
-			short = append(short, fmt.Errorf("the unpaid rows come to %s%s, and account %d has %s available",
-				r.File.assets.Format(asset, need[i]), withFees[asset], account.Account, r.File.assets.Format(asset, have[i])))
+			short = append(short, fmt.Errorf("the unpaid rows come to %s%s, and account %s has %s available",
+				r.File.assets.Format(asset, need[i]), withFees[asset], client.FormatAccount(account.Account), r.File.assets.Format(asset, have[i])))
 		}
 	}
 	return refused(errors.Join(short...))

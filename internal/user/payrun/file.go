@@ -261,7 +261,7 @@ func (f *File) rows(wanted func(*Row) bool) (rows []*Row) {
 }
 
 func (f *File) describe(p Payment) string {
-	return fmt.Sprintf("%s to account %d", f.assets.Format(p.Asset, p.Amount), p.Account)
+	return fmt.Sprintf("%s to account %s", f.assets.Format(p.Asset, p.Amount), client.FormatAccount(p.Account))
 }
 
 // WriteResults replaces the file at path with a result for each row.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
@@ -93,7 +94,7 @@ func openJournal(path, chain string, account uint64) (*journal, error) {
 	case err != nil:
 		return nil, fmt.Errorf("%w; move it away to go on, since the chain knows what is paid", err)
 	case j.Chain != chain || j.Account != account:
-		return nil, fmt.Errorf("%s is the journal of account %d on chain %s; to pay from another, name a new one with --journal", path, j.Account, j.Chain)
+		return nil, fmt.Errorf("%s is the journal of account %s on chain %s; to pay from another, name a new one with --journal", path, client.FormatAccount(j.Account), j.Chain)
 	}
 	return j, nil
 }

@@ -42,9 +42,9 @@ func TestTheChainDecidesWhatIsPaid(t *testing.T) {
 		"20,5,USD,April\n31,1,USD,April":          "April @31",
 		"20,5,USD,May\n30,1.11,USD,May":           "May",
 		"22,1,USD,\n22,1,USD,":                    "pay:22:1.00USD#2",
-		"20,2,USD,INV-9":                          `"INV-9" has paid 1.00 USD to account 20, and the row now says 2.00 USD`,
+		"20,2,USD,INV-9":                          `"INV-9" has paid 1.00 USD to account 20C, and the row now says 2.00 USD`,
 		"20,100,LAX,INV-9":                        "the row now says 100 LAX",
-		"30,1.12,USD,April":                       "has paid 1.11 USD to account 30",
+		"30,1.12,USD,April":                       "has paid 1.11 USD to account 30P",
 		"23,1,USD,INV-9":                          "INV-9 @23",
 		"20,5,USD,April\n9,1,USD,April @30":       "April @30 @9",
 	} {

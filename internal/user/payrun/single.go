@@ -53,8 +53,8 @@ func (s Single) Check(ctx context.Context) (op client.Op, _ error) {
 		} else if use.Index == 0 { // the chain itself refuses that
 			return op, nil
 		}
-		return op, s.refuse("was already paid to account %d under %q. If this is a further payment, give it a reference that differs in more than case or zeros",
-			s.Account, use.Reference)
+		return op, s.refuse("was already paid to account %s under %q. If this is a further payment, give it a reference that differs in more than case or zeros",
+			client.FormatAccount(s.Account), use.Reference)
 	}
 	due := []*Row{row}
 	past, err := reading{client: s.Client, payer: s.Payer, rules: rules, due: due}.read(ctx)
@@ -63,8 +63,8 @@ func (s Single) Check(ctx context.Context) (op client.Op, _ error) {
 	}
 	if f.suspectPast(due, past, nil); row.doubt != nil {
 		_, ifNew := f.answers(row)
-		return op, s.refuse("to account %d may have been paid already: %s. If you know that this is a further payment, add --after %s",
-			s.Account, row.doubt, ifNew)
+		return op, s.refuse("to account %s may have been paid already: %s. If you know that this is a further payment, add --after %s",
+			client.FormatAccount(s.Account), row.doubt, ifNew)
 	}
 	return op, nil
 }

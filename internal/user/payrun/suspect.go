@@ -199,7 +199,7 @@ func (f *File) suspectOtherPayees(due []*Row, p *past) {
 			others[key] = found
 		}
 		if len(found) > 0 {
-			row.suspectPayments(found, fmt.Sprintf("its reference has paid that amount to another account, lastly %d,", found[len(found)-1].Account))
+			row.suspectPayments(found, fmt.Sprintf("its reference has paid that amount to another account, lastly %s,", client.FormatAccount(found[len(found)-1].Account)))
 		}
 	}
 }
