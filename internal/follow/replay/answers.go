@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -31,8 +32,11 @@ var answerFormats = map[string]disk.Format{rootsKind: rootsFormat, changesKind: 
 
 // answers saves what probes have found, so that neither a restart nor a full cache costs a duel
 // another visit. It never waits and never fails: what it has lost is found again.
+//
+// Each file starts with its batch's root. After a restore of the ledger, another batch can have the same number.
 type answers struct {
 	disk   folder
+	rootOf func(batch uint64) (merkle.Hash, bool)
 	scribe *scribe
 
 	mu    sync.Mutex
@@ -47,8 +51,8 @@ type answerKey struct {
 	kind  string
 }
 
-func newAnswers(d folder) *answers {
-	a := &answers{disk: d, scribe: newScribe(maxUnwrittenAnswerBytes)}
+func newAnswers(d folder, rootOf func(uint64) (merkle.Hash, bool)) *answers {
+	a := &answers{disk: d, rootOf: rootOf, scribe: newScribe(maxUnwrittenAnswerBytes)}
 	a.roots, _ = simplelru.NewLRU[answerKey, []merkle.Hash](maxAnswers/3, nil) // it fails only for a size below 1
 	a.sizes, _ = simplelru.NewLRU(maxAnswers, func(key answerKey, size int64) {
 		a.bytes -= size
@@ -116,6 +120,8 @@ func (a *answers) shrink() {
 }
 
 func (a *answers) save(key answerKey, pieces ...[]byte) {
+	root, _ := a.rootOf(key.batch)
+	pieces = append([][]byte{root[:]}, pieces...)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	f, size := a.fileOf(key), sizeOf(pieces)
@@ -136,7 +142,11 @@ func (a *answers) read(key answerKey, buffer *[]byte, decode func([]byte) bool) 
 	if !a.has(key) {
 		return false
 	}
-	err := a.scribe.read(a.fileOf(key), buffer, decode)
+	root, _ := a.rootOf(key.batch)
+	err := a.scribe.read(a.fileOf(key), buffer, func(body []byte) bool {
+		answer, sameBatch := bytes.CutPrefix(body, root[:])
+		return sameBatch && decode(answer)
+	})
 	if err != nil {
 		a.drop(key)
 	}

@@ -19,6 +19,8 @@ const (
 	pileBytes = 64 << 20
 )
 
+var errNoImage = fmt.Errorf("%w: no image leads", disk.ErrDamaged)
+
 // cursor is a whole state that moves through the sealed batches: the final state, or a probe.
 type cursor struct {
 	store *state.Store
@@ -60,7 +62,7 @@ func (e *Engine) seek(c *cursor, to position, forward bool) error {
 		if to.batch <= e.catalog.marks().first {
 			return notHeld(to.batch)
 		}
-		return fmt.Errorf("%s: %w: no image leads to batch %d", e.disk.Dir, disk.ErrDamaged, to.batch)
+		return fmt.Errorf("%s: %w to batch %d", e.disk.Dir, errNoImage, to.batch)
 	}
 	if r.loads {
 		c.at = position{}

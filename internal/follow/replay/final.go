@@ -65,6 +65,20 @@ func (e *Engine) ReadFinal(read func(at Checkpoint, store *state.Store)) error {
 	return e.Err()
 }
 
+// TryReadFinal is [Engine.ReadFinal] for a caller that must not wait. It reports whether it called read.
+func (e *Engine) TryReadFinal(read func(at Checkpoint, store *state.Store)) bool {
+	f := &e.final
+	if e.Err() != nil || !f.mu.TryRLock() {
+		return false
+	}
+	defer f.mu.RUnlock()
+	home := !f.away.Load()
+	if home {
+		read(f.checkpoint, f.store)
+	}
+	return home
+}
+
 // tryRead returns what to wait for, if it could not call read.
 func (f *finalState) tryRead(read func(Checkpoint, *state.Store)) <-chan struct{} {
 	f.mu.RLock()

@@ -164,10 +164,10 @@ func (d folder) removeBefore(first uint64) error {
 		removeIf(d.Dir, func(e entry) bool { return e.batch < d.shelfOf(first) || e.kind != "" })) // earlier releases had no shelves
 }
 
-// removeAfter deletes the files of the batches after one.
+// removeAfter deletes the files of the batches after one, and those beside them that are half written.
 func (d folder) removeAfter(last uint64) (err error) {
 	for _, dir := range []string{d.Dir, d.shelfDir(last), d.imagesDir()} {
-		err = errors.Join(err, removeIf(dir, func(e entry) bool { return e.batch > last }))
+		err = errors.Join(err, removeIf(dir, func(e entry) bool { return e.batch > last || e.kind == ".tmp" }))
 	}
 	return err
 }

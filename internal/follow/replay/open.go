@@ -151,9 +151,10 @@ func newEngine(cfg Config) *Engine {
 		cfg.Spare = memory.Spare
 	}
 	e := &Engine{
-		disk: folder(cfg), cores: newCores(), scribe: newScribe(maxUnwrittenBytes), answers: newAnswers(folder(cfg)),
+		disk: folder(cfg), cores: newCores(), scribe: newScribe(maxUnwrittenBytes),
 		images: make(chan takenImage, 1), recheck: make(chan struct{}, 1),
 	}
+	e.answers = newAnswers(e.disk, e.Root)
 	e.surveys, _ = lru.New[uint64, survey](cachedSurveys) // it fails only for a size below 1
 	e.final.wake, e.final.cursor = make(chan struct{}, 1), e.newCursor()
 	e.final.leave()

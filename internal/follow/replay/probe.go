@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/parallel"
+	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
@@ -61,6 +62,12 @@ func (e *Engine) withProbe(to position, work func(*cursor) error) error {
 	c, giveBack := e.takeProbe(to)
 	defer giveBack()
 	err := work(c)
+	if errors.Is(err, errNoImage) && c != e.final.cursor { // the final state is as good as one
+		err = e.ReadFinal(func(at Checkpoint, store *state.Store) { *c = cursor{store: store.Copy(), at: endOf(at.Batch)} })
+		if err == nil {
+			err = work(c)
+		}
+	}
 	if errors.Is(err, disk.ErrDamaged) || errors.Is(err, ErrWrongRoot) {
 		e.stop(err)
 	}
