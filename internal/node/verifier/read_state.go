@@ -198,11 +198,13 @@ func (s *service) GetBook(ctx context.Context, r *api.GetBookRequest) (*api.GetB
 }
 
 // readFinal calls read with the engine's final state, which may trail the head's by a moment.
+// It does not while that state is moving or lent to a duel, which can last.
 func (s *service) readFinal(read func(replay.Checkpoint, exchange.View)) error {
 	if h := s.head.get(); h.diverged() {
 		return refuse(connect.CodeUnavailable, "%s; ask another verifier", divergence(h))
 	}
-	if err := s.engine.ReadFinal(func(at replay.Checkpoint, store *state.Store) { read(at, exchange.NewView(store)) }); err != nil {
+	s.engine.TryReadFinal(func(at replay.Checkpoint, store *state.Store) { read(at, exchange.NewView(store)) })
+	if s.engine.Err() != nil {
 		return refuse(connect.CodeUnavailable, "this node is stopping; ask another verifier")
 	}
 	return nil
@@ -214,7 +216,7 @@ func (s *service) ProveBalance(ctx context.Context, r *api.ProveBalanceRequest) 
 		return nil, err
 	}
 	var out *api.ProveBalanceResponse
-	_, err := s.awaitHead(ctx, r.AtLeast)
+	_, err := s.atFinal(ctx, r.AtLeast, func(replay.Checkpoint, exchange.View) {}) // first, so that it keeps no turn from books and feeds while it waits
 	if err == nil {
 		err = s.heavy(ctx, func() (err error) {
 			out, err = s.proveBalance(ctx, r)
