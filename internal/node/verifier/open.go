@@ -18,15 +18,13 @@ import (
 )
 
 // A full disk would stop a defender, so history leaves this much of it free:
-// room for a few batches' journals, and for a snapshot beside the one that it replaces.
-const reserveBytes, reserveBytesPerAccount = 1 << 30, 100
+// room for a few batches' journals, and for two more images, which grow with the state.
+const reserveBytes = 1 << 30
 
 // historyChainFormat is a file among history's that says whose it is. History outlives the state.
 var historyChainFormat = disk.Format{Name: "history of", Version: 1}
 
-func (n *node) diskReserve() int64 {
-	return reserveBytes + reserveBytesPerAccount*int64(n.genesis.Opening.Accounts)
-}
+func (n *node) diskReserve() int64 { return reserveBytes + 2*int64(n.engine.CopyBytes()) }
 
 func (n *node) engineConfig(ctx context.Context) replay.Config {
 	return replay.Config{
@@ -127,6 +125,7 @@ func (f *follower) open(engine *replay.Engine) (*ledger.State, error) {
 		return nil, errors.Join(err, engine.Close())
 	}
 	f.engine = engine
+	f.history.LeaveFree(f.diskReserve())
 	recorded := f.history.View()
 	f.contact.raiseFloor(recorded.End().Height)
 	f.lookout.Reached(max(recorded.End().Height, base.Height()), base.SigningID())
@@ -169,7 +168,6 @@ func (n *node) load(engine *replay.Engine) (*checkpoint, *ledger.State, error) {
 	if n.history, err = history.Open(n.historyDir(), n.id, n.cfg.historyBytes(), factsOf(base).Position); err != nil {
 		return nil, nil, err
 	}
-	n.history.LeaveFree(n.diskReserve())
 	if err := n.recallTrust(base.Final().Batch); err != nil {
 		return nil, nil, err
 	}

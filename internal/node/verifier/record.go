@@ -87,6 +87,9 @@ func (n *node) record(ctx context.Context) error {
 		n.recording.Store(new(time.Now()))
 		defer n.recording.Store(nil)
 		n.pause("record", b.Height)
+		if b.seals {
+			n.history.LeaveFree(n.diskReserve())
+		}
 		n.append(b)
 		n.historyRoom.Release(b.historyBytes)
 		n.publishHistory()

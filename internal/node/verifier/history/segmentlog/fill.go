@@ -17,7 +17,7 @@ func (l *Log) Gaps() (gaps []Gap) {
 	}
 	v := l.View()
 	var end Position
-	if l.Trimmed() || v.Bytes() > l.budget/4*3 || l.freeIsUnder(2*l.reserve) {
+	if l.Trimmed() || v.Bytes() > l.budget/4*3 || l.freeIsUnder(2*l.reserve.Load()) {
 		end = v.all[0].start
 	}
 	for i := range v.all {

@@ -62,7 +62,7 @@ type Indexer func(dst []Term, r *Record) ([]Term, error)
 type Log struct {
 	dir     string
 	budget  int64
-	reserve int64 // see [Log.LeaveFree]
+	reserve atomic.Int64 // see [Log.LeaveFree]
 	view    atomic.Pointer[View]
 	numbers atomic.Uint64 // of the next segment; they say nothing of the order
 	trimmed atomic.Bool   // a segment has been dropped for room
@@ -107,7 +107,7 @@ func Absent(at Position) *Log {
 func (l *Log) LeaveFree(bytes int64) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	l.reserve = bytes
+	l.reserve.Store(bytes)
 	return l.trim()
 }
 
@@ -226,7 +226,7 @@ func (l *Log) begin(start Position) error {
 
 // trim drops the oldest segments while there is no room. It spares the open one and the one that is being sealed.
 func (l *Log) trim() error {
-	for v := l.View(); len(v.all) > 2 && (v.Bytes() > l.budget || l.freeIsUnder(l.reserve)); v = l.View() {
+	for v := l.View(); len(v.all) > 2 && (v.Bytes() > l.budget || l.freeIsUnder(l.reserve.Load())); v = l.View() {
 		l.trimmed.Store(true)
 		if err := l.drop(v.all[0]); err != nil {
 			return err

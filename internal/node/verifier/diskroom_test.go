@@ -1,0 +1,25 @@
+package verifier
+
+import (
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestHistoryLeavesRoomForAnImageOfTheStateAsItGrows(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{})
+	p, running := w.watcher(), new(atomic.Pointer[node])
+	p.adjust = running.Store
+	p.start()
+	n := running.Load()
+	opening := n.diskReserve()
+	image := must(os.Stat(filepath.Join(n.data, "replay", "images", "0000000000.image")))
+	require.GreaterOrEqual(t, opening, reserveBytes+image.Size())
+
+	p.reach(w.trade(3))
+	require.Greater(t, n.diskReserve(), opening, "the books have cells now")
+}
