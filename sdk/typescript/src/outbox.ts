@@ -12,6 +12,7 @@ import {
   type SubmitResponse,
 } from "./gen/quayside/v1/sequencer_pb.js";
 import type { Reader } from "./reader.js";
+import { HEDGE_MS, type Hedged, hedged } from "./hedge.js";
 import { advisedWaitMs, type Attempt, ATTEMPT_MS, isFinal, otherChain, restored } from "./ring.js";
 import type { Tracker } from "./sent.js";
 import type { Sequencers } from "./sequencers.js";
@@ -27,7 +28,8 @@ const BYTES_PER_FIELD = 4;
  */
 const OVERDUE_BLOCKS = 4;
 const SOONEST_OVERDUE_MS = 1000;
-const SPENT = [Receipt_Status.ACCEPTED, Receipt_Status.POSTED, Receipt_Status.USED];
+const TAKEN = [Receipt_Status.ACCEPTED, Receipt_Status.POSTED];
+const SPENT = [...TAKEN, Receipt_Status.USED];
 const NEVER_PASSES = [Refusal_Code.MALFORMED, Refusal_Code.BAD_SIGNATURE, Refusal_Code.REVOKED_KEY];
 
 /** A transaction between `send` and posted. */
@@ -66,6 +68,7 @@ export class Outbox {
   /** Not posted, in sequence order. */
   #accepted: Flight[] = [];
   /** Fetch shows no progress of an upload, so on a slow line requests shrink until they fit a node's time. */
+  #last = { ms: 0, size: 0 };
   #requestBytes = REQUEST_BYTES;
   #running = false;
   #wake: (() => void) | undefined;
@@ -116,7 +119,7 @@ export class Outbox {
         this.#passMark();
         this.#requeueOverdue();
         if (this.#waiting[0]?.bytes) {
-          const after = await this.sequencers.ring.call(signal, (node, call) => this.#submit(node, call));
+          const after = await this.sequencers.ring.call(signal, (...attempt) => this.#submit(...attempt));
           if (after.overtaken) {
             await this.owner.overtaken(signal);
           }
@@ -205,7 +208,7 @@ export class Outbox {
   }
 
   /** Sends the head of the queue to one node. It throws, which sends it to the next, if that node took nothing. */
-  async #submit(node: Client<typeof SequencerService>, call: Attempt): Promise<Aftermath> {
+  async #submit(node: Client<typeof SequencerService>, call: Attempt, turn: number): Promise<Aftermath> {
     call.signal.throwIfAborted();
     this.#requeueOverdue();
     this.#waiting.slice(0, REQUEST_TRANSACTIONS).forEach((flight) => this.#giveUpIfUnwanted(flight));
@@ -214,17 +217,32 @@ export class Outbox {
       return { overtaken: false, pauseMs: 0 };
     }
     // While the request is open, any of them may be taken.
-    const certain = batch.filter((flight) => !flight.doubtful);
-    certain.forEach((flight) => (flight.left = flight.doubtful = true));
+    const fresh = batch.filter((flight) => !flight.doubtful);
+    fresh.forEach((flight) => (flight.left = flight.doubtful = true));
     const began = performance.now();
-    const shown = { ...call, headers: this.owner.headers };
-    const response = await node.submit({ chainId: this.#signingId, transactions }, shown).catch((error: unknown) => {
-      certain.forEach((flight) => (flight.doubtful = !isFinal(error) && !otherChain(error) && !restored(error)));
+    const submit = (to: typeof node, signal: AbortSignal) =>
+      to.submit({ chainId: this.#signingId, transactions }, { signal, headers: this.owner.headers });
+    const { answer, other } = await hedged(
+      call.signal,
+      // On a slow line, two copies of a large request would only hold each other up.
+      HEDGE_MS + 2 * this.#last.ms * Math.max(1, size / Math.max(this.#last.size, LEAST_REQUEST_BYTES)),
+      {
+        own: (signal) => submit(node, signal),
+        spare: (signal) => this.sequencers.ring.callNext(turn, (next) => submit(next, signal)),
+      },
+      ({ receipts }) => receipts.length === batch.length && receipts.every(({ status }) => TAKEN.includes(status)),
+    );
+    this.#last = { ms: performance.now() - began, size };
+    const untaken = new Set(batch.filter((_, i) => tookNothing(other, i)));
+    const certain = fresh.filter((flight) => untaken.has(flight));
+    if (answer.status === "rejected") {
+      certain.forEach((flight) => (flight.doubtful = !turnedAway(answer.reason)));
       if (call.signal.aborted) {
         this.#requestBytes = Math.max(size / 4, LEAST_REQUEST_BYTES);
       }
-      throw error;
-    });
+      throw answer.reason;
+    }
+    const response = answer.value;
     if (size >= this.#requestBytes && performance.now() - began < ATTEMPT_MS / 4) {
       this.#requestBytes = Math.min(2 * this.#requestBytes, REQUEST_BYTES);
     }
@@ -296,4 +314,17 @@ export class Outbox {
 interface Aftermath {
   overtaken: boolean;
   pauseMs: number;
+}
+
+/** Whether an honest node took nothing of a call that failed so. */
+function turnedAway(error: unknown): boolean {
+  return isFinal(error) || otherChain(error) !== undefined || restored(error) !== undefined;
+}
+
+/** Whether a request's other call, if it had one, cannot have taken one of its transactions. */
+function tookNothing(other: Hedged<SubmitResponse>["other"], index: number): boolean {
+  if (other?.status === "fulfilled") {
+    return other.value.receipts[index]?.status === Receipt_Status.REFUSED;
+  }
+  return !other || (other.status === "rejected" && turnedAway(other.reason));
 }

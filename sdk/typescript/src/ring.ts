@@ -5,6 +5,7 @@ import { checkedFetch, type Pin } from "./answers.js";
 import { onDeadline, sleep, toError } from "./deadline.js";
 import { DeadlineError, InputError, isDropped, OtherChainError, RefusalError, RestoredError } from "./errors.js";
 import { Refusal_Code } from "./gen/quayside/v1/sequencer_pb.js";
+import type { Spare } from "./hedge.js";
 import type { SigningPin } from "./signing.js";
 
 /** How long one node may be silent, in a call or on a feed, before the next is asked. */
@@ -133,14 +134,17 @@ export class Ring<Service extends DescService> {
   }
 
   /** Calls nodes in turn until one gives an answer, or an error that another would give too. */
-  async call<T>(signal: AbortSignal, ask: (node: Client<Service>, attempt: Attempt) => Promise<T>): Promise<T> {
+  async call<T>(
+    signal: AbortSignal,
+    ask: (node: Client<Service>, attempt: Attempt, turn: number) => Promise<T>,
+  ): Promise<T> {
     const failures = new Failures();
     // Other calls move the shared turn too. Following it could bring this one back to a node before it has tried all.
     for (let turn = this.#turn; ;) {
       const node = this.#node(turn);
       const patience = new Patience(signal);
       try {
-        return await ask(this.#dial(node, patience), { signal: patience.attempt.signal });
+        return await ask(this.#dial(node, patience), { signal: patience.attempt.signal }, turn);
       } catch (error) {
         await this.#moveOn(turn, error, failures, signal);
         turn += isCrowded(error) ? 0 : 1;
@@ -148,6 +152,14 @@ export class Ring<Service extends DescService> {
         patience.stop();
       }
     }
+  }
+
+  /** Calls the node after that of a turn, if there is another. */
+  callNext<T>(turn: number, ask: (node: Client<Service>) => Promise<T>): Spare<T> | undefined {
+    if (this.size < 2) {
+      return undefined;
+    }
+    return { answer: ask(this.#dial(this.#node(turn + 1))), stay: () => (this.#turn = Math.max(this.#turn, turn + 1)) };
   }
 
   /**
@@ -185,8 +197,10 @@ export class Ring<Service extends DescService> {
     }
   }
 
-  #dial({ baseUrl }: { baseUrl: string }, patience: Patience): Client<Service> {
-    const fetch = checkedFetch(this.service, this.link.pin, this.link.signing, this.link.fetch, () => patience.renew());
+  #dial({ baseUrl }: { baseUrl: string }, patience?: Patience): Client<Service> {
+    const fetch = checkedFetch(this.service, this.link.pin, this.link.signing, this.link.fetch, () =>
+      patience?.renew(),
+    );
     return createClient(this.service, createConnectTransport({ baseUrl, useBinaryFormat: true, fetch }));
   }
 

@@ -33,6 +33,8 @@ interface Script {
   verifier?: Partial<ServiceImpl<typeof verifier.VerifierService>>;
   key?: SigningKey;
   gateways?: string[];
+  /** Holds up a submission on its way to a node. */
+  onTheWay?: (request: Request) => Promise<unknown> | undefined;
   /** That of the node at a URL. By default the nodes tell none, like those of earlier releases. */
   signingId?: (url: string) => string;
 }
@@ -89,6 +91,7 @@ async function scripted(t: TestContext, script: Script) {
     assert.ok(handler);
     if (handler.method.name === "Submit") {
       submittedTo.add(request.url);
+      await script.onTheWay?.(request);
     }
     const response = await createFetchHandler(handler)(request);
     response.headers.set("Quayside-Chain", vectors.chain);
@@ -529,4 +532,17 @@ test("a feed's message that is too long, or that would swell, is not decoded", a
     },
   });
   assert.equal((await client.watchTrades({ from: 0 }).next()).value?.next, 5n);
+});
+
+test("a late request also goes to the next node, which then keeps the signer", async (t) => {
+  const sent: Request[] = [];
+  const { signer } = await scripted(t, {
+    onTheWay: (request) => (sent.push(request) === 1 ? new Promise(() => undefined) : undefined),
+  });
+  await (await signer.send(pay(1))).posted();
+  await (await signer.send(pay(2))).posted();
+  assert.deepEqual(
+    sent.map(({ url }) => url === sent[0]?.url),
+    [true, false, false],
+  );
 });
