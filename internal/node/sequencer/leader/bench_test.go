@@ -136,9 +136,9 @@ func processorTime() time.Duration {
 func BenchmarkLeader(b *testing.B) {
 	gctune.Keep(b.Context())
 	g, population := roomyGenesis(), workload.NewPopulation(*benchSeed, *benchAccounts)
-	g.Limits.BlockWork = *benchWork
+	g.Limits.BlockWork, g.Limits.Width = *benchWork, uint32(*benchWidth)
 	requests := makeRequests(population, g.ID(), g.Setup().Edition, workload.Mix(*benchMix), *benchTxs)
-	r, count := startWideRig(b, g, population, *benchAllRun, uint32(*benchWidth)), float64(len(requests)*txsPerJob)
+	r, count := startRig(b, g, population, *benchAllRun), float64(len(requests)*txsPerJob)
 	runtime.GC()
 	if *benchProfile != "" {
 		file := must(os.Create(*benchProfile))

@@ -96,10 +96,6 @@ func (atTip) Tip() ledgerclient.Tip { return ledgerclient.Tip{Height: 1} }
 
 // startRig returns a rig whose leader takes jobs. Unless allRun is set, its followers only keep the log.
 func startRig(t testing.TB, g *genesis.Genesis, population *workload.Population, allRun bool) *rig {
-	return startWideRig(t, g, population, allRun, 1)
-}
-
-func startWideRig(t testing.TB, g *genesis.Genesis, population *workload.Population, allRun bool, width uint32) *rig {
 	r, dir, log := &rig{genesis: g}, t.TempDir(), slog.New(slog.DiscardHandler)
 	ctx, stop := context.WithCancel(context.Background())
 	var parts sync.WaitGroup
@@ -131,9 +127,7 @@ func startWideRig(t testing.TB, g *genesis.Genesis, population *workload.Populat
 		r.nodes = append(r.nodes, n)
 	}
 	opened := state.New()
-	setup := g.Setup()
-	setup.Width = width
-	must(exchange.Open(opened, setup, population.Opening()))
+	must(exchange.Open(opened, g.Setup(), population.Opening()))
 	for ; r.leader == nil; time.Sleep(10 * time.Millisecond) {
 		for _, n := range r.nodes {
 			if consensus := n.member.Raft(); consensus != nil && consensus.State() == raft.Leader {

@@ -35,13 +35,13 @@ const (
 	firstInCrowd = 100
 )
 
-func startVenue(t *testing.T, width uint32) *venue {
+func startVenue(t *testing.T) *venue {
 	t.Parallel()
 	g := roomyGenesis()
-	g.BlockMillis, g.Limits.DataLane.Slots = 500, 6
+	g.BlockMillis, g.Limits.DataLane.Slots, g.Limits.Width = 500, 6, 4
 	g.Limits.InboxWork, g.Limits.BlockWork = frame.TxWork, frame.TxWork+4*frame.MaxFrameWork
 	v := &venue{t: t, population: workload.NewPopulation(1, venueAccounts), sequences: map[uint64]uint64{}, owners: map[uint64]uint64{}}
-	v.rig = startWideRig(t, g, v.population, true, width)
+	v.rig = startRig(t, g, v.population, true)
 	v.opening, _ = v.leader.view.Fork()
 	v.making.Lock()
 	defer v.making.Unlock()
@@ -147,7 +147,7 @@ func bid(market uint16, id uint32, cents uint64) frame.Op {
 
 func TestTicketsFollowTheOrderOfATurnAndEachAccountKeepsItsOwn(t *testing.T) { // POST-2, POST-7
 	const trader, secondKey, other = 1, venueAccounts, 2
-	v := startVenue(t, 4)
+	v := startVenue(t)
 	v.owners[secondKey] = trader
 	all := v.cash(trader).Available
 	v.accept(v.sign(trader, 0, frame.Op{Kind: frame.AddKey, PublicKey: v.population.PublicKey(trader)}, bid(0, 1, all*3/4)))
@@ -212,7 +212,7 @@ func TestAGiftThatExpiresSpoilsNoMoveOfABid(t *testing.T) {
 	const trader, stranger, middleman = 1, 2, 3
 	for name, path := range map[string][]uint64{"direct": {stranger, trader}, "through a third account": {stranger, middleman, trader}} {
 		t.Run(name, func(t *testing.T) {
-			v := startVenue(t, 4)
+			v := startVenue(t)
 			all := v.cash(trader).Available
 			v.accept(v.sign(trader, 0, bid(0, 1, all)), v.sign(middleman, 0, bid(0, 1, all)))
 			v.replay()
@@ -231,7 +231,7 @@ func TestAGiftThatExpiresSpoilsNoMoveOfABid(t *testing.T) {
 }
 
 func TestOrdersOfATurnRestThoughTheOneThatOpenedTheirPriceExpires(t *testing.T) {
-	v := startVenue(t, 4)
+	v := startVenue(t)
 	var tickets []uint64
 	v.inOneBlock(t, 1, func(height uint64) {
 		txs := [][]byte{v.sign(1, height+1, bid(0, 1, 1))}
@@ -251,7 +251,7 @@ func TestOrdersOfATurnRestThoughTheOneThatOpenedTheirPriceExpires(t *testing.T) 
 func TestTradersWithNoSpareFundsGetTheSerialOutcomes(t *testing.T) {
 	for _, mix := range []workload.Mix{workload.Lean, workload.Tight} {
 		t.Run(string(mix), func(t *testing.T) {
-			v := startVenue(t, 4)
+			v := startVenue(t)
 			generator := must(v.population.NewGenerator(workload.Config{Chain: v.genesis.ID(), Mix: mix, Edition: exchange.Edition, OpsPerTx: 3}))
 			sent := map[uint64][]byte{}
 			for range 8 {
@@ -275,7 +275,7 @@ func TestTradersWithNoSpareFundsGetTheSerialOutcomes(t *testing.T) {
 }
 
 func TestSmallBatchesArePostedInFewFramesAndInTheirOrder(t *testing.T) {
-	v := startVenue(t, 4)
+	v := startVenue(t)
 	var feeds []func() map[uint64][]byte
 	for _, n := range v.nodes {
 		feeds = append(feeds, v.openFeed(n))
