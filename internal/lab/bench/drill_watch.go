@@ -210,5 +210,6 @@ func (w *drillWatch) finish(referee *referee) {
 	ease(w.Liars.Batches < liars.Batches || w.Liars.Delay < liars.Delay, "the liars did not span a window")
 	ease(g.BlockTime() > drillBlockTime, "blocks came more slowly")
 	ease(w.files == "" || !canChill(w.files), "the verifier's files stayed in memory")
-	ease(r.VerifierCores > g.Limits.Size().Cores, "the verifier had more cores than its caps are stated for")
+	size := g.Limits.Size()
+	ease(r.VerifierCores > size.Cores || r.MemoryGB > size.MemoryGB, "the verifier had more cores or memory than its caps are stated for")
 }

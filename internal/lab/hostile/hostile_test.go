@@ -33,6 +33,21 @@ func prepared(t *testing.T, cfg Config) (*Operator, *state.Store) {
 	return o, store
 }
 
+// tally counts a frame's outcomes, and returns the work that it used. Only a decoy may be misnumbered.
+func tally(t *testing.T, r *exchange.Recorder, outcomes *[256]int) (used uint64) {
+	t.Helper()
+	for _, tx := range r.Txs {
+		used += uint64(tx.Work)
+		if tx.Status != exchange.Executed && tx.Sequence != math.MaxUint32 {
+			t.Fatalf("a transaction is %v", tx.Status)
+		}
+	}
+	for _, outcome := range r.Outcomes {
+		outcomes[outcome]++
+	}
+	return used
+}
+
 // An attack whose frames were skipped, or whose operations failed, would look cheaper than it is.
 func TestEveryAttackFillsItsBlocksAndDoesTheWorkThatItDeclares(t *testing.T) {
 	block, bytes := ledger.Load{Frames: 400, Signatures: 40_000, Work: 12 * frame.MaxFrameWork}, 2<<20
@@ -60,14 +75,7 @@ func TestEveryAttackFillsItsBlocksAndDoesTheWorkThatItDeclares(t *testing.T) {
 						host.Recorder.Reset()
 						host.Apply(frame.Placed{Kind: frame.Sequenced, First: i == 0, Height: height, Bytes: data}, !d.forged)
 						require.Equal(t, map[bool]exchange.Verdict{false: exchange.Applied, true: exchange.NotAuthentic}[d.forged], host.Recorder.Frames[0].Verdict)
-						for _, tx := range host.Recorder.Txs {
-							if used += uint64(tx.Work); tx.Status != exchange.Executed && tx.Sequence != math.MaxUint32 {
-								t.Fatalf("a transaction is %v", tx.Status)
-							}
-						}
-						for _, outcome := range host.Recorder.Outcomes {
-							outcomes[outcome]++
-						}
+						used += tally(t, host.Recorder, &outcomes)
 					}
 					require.True(t, load.Within(block) && size <= bytes, "%v in %d bytes", load, size)
 					require.Greater(t, max(float64(load.Signatures)/float64(block.Signatures), float64(size)/float64(bytes)), 0.9)
@@ -94,7 +102,7 @@ func TestEveryAttackFillsItsBlocksAndDoesTheWorkThatItDeclares(t *testing.T) {
 }
 
 func TestSwellingUsesUpTheRoom(t *testing.T) {
-	o, store := prepared(t, Config{Attack: Queues, Tricks: Tricks{ForgedEvery: 1}, Swell: 100})
+	o, store := prepared(t, Config{Attack: Queues, ForgedEvery: 1, Swell: 100})
 	room, references := o.rooms()
 	accounts := uint64(population.Size()) + uint64(room.NewKeys)
 	// An account has its key, its own cell, a directory and four cells of balances. A new one is also in the index of openers.

@@ -99,7 +99,7 @@ func (g *Gang) answer(p game.Params, d game.Duel, l *liar) *game.Move {
 		return move
 	}
 	ends := (p.Splits-d.Depth)%2 == 0
-	if part := (l.target - d.Start) / d.Span; l.target >= d.Start && !(ends && d.Span < machine.FrameSteps) {
+	if part := (l.target - d.Start) / d.Span; l.target >= d.Start && (!ends || d.Span >= machine.FrameSteps) {
 		move.Pick = int(part % uint64(len(d.Cuts)-1))
 	}
 	start, span := d.Position(move.Pick), d.Span/uint64(p.Parts)
