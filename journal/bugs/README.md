@@ -327,6 +327,11 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [VE22](VE22-a-slow-archive-kept-followers-out.md) | one slow validator kept a returning verifier or sequencer out of a pruned ledger | fixed |
 | [VE23](VE23-a-restarted-challenger-did-not-say-so.md) | a restored ledger waited for ever for a challenger that was there | fixed |
 | [VE24](VE24-an-old-batch-got-the-new-window.md) | `ListBatches` gave an old batch the new game's window | fixed |
+| [VE30](VE30-the-scout-was-never-sent-on-a-busy-chain.md) | after a long outage, moves waited for all of its replay | fixed |
+| [VE31](VE31-an-answer-outlived-its-batch.md) | a saved split answered for another batch of the same number | fixed |
+| [VE32](VE32-images-that-were-damaged-or-half-written.md) | a damaged image stopped a duel, and half-written ones stayed | fixed |
+| [VE33](VE33-history-left-no-room-for-an-image.md) | history left no room for an image of a grown state | fixed |
+| [VE34](VE34-reads-hung-on-a-lent-final-state.md) | reads waited without a limit for the final state | fixed |
 | [Flake (a)](flake-a-writes-after-the-stop.md) | a ledger node wrote to its folder after it had unlocked it | fixed |
 | [Flake b](flake-b-two-errors-for-one-timeout.md) | `TestAWriteToAVanishedNodeEnds` failed now and then | fixed |
 | [Flake (c)](flake-c-a-vote-on-no-disk.md) | a test forbade repeating a vote that no disk remembered | fixed |

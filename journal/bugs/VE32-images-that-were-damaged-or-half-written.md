@@ -1,0 +1,9 @@
+# VE32: a damaged image stopped a duel, and half-written ones stayed
+
+Status: fixed
+
+**How it showed.** On real processes, a light chain's only image was cut short in a duel. The engine stopped, and the node fetched and replayed its window again, though its final state was whole. It still won. Also, a kill during an image's writing left the part on disk until a later image was final, which under a long window takes a week.
+
+**Fix.** A probe that no image can serve copies the final state. A start deletes half-written files. A final state that is lent when it meets this has nothing to copy, and the node starts as on an empty disk.
+
+**Tests.** `replay.TestADuelGoesOnWhenTheOnlyImageIsDamaged` and `replay.TestARestartDeletesWhatAKillLeftHalfWritten`.
