@@ -56,6 +56,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [LE9](LE9-a-restart-in-mid-rejoin-waits-for-a-challenger.md) | a ledger that restarts while one node catches up waits for a challenger | fixed |
 | [OP32](OP32-a-lost-decree-counts-again.md) | after a whole restore, a lost decree gave a stolen posting key back | fixed |
 | [LG60](LG60-stale-quotes-after-a-pause.md) | stale quotes traded after a decree's pause, ahead of their cancels | fixed |
+| [GM70](GM70-an-early-liar-outlasted-a-long-window.md) | an early liar outlasted a long window of an hour | fixed |
+| [GM71](GM71-a-deposit-went-ahead-of-an-upgrade.md) | a deposit went ahead of an upgrade's frame | fixed |
+| [GM72](GM72-a-long-window-split-the-releases.md) | an amendment could split validators of two releases | fixed |
 | [GM60](GM60-a-beaten-liar-profited.md) | a beaten liar was paid from other liars' forfeits | fixed |
 | [M17](M17-trading-key-called-safe.md) | a stolen trading key could lose all that its account held | fixed |
 | [MK60](MK60-a-revoked-keys-orders-traded.md) | a revoked key's orders still traded | fixed |

@@ -127,12 +127,12 @@ func (g *Genesis) CheckTerms(from, to Terms, inUse uint64, validators int) error
 		to.Limits.check(&p)
 	}
 	if len(p) == 0 {
-		to.checkGame(&p, inUse, validators)
+		g.checkGame(&p, to, inUse, validators)
 	}
 	return errors.Join(p...)
 }
 
-func (t Terms) checkGame(p *problems, inUse uint64, validators int) {
+func (g *Genesis) checkGame(p *problems, t Terms, inUse uint64, validators int) {
 	l, params := t.Limits, t.Game
 	p.need(params.Steps() == traceSteps, "the game's parts and splits give a batch a trace of %d steps, and the machine's has 2^42", params.Steps())
 	p.need(l.InboxBlocks < params.Window, "inbox_blocks must be less than the window, or users could not leave before an upgrade")
@@ -140,6 +140,7 @@ func (t Terms) checkGame(p *problems, inUse uint64, validators int) {
 		p.add(err)
 		return
 	}
+	g.checkWindow(p, params)
 	// The game's bounds count slots and load, so bytes must not run out first.
 	if params.Ranked() {
 		p.need(!l.HasFloor(), "only the open game has a brake, so the ranked game can have no floor")

@@ -48,7 +48,7 @@ func (g *Genesis) Validate() error {
 	g.checkKeys(&p)
 	g.Limits.check(&p)
 	g.checkCarried(&p, g.Limits)
-	g.Terms().checkGame(&p, g.InUse(), len(g.Validators))
+	g.checkGame(&p, g.Terms(), g.InUse(), len(g.Validators))
 	g.checkAssets(&p)
 	g.checkMarkets(&p)
 	g.checkMoney(&p)

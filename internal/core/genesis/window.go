@@ -20,6 +20,16 @@ func (t Terms) WithWindow(window uint64, validators int) Terms {
 	return t
 }
 
+// checkWindow refuses a long window that an early liar could outlast, since no restart would follow. A devnet may have one, to be quick.
+func (g *Genesis) checkWindow(p *problems, params game.Params) {
+	if params.IsLong() && !g.Devnet {
+		p.need(params.EarlyLiarsLast() < params.Window,
+			"a liar could stall for %d blocks of a window of %d, and so beat a verifier that watched all of it; "+
+				"outside a devnet, give a window of up to %d blocks, or of 38 clocks (%d blocks) or more",
+			params.EarlyLiarsLast(), params.Window, game.LongestShortWindow, 38*params.Clock)
+	}
+}
+
 // halved returns caps, and a floor, of half of l's floor, which is as far as one amendment can go. The worst block at a short
 // window's floor takes 0.7 of a block time to replay. At that, a verifier would need a week to catch up after three days away.
 func (l Limits) halved() Limits {

@@ -84,6 +84,9 @@ func (s *State) CheckAmendment(a Amendment) error {
 	if s.hold.Amendment != nil {
 		return fmt.Errorf("%w: the last amendment is under way until batch %d is final", ErrTerms, s.hold.Through)
 	}
+	if !s.renewed() && !s.game.Params().IsLong() && (a.Game.IsLong() || a.Limits.InboxWork != s.Limits().InboxWork) {
+		return fmt.Errorf("%w: upgrade the rules to edition 2 first, since a long window or a new inbox_work would stop nodes of earlier releases without notice", ErrNotice)
+	}
 	if (a.ChangesExchange() || a.Limits.Width != 0) && s.Edition() < amendableEdition {
 		return fmt.Errorf("%w: fees, rooms and the width can be amended once the rules have been upgraded to edition %d", ErrTerms, amendableEdition)
 	}

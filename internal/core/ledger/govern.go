@@ -280,7 +280,7 @@ func (s *State) checkEdition(u Upgrade) error {
 // finishUpgrade switches images, if that is due. The
 // next frame is the upgrade's own, which tells the native rules to switch too.
 func (s *State) finishUpgrade(e *Effects) {
-	if s.upgrade != nil && s.height >= s.upgrade.Height && (!s.renewed() || !s.ownFrameWaits()) {
+	if s.upgrade != nil && s.height >= s.upgrade.Height {
 		s.switchTo(s.upgrade.Image, e)
 		s.upgrade, e.Upgraded = nil, true
 	}

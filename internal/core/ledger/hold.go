@@ -48,7 +48,11 @@ func (s *State) PausesLong(a *Amendment) bool {
 }
 
 // finishDecrees carries out those that are due, if nothing is undecided or they can hold back the periods after them.
+// It waits for the inbox, whose items a restore puts off: replay changes its rules only at the ledger's frame, which goes behind them.
 func (s *State) finishDecrees(e *Effects) {
+	if len(s.inbox.waiting) > 0 && (s.renewed() || s.game.Params().IsLong()) { // earlier releases do not wait
+		return
+	}
 	if len(s.sealed) == 0 {
 		s.finishAmendment(e)
 		s.finishUpgrade(e)
@@ -58,7 +62,7 @@ func (s *State) finishDecrees(e *Effects) {
 	if due != nil && s.height < due.Height {
 		due = nil
 	}
-	if !s.pausedAt(s.height) || s.ownFrameWaits() || s.PausesLong(due) {
+	if !s.pausedAt(s.height) || s.PausesLong(due) {
 		return
 	}
 	hold := Hold{Through: s.Sealed(), Image: s.image}

@@ -12,7 +12,10 @@ import (
 )
 
 // longWindow gives a chain periods of 20 batches.
-func longWindow(g *genesis.Genesis) { g.UseWindow(2100, len(g.Validators)) }
+func longWindow(g *genesis.Genesis) {
+	g.Devnet = true
+	g.UseWindow(2100, len(g.Validators))
+}
 
 // sealSome seals that many batches, and adds their records to r.
 func (w *world) sealSome(r Records, count int) Records {
@@ -141,7 +144,7 @@ func TestAnActEndsAPeriodAndOnlyALossyOneVoidsWindows(t *testing.T) {
 }
 
 func TestAChainMovesToALongWindowAndBack(t *testing.T) {
-	w := newWorld(t)
+	w := newWorld(t, func(g *genesis.Genesis) { g.Devnet = true })
 	short, long := w.Terms(), w.Terms()
 	long = long.WithWindow(700, 7)
 	long.Game.MinBond = long.Game.BondFor(w.InUse(), 0)

@@ -77,6 +77,13 @@ func (p Params) weight(allowance uint64) uint64 {
 	return (u + allowance%u) << (allowance / u)
 }
 
+// EarlyLiarsLast returns how far into a long window an early liar can stay in, while all who disagree meet. It waits for the verifier's
+// backing (A7) and for a round under way. In each later one it pays two half lives, and the last has two clocks besides.
+func (p Params) EarlyLiarsLast() uint64 {
+	t := p.Long
+	return t.Early - t.Allowance + t.Round + t.Allowance*t.Round/(2*p.halfLife()) + 2*p.Clock
+}
+
 // longBound is [Params.WindowBound] for a long window. A crowd may come at any time, and the later the lighter.
 // It waits out one round, and each later one shrinks V² by 25/64, which docs/protocol.md argues.
 func (p Params) longBound() uint64 {
