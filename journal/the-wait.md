@@ -1,0 +1,86 @@
+# The wait for `accepted`
+
+At 40,000 a second it took 10 ms at the median and 18 at p99. The targets were 2 and 5. **We reached 2.4 and 7.8 on a quiet host, for 2 to 2.5 times the sequencers' processor time.**
+
+Runs are `quayside bench cluster --rate 40000 --duration 16s`: 3 million accounts, 13 nodes and one disk, on 32-core AMD EPYC virtual machines with no AVX-512 IFMA.
+[A patch](the-wait/time-each-hop.patch) times each hop, and is in every run of the new build. Its `hops.py` can also *pin* each role to cores of its own, as separate machines would: six for each sequencer.
+*Stolen* is how long a run's cores waited for their host's. A session with 70 to 560 s of that told us nothing, and is left out.
+
+| build | pinned | stolen, s | p50, ms | p99 | cores of three sequencers |
+| --- | --- | --- | --- | --- | --- |
+| before | yes | 0.2; 10 | 9.5; 10.4 | 18.8; 22.4 | 2.4; 3.1 |
+| after | yes | 0.2; 31 | **2.4;** 3.2 | **7.8;** 20.2 | 6.0; 6.2 |
+| before | no | 0.7 | 10.5 | 277 | 3.0 |
+| after | no | 43 | 5.1 | 47 | 6.1 |
+
+## The hops
+
+From the quiet run, in microseconds:
+
+| hop | p50 | p99 | share of its slowest 1% that met a block being run |
+| --- | --- | --- | --- |
+| the load's tick, by subtraction | 350 | | |
+| HTTP/2 both ways, likewise | 300 | | |
+| waiting for signatures, and checking them | 216 | 1,601 | 83% |
+| a follower's link to the leader, by subtraction | 230 | | |
+| waiting for a batch | 270 | 1,416 | 36% |
+| ordering and the preview | 84 | 594 | 76% |
+| committing | 861 | 1,833 | 22% |
+| of that, an append to a follower | 535 | 1,391 | 31% |
+| of that, its sync | 275 | 907 | 17% |
+| the whole call | 2,043 | 6,800 | 69% |
+
+The roofline is one append and the client's round trip: 0.85 ms. Raft has one append on its way at a time, so a request also waits for half of another.
+The rest is spread over some 28 hand-overs between goroutines.
+
+**The tail comes with each block.** Blocks are being run for 7% of the time, and that holds two thirds of the slowest calls. Unpinned, the verifiers then take every core.
+Pinned, a request waits twice for the posted state's lock, for up to 0.4 ms each. We did not find the rest, and did not try turning off the collector. The lock would go with a table of keys apart from the state.
+
+## Each change by itself
+
+Each row compares single runs on one machine. The first five were unpinned, and their p99 ranged from 24 to 175 ms with no pattern.
+
+| change | p50 before | after | cores before | after | kept |
+| --- | --- | --- | --- | --- | --- |
+| the load sends every 0.5 ms, not 2 (this changes only the measurement) | 5.2 | 4.0 | 4.6 | 6.2 | yes |
+| zeros ahead of the log's records: a sync falls from 0.70 ms to 0.35 | 4.8 | 4.0 | 5.8 | 6.2 | yes |
+| two batches unanswered, not one | 4.0 | 3.6 | 6.2 | 6.4 | yes |
+| `fdatasync` | 4.0 | 3.9 | 6.2 | 6.0 | no |
+| no disk at all | 4.0 | 2.5 | 6.2 | 6.3 | |
+| any number of batches unanswered | 2.4 | 2.3 | 6.0 | 7.2 | no |
+| that, with no wait at the gate, and `fdatasync` | 2.3 | 2.2 | 7.2 | 7.1 | no |
+
+Dropping the two gatherings of 4 ms is the remaining 4.5 ms. Under the same requests as before, the sequencers take 4.6 cores and not 3.0: the rest is the load's smaller requests.
+Each request of a stream also took the state's lock in turn, so streams queued during a block: the client's p99 was 8 to 17 ms above the node's. With one look-up for each batch it is 1 to 2.5.
+
+We first meant to shorten the gatherings. But Go sleeps for 1.1 ms when asked for 0.1, so each stage now waits for an event.
+
+## Small frames
+
+Batches have about 20 transactions. As frames they would take over 40% of a block's frames, and their margins 30% of its work.
+
+- **An open frame in the log** needs each signature's 96 bytes there, and a new leader that can finish it. We did not build it.
+- **Joining** logs each small frame whole, and later the frame that replaces them. A new leader needs nothing new. It doubles the log's bytes and the aggregating, but only while frames are small.
+
+A turn cannot be joined, since its draws were foreseen from where it starts. So the leader makes turns only when the block's work calls for them, and then gathers for 4 ms as before.
+A light load thus also keeps its order of arrival. Ending a turn at the first misfit would need no reordering, but then one transaction in fifty could make everything serial.
+
+## What turns declare
+
+`BenchmarkLeader -accounts 1000000 -txs 3000000 -width 4`, built with the least margin and turns always on. Caps of 3,400,000 leave 2,876,000 beside the inbox, and blocks pack to 99%.
+
+| mix | work declared for a transaction | so, a second at those caps |
+| --- | --- | --- |
+| `exchange`, with no turns | 5.7 | 250,000 |
+| `exchange` | 1.53 | 930,000 |
+| `lean`: a fifth of it by traders with no spare funds | 1.74 | 820,000 |
+| `tight`: all of it | 2.47 | 580,000 |
+
+Only credits from others count as unposted. If an account's own unposted cancel frees less than was foreseen, a later move between markets can still fail in a turn.
+Counting those too would put off every maker whose turnover in two blocks is more than its spare funds.
+
+## A silent leader
+
+The longest wait was 1.05 s, and we expected to shorten the election. But that took under 0.4 s: the Go client gave a node 1 s, and the TypeScript client 5.
+A shorter limit would abandon requests on slow links. So a late request now also goes to the next node, and no timeout of the sequencers changed.
+In ten pauses each, twelve Go clients and no other load waited at most 0.39 to 0.40 s, and 0.41 to 0.43 s through gateways.
