@@ -31,6 +31,7 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | | [listings](listings.md) | Where do thousands of markets and assets live, at no cost while idle? |
 | | [edition-1](edition-1.md) | How do the rules know the height, with no clock in the state? |
 | | [editions](editions.md) | How does a new edition avoid a third set of branches, and what did losing speculation cost? |
+| | [turns](turns.md) | How can a rule bound the worst block, so that it shrinks with cores? |
 | | [grants](grants.md) | What bounds a stolen trading key, and how do 65,535 orders end in one step? |
 | | [ended-orders](ended-orders.md) | Who removes orders that can no longer trade, and how are they found? |
 | | [order-types-and-fees](order-types-and-fees.md) | How do fees round, and what do fill-or-kill, a market order and a dead man's switch mean? |

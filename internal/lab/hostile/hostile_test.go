@@ -50,7 +50,6 @@ func tally(t *testing.T, r *exchange.Recorder, outcomes *[256]int) (used uint64)
 
 // An attack whose frames were skipped, or whose operations failed, would look cheaper than it is.
 func TestEveryAttackFillsItsBlocksAndDoesTheWorkThatItDeclares(t *testing.T) {
-	block, bytes := ledger.Load{Frames: 400, Signatures: 40_000, Work: 12 * frame.MaxFrameWork}, 2<<20
 	expected := map[Attack][]exchange.Outcome{
 		Sweeps: {exchange.CutShort}, Takers: {exchange.CutShort}, // a dealer may meet its own orders
 		Kills: {exchange.Unfilled, exchange.CutShort}, Removals: {exchange.More},
@@ -60,43 +59,48 @@ func TestEveryAttackFillsItsBlocksAndDoesTheWorkThatItDeclares(t *testing.T) {
 		for _, tricks := range []Tricks{{ForgedEvery: 3}, {ForgedEvery: 5, Padding: true, Decoys: true, Echoes: true, Twins: true, Burst: true}, {ForgedEvery: 3, Turns: 512}} {
 			t.Run(fmt.Sprint(attack, tricks.Twins, tricks.Turns), func(t *testing.T) {
 				t.Parallel()
-				o, store := prepared(t, Config{Attack: attack, Tricks: tricks})
-				host := exchange.NewHost(store)
-				host.Recorder = &exchange.Recorder{NoEvents: true}
-				var declared, used uint64
-				var outcomes [256]int
-				for height := uint64(3); height < 11; height++ {
-					var load ledger.Load
-					size := 0
-					o.Draft(block, bytes)
-					for i, d := range o.drafts {
-						data := o.forge(&d)
-						load, size = load.Plus(ledger.LoadOf(frame.Sequenced, data)), size+len(data)
-						host.Recorder.Reset()
-						host.Apply(frame.Placed{Kind: frame.Sequenced, First: i == 0, Height: height, Bytes: data}, !d.forged)
-						require.Equal(t, map[bool]exchange.Verdict{false: exchange.Applied, true: exchange.NotAuthentic}[d.forged], host.Recorder.Frames[0].Verdict)
-						used += tally(t, host.Recorder, &outcomes)
-					}
-					require.True(t, load.Within(block) && size <= bytes, "%v in %d bytes", load, size)
-					require.Greater(t, max(float64(load.Signatures)/float64(block.Signatures), float64(size)/float64(bytes)), 0.9)
-					declared += load.Work
-				}
-				if attack != Young {
-					require.GreaterOrEqual(t, used, declared*95/100)
-				}
-				if tricks.Turns > 0 && slices.Contains([]Attack{Combs, Lanes, Queues, Transfers}, attack) {
-					require.Greater(t, used, 3*declared)
-				}
-				allowed := append([]exchange.Outcome{exchange.OK, exchange.Expired}, expected[attack]...)
-				if tricks.Twins {
-					allowed = append(allowed, exchange.NoSuchKey, exchange.OwnKey, exchange.NotAllowed)
-				}
-				for outcome, count := range outcomes {
-					if count > 0 {
-						require.Contains(t, allowed, exchange.Outcome(outcome), "%v, %d times", exchange.Outcome(outcome), count)
-					}
-				}
+				requireFullBlocks(t, attack, tricks, expected[attack])
 			})
+		}
+	}
+}
+
+func requireFullBlocks(t *testing.T, attack Attack, tricks Tricks, expected []exchange.Outcome) {
+	block, bytes := ledger.Load{Frames: 400, Signatures: 40_000, Work: 12 * frame.MaxFrameWork}, 2<<20
+	o, store := prepared(t, Config{Attack: attack, Tricks: tricks})
+	host := exchange.NewHost(store)
+	host.Recorder = &exchange.Recorder{NoEvents: true}
+	var declared, used uint64
+	var outcomes [256]int
+	for height := uint64(3); height < 11; height++ {
+		var load ledger.Load
+		size := 0
+		o.Draft(block, bytes)
+		for i, d := range o.drafts {
+			data := o.forge(&d)
+			load, size = load.Plus(ledger.LoadOf(frame.Sequenced, data)), size+len(data)
+			host.Recorder.Reset()
+			host.Apply(frame.Placed{Kind: frame.Sequenced, First: i == 0, Height: height, Bytes: data}, !d.forged)
+			require.Equal(t, map[bool]exchange.Verdict{false: exchange.Applied, true: exchange.NotAuthentic}[d.forged], host.Recorder.Frames[0].Verdict)
+			used += tally(t, host.Recorder, &outcomes)
+		}
+		require.True(t, load.Within(block) && size <= bytes, "%v in %d bytes", load, size)
+		require.Greater(t, max(float64(load.Signatures)/float64(block.Signatures), float64(size)/float64(bytes)), 0.9)
+		declared += load.Work
+	}
+	if attack != Young {
+		require.GreaterOrEqual(t, used, declared*95/100)
+	}
+	if tricks.Turns > 0 && slices.Contains([]Attack{Combs, Lanes, Queues, Transfers}, attack) {
+		require.Greater(t, used, 3*declared)
+	}
+	allowed := append([]exchange.Outcome{exchange.OK, exchange.Expired}, expected...)
+	if tricks.Twins {
+		allowed = append(allowed, exchange.NoSuchKey, exchange.OwnKey, exchange.NotAllowed)
+	}
+	for outcome, count := range outcomes {
+		if count > 0 {
+			require.Contains(t, allowed, exchange.Outcome(outcome), "%v, %d times", exchange.Outcome(outcome), count)
 		}
 	}
 }
