@@ -55,6 +55,7 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | sequencer | [sequencer-log](sequencer-log.md) | What do the sequencers replicate, and where is it stored? |
 | | [fast-leader](fast-leader.md) | What were the leader's bottlenecks up to a million, and why does it still run the rules twice? |
 | | [new-leader](new-leader.md) | Why did a new or cold leader refuse, and what does a light load cost? |
+| | [the-wait](the-wait.md) | Where does the wait for `accepted` go, and when does a leader make turns? |
 | | [gateways](gateways.md) | How does admission grow with machines, and what overload fed itself? |
 | | [log-id](log-id.md) | When must the log take a new id, so that `posted` is never false? |
 | | [storm](storm.md) | How are retries and reconnections kept from feeding an overload? |
