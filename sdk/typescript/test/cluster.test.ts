@@ -67,6 +67,36 @@ test("a running client learns of a listing, and trades in a market past 255", as
   assert.equal((await client.refreshCatalog()).market("N299-USD").status, quayside.verifier.MarketStatus.HALTED);
 });
 
+test("a market order pays its fee, and quotes end with their last block or their switch", async () => {
+  const admin = (...args: string[]) => devnet.quayside("market", ...args, "--key", devnet.faucet);
+  await admin("add", "FEE-USD", "--base", "LAX", "--quote", "USD", "--tick", "0.01");
+  await admin("fees", "FEE-USD", "--maker", "0.02%", "--taker", "1%", "--account", "0");
+  const [maker, taker] = [await trader("maker", "30 LAX"), await trader("taker", "100 USD")];
+  const market = (await client.refreshCatalog()).market("FEE-USD").id;
+  const ask = { market, side: "sell", lots: 2 } as const;
+  await maker.signer.execute([
+    placeOrder({ ...ask, orderId: 1, price: 1000 }),
+    placeOrder({ ...ask, orderId: 2, price: 1011 }),
+  ]);
+  const bid = { market, side: "buy", orderId: 1, price: 2000, lots: 3, slippageBps: 100 } as const;
+  await assert.rejects(taker.signer.execute(placeOrder({ ...bid, timeInForce: "fok" })), { outcome: "unfilled" });
+  const bought = await taker.signer.execute(placeOrder({ ...bid, timeInForce: "ioc" }));
+  assert.deepEqual(
+    bought.operations[0]?.trades.map(({ lots, takerFee, makerFee }) => [lots, takerFee, makerFee]),
+    [[2n, 20n, 1n]],
+  );
+  assert.deepEqual([await dollars(taker.signer.account), await dollars(maker.signer.account)], [79_80n, 19_99n]);
+
+  const open = async () => (await client.orders(maker.signer.account)).orders.length;
+  await maker.signer.execute(placeOrder({ ...ask, orderId: 3, price: 1020, lastBlock: await client.blockIn(5000) }));
+  await eventually(async () => (await open()) === 1);
+  await maker.signer.execute(quayside.cancelAfter(bought.height));
+  assert.equal(await open(), 0);
+  const late = placeOrder({ ...ask, orderId: 4, price: 1000 });
+  await assert.rejects(maker.signer.execute(late), { outcome: "switch_tripped" });
+  await maker.signer.execute([quayside.cancelAfter("never"), late]);
+});
+
 test("every operation works on the real rules, and outcomes and errors come back", async () => {
   const [owner, quoter] = [await newKey(), await newKey()];
   await assert.rejects(client.signer(owner), { name: "NoAccountError" });
