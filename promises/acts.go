@@ -19,7 +19,8 @@ type Act struct {
 	Cut  Num `json:"cut"`
 	Skip Num `json:"skip,omitzero"` // the next account's number, after one that loses blocks
 
-	file string
+	file         string
+	began, ended time.Time // its signing
 }
 
 var (
@@ -38,6 +39,7 @@ func lastNumber(pattern *regexp.Regexp, text string) (n Num) {
 // tryAct runs the one command on each stopped validator, the drafter first, and stops at a refusal.
 func (r *Run) tryAct(signers []*Node, flags ...string) (act Act, refusal *Command) {
 	file := filepath.Join(r.dir, fmt.Sprintf("act%d.json", r.rec.now().Milliseconds()))
+	began := time.Now()
 	for _, n := range signers {
 		done := r.command(append([]string{"act", file, "--home", n.Home, "--yes"}, flags...)...)
 		if done.Exit != 0 {
@@ -45,7 +47,7 @@ func (r *Run) tryAct(signers []*Node, flags ...string) (act Act, refusal *Comman
 		}
 	}
 	text := readFile(file)
-	return Act{Cut: lastNumber(actCut, text), file: text}, nil
+	return Act{Cut: lastNumber(actCut, text), file: text, began: began, ended: time.Now()}, nil
 }
 
 func (r *Run) act(promise string, signers []*Node, flags ...string) Act {
@@ -83,7 +85,9 @@ func (r *Run) skipOf(act Act) Num {
 		}
 		if liars := (len(signed.Validators) - 1) / 3; len(dates) > liars {
 			slices.Sort(dates)
-			return Num(250_000_001 + (dates[len(dates)-1-liars]-genesis.Created.UnixMilli())/400)
+			date := dates[len(dates)-1-liars]
+			r.check("RESTORE-2", "an act is dated when it was signed", act.began.UnixMilli() <= date && date <= act.ended.UnixMilli(), time.UnixMilli(date))
+			return Num(250_000_001 + (date-genesis.Created.UnixMilli())/400)
 		}
 	}
 	abort("no ledger node has the handover of the restore")

@@ -21,7 +21,7 @@ func TestAnOrderMayStopOnlyWhereItsFrameHasNoWorkLeft(t *testing.T) {
 	const maker, taker = firstTrader, firstTrader + 1
 	ask := Order{Kind: "place_order", OrderID: 1, Side: sell, Price: 5, Lots: 1, TimeInForce: "gtc"}
 	bid := Order{Kind: "place_order", OrderID: 1, Side: buy, Price: 5, Lots: 2, TimeInForce: "gtc"}
-	fill := []Trade{{1, 0, 5, 1, taker, 1, maker, 1}}
+	fill := []Trade{{1, 0, 5, 1, taker, 1, maker, 1, 0, 0}}
 	type header struct{ transactions, work int }
 	// Each order keeps 4 back. The ask shares 8 to rest, and the bid 8 to meet it and 8 to rest.
 	for name, c := range map[string]struct {

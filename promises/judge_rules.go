@@ -22,7 +22,7 @@ func newModel(start *Start) *Model {
 	const dayMs, referenceRoom = 86_400_000, 1 << 24
 	chain := start.Chain
 	terms := model.Terms{
-		Edition: int(chain.RulesEdition), DayBlocks: uint64((dayMs + chain.BlockTimeMs - 1) / chain.BlockTimeMs), Assets: assets,
+		Edition: int(chain.RulesEdition), DayBlocks: uint64((dayMs + chain.BlockTimeMs - 1) / chain.BlockTimeMs), Assets: assets, Width: start.Width,
 		OpenAccountFee: uint64(chain.OpenAccountFee), AddKeyFee: uint64(chain.AddKeyFee), WithdrawalFee: uint64(chain.WithdrawalFee),
 		Room: model.Room{NewKeys: start.Room.NewKeys, Orders: start.Room.Orders, Outbox: start.Room.Outbox, CrowdFee: start.Room.CrowdFee, References: referenceRoom},
 		// No scenario sends a key that is off the curve.
@@ -34,7 +34,7 @@ func newModel(start *Start) *Model {
 	m := &Model{Exchange: model.New(terms)}
 	for range start.Accounts {
 		account := m.Open([32]byte{}) // the rules never look an account of genesis up by its key
-		for asset, amount := range start.Opening {
+		for asset, amount := range start.Opening[:assets] {
 			m.Fund(account, uint16(asset), uint64(amount))
 			m.deposited[asset] += amount
 		}
@@ -60,8 +60,17 @@ func (m *Model) holdings(account Num) (h Holdings) {
 }
 
 // levels is one side of a book, best price first.
-func (m *Model) levels(market int, side string, height Num) (levels []Level) {
-	for _, level := range m.LiveDepth(uint16(market), side == sell, uint64(height)) {
+func (m *Model) levels(market int, side string, height Num) []Level {
+	return levelsOf(m.LiveDepth(uint16(market), side == sell, uint64(height)))
+}
+
+// resting also counts the orders that have ended, and that nobody has removed.
+func (m *Model) resting(market int, side string) []Level {
+	return levelsOf(m.Depth(uint16(market), side == sell))
+}
+
+func levelsOf(depth []model.Level) (levels []Level) {
+	for _, level := range depth {
 		levels = append(levels, Level{Price: Num(level.Price), Lots: Num(level.Lots)})
 	}
 	return levels
@@ -89,6 +98,8 @@ func (j *Judge) judgeRules(probes []probe) {
 		case tx.Route == upgraded:
 			p.model.Upgrade(j.upgradeFrame(tx))
 			p.compare(model.Result{Applied: true})
+		case tx.Route == listed:
+			p.compare(model.Result{Applied: true, Outcomes: []string{p.model.List(j.listing(tx.Operations[0]).frame())}})
 		case tx.Route == deposited:
 			p.compare(model.Result{Applied: true, Outcomes: []string{p.model.credit(tx.Operations[0])}})
 		case tx.Effect == skipped || !tx.applied() && !read:
@@ -204,7 +215,7 @@ func (t *Tx) effects() (e effects, placed bool) {
 func (p *replay) compare(result model.Result) {
 	tx, want := &p.posted[p.next], effects{Applied: result.Applied, Outcomes: result.Outcomes}
 	for _, t := range result.Trades {
-		want.Trades = append(want.Trades, Trade{tx.Number, int(t.Market), Num(t.Price), Num(t.Lots), Num(t.Taker), Num(t.TakerOrder), Num(t.Maker), Num(t.MakerOrder)})
+		want.Trades = append(want.Trades, Trade{tx.Number, int(t.Market), Num(t.Price), Num(t.Lots), Num(t.Taker), Num(t.TakerOrder), Num(t.Maker), Num(t.MakerOrder), Num(t.TakerFee), Num(t.MakerFee)})
 	}
 	for ; p.made < len(p.model.Withdrawals); p.made++ {
 		w := p.model.Withdrawals[p.made]

@@ -16,7 +16,7 @@ func playExpiring(r *Run) {
 	}
 	r.sweepPastExpiredCancel()
 	load := traffic(r.options.Rate / 2)
-	load.Dated = true
+	load.Dated, load.Options = true, true
 	r.observe()
 	r.send(load)
 	for range 4 {

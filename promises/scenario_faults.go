@@ -13,7 +13,12 @@ func (r *Run) load(rate float64) {
 	r.observe()
 	r.useCommands()
 	r.senders.Go(r.keepPaying)
-	r.send(traffic(rate), modest, forger)
+	trading := traffic(rate)
+	trading.Options = true
+	r.send(trading, modest, forger)
+	if r.edition.Load() >= 2 {
+		r.setFees("LAX-USD", 0)
+	}
 }
 
 // gangs come at the start, which leaves time for the longest dispute, and twice more.

@@ -72,10 +72,11 @@ type lostStretch struct {
 	blocks    []ledgerBlock
 }
 
-// playRestoredLedger loses every validator's machine twice, and restores one backup both times. Only the readers remember the first.
+// playRestoredLedger loses every validator's machine three times, and restores one backup each time.
+// Nobody remembers the first restore, and only the readers remember the second.
 func playRestoredLedger(r *Run) {
 	r.prepare(quickish)
-	each(r.ledgers(), func(n *Node) { copyFolder(n.Home, n.Home+".founded") })
+	each(r.Nodes, func(n *Node) { copyFolder(n.Home, n.Home+".founded") })
 	r.launch()
 	before, after := r.payFile("before.csv", 6, rows(20, 2, "first")), r.payFile("after.csv", 7, rows(30, 2, "second"))
 	bank, liar := r.fund("bank", 1000_00), r.fund("lost liar", 3*r.chain.MinimumBond)
@@ -84,18 +85,22 @@ func playRestoredLedger(r *Run) {
 	funds, operator := r.ledger("GetAccount", address(deriveKey(r.seed, "bank"))), r.ledger("GetCursors", "").Operator
 
 	var lost []lostStretch
-	restore := func(stopped []*Node) Act {
+	restore := func(stopped, wiped []*Node) Act {
 		each(stopped, (*Node).kill)
-		each(r.ledgers(), func(n *Node) { n.note("wipe", ""); copyFolder(n.Home+".founded", n.Home) })
+		each(wiped, func(n *Node) { n.note("wipe", ""); copyFolder(n.Home+".founded", n.Home) })
 		return r.act("DATA-4", shuffled(r.rng, r.ledgers()), "--backup", archive)
 	}
 	r.lose(func() Act {
 		lost = append(lost, r.doomedStretch(after, bank, liar))
-		r.goOnAfterLoss(restore(r.Nodes))
+		r.goOnAfterLoss(restore(r.Nodes, r.ledgers()))
 		lost = append(lost, r.doomedStretch(after, bank, liar))
-		return restore(r.ledgers()) // the others are left running this time
+		r.goOnAfterLoss(restore(r.Nodes, r.Nodes))
+		lost = append(lost, r.doomedStretch(after, bank, liar))
+		return restore(r.ledgers(), r.ledgers()) // the others are left running this time
 	})
-	r.check("RESTORE-2", "two restores of one backup give out different numbers", lost[0].account != lost[1].account, lost[0].account)
+	for i, stretch := range lost {
+		r.check("RESTORE-2", "restores of one backup give out different numbers", stretch.account != lost[(i+1)%len(lost)].account, stretch.account)
+	}
 
 	for _, stretch := range lost {
 		r.sendAgain(stretch)

@@ -75,7 +75,7 @@ func inject(event Event) func(*Event) bool {
 }
 
 // selfTested names the scenarios whose records are damaged, and how.
-var selfTested = map[string]func([]Event) []damage{"calm": calmDamages, "early-200": contestDamages}
+var selfTested = map[string]func([]Event) []damage{"calm": calmDamages, "early-200": contestDamages, "sales": saleDamages, "lane": laneDamages}
 
 func contestDamages(events []Event) []damage {
 	var opened Num
@@ -134,7 +134,7 @@ func calmDamages(events []Event) []damage {
 		{"READ-3", "a read goes back", readDamage("", "GetEscrow", func(a *Answer) bool { return set(true, &a.Position, Position{}) })},
 		{"READ-4", "an old answer passes for fresh", readDamage("", "GetEscrow", func(a *Answer) bool { return set(!a.Freshness.Stale, &a.Position, Position{}) })},
 		{"READ-5", "a book's feed has a wrong level", readDamage("book", "WatchBook", func(a *Answer) bool {
-			return len(a.Changes) > 0 && set(true, &a.Changes[0].Lots, a.Changes[0].Lots+1)
+			return len(a.Changes) > 0 && set(true, &a.Changes[0].Lots, a.Changes[0].Lots-1)
 		})},
 		{"READ-6", "a market's feed lacks a trade", readDamage("trades", "WatchTrades", func(a *Answer) bool { return cutOne(&a.Trades) })},
 		{"READ-6", "an account's feed lacks a transaction", readDamage("account", "WatchTransactions", func(a *Answer) bool { return cutOne(&a.Transactions) })},
