@@ -130,9 +130,12 @@ func (b *brawl) judge() bool {
 	return b.Final().Batch < b.Sealed()
 }
 
-func playBrawl(t *testing.T, seed uint64) (capped bool) {
+func playBrawl(t *testing.T, seed uint64) (capped bool) { return brawlUnder(t, seed, 36, game.Long{}) }
+
+func brawlUnder(t *testing.T, seed, window uint64, long game.Long) (capped bool) {
 	r, p := rand.New(rand.NewPCG(seed, 1)), smallOpen
-	p.Window, p.Clock, p.Tables.Stakes, p.Tables.Moves, p.Tables.Backings = 36, 14, 256, 256, 64
+	p.Window, p.Clock, p.Tables.Stakes, p.Tables.Moves, p.Tables.Backings = window, 14, 256, 256, 64
+	p.Long = long
 	p.Tables.Seats = []int{2, 3, 5, 16}[r.IntN(4)]
 	p.Tables.Duels = max(2, p.Tables.Seats-1)
 	batches, liars, pace := 1+r.Uint64N(6), 2+r.IntN(1<<r.IntN(6)), 2+r.IntN(20)

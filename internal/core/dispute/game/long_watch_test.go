@@ -52,3 +52,8 @@ func TestALongWindowOutlastsItsEarlyLiars(t *testing.T) { // R3, GAME-4
 		require.Less(t, game.ForWindow(window, sevenValidators).EarlyLiarsLast(), window)
 	}
 }
+
+func TestTheShortestLongWindowThatIsWatchedIsWon(t *testing.T) { // R3, GAME-4, GAME-5
+	p := game.Params{Clock: 14, Long: game.Long{Period: 15, Batches: 1, Allowance: 20, Early: 25, Round: 48}}
+	countBrawls(t, *brawls/2, func(t *testing.T, seed uint64) bool { return brawlUnder(t, seed, p.EarlyLiarsLast()+1, p.Long) })
+}
