@@ -25,6 +25,7 @@ type brawl struct {
 	patient []bool          // it makes its moves, as late as it can
 
 	upSince  uint64 // or 0
+	bonds    int    // that the verifier has locked, which a false root takes off the ledger
 	promised map[uint64]bool
 	windows  uint64 // of the next batch
 	opened   uint64 // the last of them
@@ -81,6 +82,7 @@ func (b *brawl) moveVerifier() {
 	require.NoError(b.t, err)
 	if back != nil {
 		b.apply(hal, back)
+		b.bonds = len(b.StakesOf(hal))
 	}
 	for _, d := range player.Due(b.State, hal) {
 		if _, running := b.Duel(d.ID); running && (b.Height()+1 >= d.Since+game.Reaction || d.Since < b.upSince) {
@@ -111,7 +113,7 @@ func (b *brawl) judge() bool {
 			if e.Root != b.toy.Root(e.Batch) {
 				stayed := b.upSince != 0 && b.upSince+p.Clock <= e.Opened
 				require.False(b.t, stayed, "a false root of batch %d is final, beside a verifier that stayed", e.Batch)
-				fewStakes := len(b.chains)+len(b.StakesOf(hal)) <= p.Tables.Seats
+				fewStakes := len(b.chains)+b.bonds <= p.Tables.Seats
 				require.False(b.t, b.promised[e.Batch] && fewStakes, "a false root of batch %d is final, though its last window was watched", e.Batch)
 				return false
 			}
