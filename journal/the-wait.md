@@ -1,6 +1,6 @@
 # The wait for `accepted`
 
-At 40,000 a second it took 10 ms at the median and 18 at p99. The targets were 2 and 5. **We reached 2.4 and 7.8 on a quiet host, for 2 to 2.5 times the sequencers' processor time.**
+At 40,000 a second it took 10 ms at the median and 18 at p99. The targets were 2 and 5. **We reached 2.4 to 2.8 and about 8 on quiet hosts, for 2 to 2.5 times the sequencers' processor time.**
 
 Runs are `quayside bench cluster --rate 40000 --duration 16s`: 3 million accounts, 13 nodes and one disk, on 32-core AMD EPYC virtual machines with no AVX-512 IFMA.
 [A patch](the-wait/time-each-hop.patch) times each hop, and is in every run of the new build. Its `hops.py` can also *pin* each role to cores of its own, as separate machines would: six for each sequencer.
@@ -8,8 +8,9 @@ Runs are `quayside bench cluster --rate 40000 --duration 16s`: 3 million account
 
 | build | pinned | stolen, s | p50, ms | p99 | cores of three sequencers |
 | --- | --- | --- | --- | --- | --- |
-| before | yes | 0.2; 10 | 9.5; 10.4 | 18.8; 22.4 | 2.4; 3.1 |
-| after | yes | 0.2; 31 | **2.4;** 3.2 | **7.8;** 20.2 | 6.0; 6.2 |
+| before | yes | 0.2; 1.0; 10 | 9.5; 10.4; 10.4 | 18.8; 171; 22.4 | 2.4; 3.1; 3.1 |
+| after | yes | 0.2; 1.0; 0.7; 31 | **2.4; 2.8; 2.7;** 3.2 | **7.8; 7.9; 8.5;** 20.2 | 6.0; 6.7; 6.7; 6.2 |
+| after, with the load's old tick of 2 ms | yes | 0.6 | 4.1 | 13.5 | 4.5 |
 | before | no | 0.7 | 10.5 | 277 | 3.0 |
 | after | no | 43 | 5.1 | 47 | 6.1 |
 
@@ -33,8 +34,8 @@ From the quiet run, in microseconds:
 The roofline is one append and the client's round trip: 0.85 ms. Raft has one append on its way at a time, so a request also waits for half of another.
 The rest is spread over some 28 hand-overs between goroutines.
 
-**The tail comes with each block.** Blocks are being run for 7% of the time, and that holds two thirds of the slowest calls. Unpinned, the verifiers then take every core.
-Pinned, a request waits twice for the posted state's lock, for up to 0.4 ms each. We did not find the rest, and did not try turning off the collector. The lock would go with a table of keys apart from the state.
+**The tail comes with each block.** Blocks are being run for 7% of the time, and that holds a half to two thirds of the slowest calls. Unpinned, the verifiers then take every core.
+Pinned, a request waits twice for the posted state's lock, for up to 0.4 ms each. We did not find the rest. We suspected the collector, but with `GOGC=off` p99 was 11 and 14 ms. The lock would go with a table of keys apart from the state.
 
 ## Each change by itself
 
