@@ -224,15 +224,7 @@ func (c *cursor) op(op *Op) (more bool) {
 		}
 		c.key(&op.PublicKey)
 	case AddKey:
-		maxFlags, op.TradeOnly = tradingKey|pricedKey, flags&tradingKey != 0
-		op.NoLimit = op.TradeOnly && flags&unlimitedKey != 0
-		if op.NoLimit {
-			maxFlags, c.edition = maxFlags|unlimitedKey, max(c.edition, 2)
-		}
-		c.key(&op.PublicKey)
-		if op.MaxFee = 0; flags&pricedKey != 0 {
-			op.MaxFee = c.positive(flawFee)
-		}
+		maxFlags = c.addKey(op, flags)
 	case RevokeKey, Sweep:
 		op.Key = c.uvarint()
 	case Grant:
@@ -261,6 +253,19 @@ func (c *cursor) op(op *Op) (more bool) {
 		c.fail(flawFlags)
 	}
 	return tag&tagMore != 0 && c.flaw == flawNone
+}
+
+func (c *cursor) addKey(op *Op, flags byte) (maxFlags byte) {
+	maxFlags, op.TradeOnly = tradingKey|pricedKey, flags&tradingKey != 0
+	op.NoLimit = op.TradeOnly && flags&unlimitedKey != 0
+	if op.NoLimit {
+		maxFlags, c.edition = maxFlags|unlimitedKey, max(c.edition, 2)
+	}
+	c.key(&op.PublicKey)
+	if op.MaxFee = 0; flags&pricedKey != 0 {
+		op.MaxFee = c.positive(flawFee)
+	}
+	return maxFlags
 }
 
 func (c *cursor) order(op *Op, flags byte) {

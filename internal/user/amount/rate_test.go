@@ -8,7 +8,7 @@ import (
 )
 
 func TestARateIsAPercentageBelow100(t *testing.T) {
-	for text, want := range map[string]Rate{"0%": 0, "0.25%": 2500, " 1 % ": 10_000, "99.9999%": 999_999} {
+	for text, want := range map[string]Rate{"0%": 0, "0.25%": 2500, " 1 % ": 10_000, " 2%": 20_000, "99.9999%": 999_999} {
 		got, err := ParseRate(text)
 		require.NoError(t, err, text)
 		require.Equal(t, want, got, text)
