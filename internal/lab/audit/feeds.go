@@ -78,7 +78,7 @@ func (j *judge) checkOutcomesFeed(c Call, m *api.WatchOutcomesResponse) {
 func tradeOf(t *api.Trade) model.Trade {
 	return model.Trade{
 		Market: uint16(t.GetMarket()), TakerSells: t.GetTakerSide() == api.OrderSide_ORDER_SIDE_SELL, Price: t.GetPrice(), Lots: t.GetLots(),
-		Taker: t.GetTaker(), Maker: t.GetMaker(), TakerOrder: t.GetTakerOrder(), MakerOrder: t.GetMakerOrder(),
+		Taker: t.GetTaker(), Maker: t.GetMaker(), TakerOrder: t.GetTakerOrder(), MakerOrder: t.GetMakerOrder(), TakerFee: t.GetTakerFee(), MakerFee: t.GetMakerFee(),
 	}
 }
 

@@ -69,7 +69,7 @@ func digestOutcomes(outcomes []string) uint32 {
 // digestTrade extends a transaction's digest of trades.
 func digestTrade(digest uint32, t model.Trade) uint32 {
 	var fields []byte
-	for _, field := range []uint64{uint64(t.Market), uint64(sideOf(t.TakerSells)), t.Price, t.Lots, t.Taker, t.Maker, uint64(t.TakerOrder), uint64(t.MakerOrder)} {
+	for _, field := range []uint64{uint64(t.Market), uint64(sideOf(t.TakerSells)), t.Price, t.Lots, t.Taker, t.Maker, uint64(t.TakerOrder), uint64(t.MakerOrder), t.TakerFee, t.MakerFee} {
 		fields = binary.AppendUvarint(fields, field)
 	}
 	return crc32.Update(digest, castagnoli, fields) | 1
