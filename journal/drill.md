@@ -67,8 +67,16 @@ Each is one run, on Zen 5 cores that the verifier had to itself. Other work shar
 | 110k; 8 | images and probes | the mob only, not swollen | **98** | 97 | 9.4 |
 | 110k; 8 | the same | no mob; the crowd at block 191, and stopped in it | none; 15; **over 85** | over 82 | **32.5** |
 | 110k; 8 | a journal for each heavy frame | whole | 28; 9; 33 | 31 | **32.4** |
+| 400k; 12 | a mended prefetcher; it may lend its final state to duels | whole, and stopped at block 230 | 36; **over 54**; none | 96 | **33.6** |
+| 400k; 12 | the same | no mob, and stopped at block 135 | none; 21; none | 24 | **33.4** |
 
 In the first two, each witness ran up to 63 heavy frames again, on three threads at most. That was 63% of the processor time, and half of the cores were idle.
+
+At 400k the verifier kept within 2 blocks until the liars came, and bore the mob in 26.4 GB. After its restart it held 6.6 GB more, which is one probe. Near its limit the collector took 80% of its time, and replay stood still.
+We blamed the restart, but the next run did the same without one: its spare memory lies just at the 1.5 states above which it makes a probe. Until memory ran short, liars who came apart cost that run 6 blocks of clock.
+
+At the caps `1m`, with turns and no swelling, the operator and the validator filled 45 blocks of 45 on 8 cores. The liars' replay had not finished the mob's batch 30 blocks after its seal.
+Without AVX-512, the engine alone took 0.56 s and 4.2 processor seconds for the slowest kind of block at 110k, on 8 cores.
 
 ## The earlier drill, on release 0.2.0
 
