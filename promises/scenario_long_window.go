@@ -3,12 +3,9 @@ package main
 // "A long window" of docs/protocol.md, on short blocks.
 
 import (
-	"encoding/json"
 	"fmt"
-	"regexp"
+	"time"
 )
-
-var allowanceLeft = regexp.MustCompile(`"allowanceBlocks":\s*"?(\d+)`)
 
 // playLongWindow keeps the only verifier away for nine tenths of its allowance. Catching up counts as lost too, and gets the rest.
 func playLongWindow(r *Run) {
@@ -21,11 +18,12 @@ func playLongWindow(r *Run) {
 	if first <= chain.ClockBlocks {
 		abort("an outage of %d blocks needs no allowance, with a clock of %d", first, chain.ClockBlocks)
 	}
-	// A duel that is won within its round costs no allowance, so slow liars keep theirs open through both outages.
-	r.attack(Gang{Lie: "invented-withdrawal", Count: 2, Styles: "slow"}, Gang{Lie: "mixed", Count: 10, Styles: "prompt,silent,cheat"})
+	// The liars share one root, so every duel is the verifier's. The slow ones keep theirs open through both outages.
+	r.attack(Gang{Lie: "invented-withdrawal", Count: 12, Styles: "prompt,slow"})
 	r.load(r.options.Rate / 10)
-	r.awaitLie(verifier)
-	r.reach(r.ledger("GetCursors", "").Height + 8)
+	if !r.within(2*chain.PeriodBlocks, func() bool { return r.defence(verifier).Duels > 0 }) {
+		abort("the verifier had no duel")
+	}
 	away := func(stop func(), blocks Num) {
 		stop()
 		r.reach(r.ledger("GetCursors", "").Height + blocks)
@@ -33,15 +31,32 @@ func playLongWindow(r *Run) {
 
 	away(verifier.kill, first)
 	verifier.start()
+	// A duel that is won within its round costs no allowance, so the loss shows only until then.
+	const liarsMove = 10
+	left := chain.AllowanceBlocks
+	shown := until(rejoinLimit, func() bool {
+		if d := r.defence(verifier); d.Duels > 0 {
+			left = min(left, d.AllowanceBlocks)
+		}
+		return left <= chain.AllowanceBlocks+chain.ClockBlocks-(first-liarsMove)
+	})
+	r.check("WEEK-2", fmt.Sprintf("after %d lost blocks in a duel, the verifier shows that it has less allowance, and enough", first), shown && left > second, left)
 	r.rejoined("NODE-1", "a long outage", verifier)
-	var status json.RawMessage
-	_ = r.api.call(verifier, "VerifierService/GetVerifierStatus", readLimit, Query{}, &status)
-	left := lastNumber(allowanceLeft, string(status))
-	r.check("WEEK-2", fmt.Sprintf("after %d lost blocks in a duel, the verifier shows that it has less allowance, and enough", first),
-		second < left && left <= chain.AllowanceBlocks+chain.ClockBlocks-first, left)
 
 	away(verifier.pause, second)
 	verifier.resume()
 	r.rejoined("NODE-1", "a long freeze", verifier)
 	r.finish()
+}
+
+// Defence is a challenger's account of itself. It is zero if the node does not answer.
+type Defence struct {
+	Duels           Num `json:"duels"`
+	AllowanceBlocks Num `json:"allowanceBlocks"`
+}
+
+func (r *Run) defence(n *Node) Defence {
+	var status struct{ Challenger Defence }
+	_ = r.api.call(n, "VerifierService/GetVerifierStatus", time.Second, Query{}, &status)
+	return status.Challenger
 }
