@@ -90,6 +90,10 @@ Up to 0c57c10 the checker had changes that were not yet committed, and on 5fb18d
 
 The self-test found all 57 damages to the record of `calm` with seed 5813024, and both to that of `early-200` with seed 54589365. At first it missed two of RULE-1's, where the judge gave up and named no promise.
 
+## Sales, listings, turns and a long window
+
+Their first runs, and a second reading of three changes to the checker, have [their own page](c318732.md).
+
 ## What each break was
 
 | id | seed | what it was |
