@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 
 	"github.com/tidewell/quayside/api"
@@ -46,38 +47,50 @@ func (f officeFlags) inOffice(ctx context.Context, out *Output, use func(context
 // add lists what read finds, apart from what is listed already.
 func (f officeFlags) add(ctx context.Context, out *Output, mark amount.Mark, issuer client.Address, read func(*founding.Additions) error) error {
 	return f.inOffice(ctx, out, func(ctx context.Context, c *client.Client, admin ed25519.PrivateKey) error {
-		now, err := c.Catalog(ctx)
-		if err != nil {
-			return err
-		}
-		added := founding.AddTo(now, mark, cmp.Or(issuer, client.AddressOf(admin)))
-		if err := read(added); err != nil {
-			return usage(err)
-		}
-		assets, markets := map[string]uint16{}, map[string]uint16{}
-		result, what := map[string]any{"assets": assets, "markets": markets}, ""
-		for _, l := range added.Changes {
-			if l.Action == client.ListAsset {
-				assets[l.Asset.Symbol], what = l.Number, fmt.Sprintf("%s as asset %d", l.Asset.Symbol, l.Number)
-			} else {
-				markets[l.Market.Name], what = l.Number, fmt.Sprintf("%s as market %d", l.Market.Name, l.Number)
+		var refused error
+		for listed := -1; ; {
+			now, err := c.Catalog(ctx)
+			if err != nil || len(now.Assets)+len(now.Markets) == listed {
+				return cmp.Or(refused, err)
+			}
+			listed = len(now.Assets) + len(now.Markets)
+			added := founding.AddTo(now, mark, cmp.Or(issuer, client.AddressOf(admin)))
+			if err := read(added); err != nil {
+				return usage(err)
+			}
+			// A listing that was on its way, such as an interrupted command's, may land first.
+			refused = list(ctx, out, c, admin, added)
+			if !errors.Is(refused, client.ErrNotTaken) {
+				return refused
 			}
 		}
-		if len(added.Changes) == 0 {
-			return out.Result(result, "That is listed already, on the same terms.")
-		} else if len(added.Changes) > 1 {
-			what = fmt.Sprintf("%s new assets and %s new markets", amount.Count(len(assets)), amount.Count(len(markets)))
-		}
-		var tx *api.Transaction
-		err = out.moving(func() (err error) {
-			tx, err = c.List(ctx, admin, added.Changes...)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		return out.Result(result, "Listed %s, in block %d.", what, tx.Height)
 	})
+}
+
+func list(ctx context.Context, out *Output, c *client.Client, admin ed25519.PrivateKey, added *founding.Additions) error {
+	assets, markets := map[string]uint16{}, map[string]uint16{}
+	result, what := map[string]any{"assets": assets, "markets": markets}, ""
+	for _, l := range added.Changes {
+		if l.Action == client.ListAsset {
+			assets[l.Asset.Symbol], what = l.Number, fmt.Sprintf("%s as asset %d", l.Asset.Symbol, l.Number)
+		} else {
+			markets[l.Market.Name], what = l.Number, fmt.Sprintf("%s as market %d", l.Market.Name, l.Number)
+		}
+	}
+	if len(added.Changes) == 0 {
+		return out.Result(result, "That is listed already, on the same terms.")
+	} else if len(added.Changes) > 1 {
+		what = fmt.Sprintf("%s new assets and %s new markets", amount.Count(len(assets)), amount.Count(len(markets)))
+	}
+	var tx *api.Transaction
+	err := out.moving(func() (err error) {
+		tx, err = c.List(ctx, admin, added.Changes...)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return out.Result(result, "Listed %s, in block %d.", what, tx.Height)
 }
 
 type issuerFlag struct {
