@@ -42,10 +42,15 @@ func (e *Engine) DuelBytes() int { return min(e.CopyBytes(), 2<<30) }
 // CopyBytes is the memory of one more state, with its hashes.
 func (e *Engine) CopyBytes() int { return int(e.mirror.bytes.Load()) / 8 * 9 }
 
-// mayCopyState reports whether one more copy would leave half as much again spare.
+// mayCopyState reports whether one more copy would leave as much again spare, which duels and garbage can take.
+// A final state that is away may have yet to take its own memory.
 func (e *Engine) mayCopyState() bool {
 	spare, unknown := e.disk.Spare()
-	return unknown != nil || spare >= uint64(e.CopyBytes())*3/2
+	copies := 2
+	if e.final.away.Load() {
+		copies++
+	}
+	return unknown != nil || spare >= uint64(copies*e.CopyBytes())
 }
 
 // limitProbes needs their lock. It leaves the memory of two spare, for an image and for garbage.

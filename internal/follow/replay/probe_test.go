@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -218,5 +219,17 @@ func TestWithNoMemoryToSpareDuelsBorrowTheFinalStateAndReadersSeeOnlyFinalRoots(
 	}
 	duels.Wait()
 	s.finalize(t, e, final)
+	require.Zero(t, e.probeCount())
+}
+
+func TestNoProbeIsMadeThatWouldLeaveADuelTooLittleMemory(t *testing.T) {
+	var spare atomic.Uint64
+	s, cfg := shared(), small(t.TempDir())
+	cfg.Spare = func() (uint64, error) { return spare.Load(), nil }
+	e := s.create(t, cfg)
+	s.play(t, e, 1, 2, true)
+	require.NoError(t, s.dispute(e, 2))
+	spare.Store(uint64(e.CopyBytes()) * 7 / 4)
+	require.NoError(t, s.dispute(e, 1))
 	require.Zero(t, e.probeCount())
 }
