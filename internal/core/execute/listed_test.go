@@ -1,0 +1,68 @@
+package execute
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// A few units of each listed asset change hands, so balances keep being made and freed, about where their room changes price or runs out.
+func TestAPlannedTurnGivesTheSerialStatementsWhileRoomForBalancesIsScarce(t *testing.T) {
+	const accounts, lanes, founding = 8, 6, 3
+	var inTurns, fees, refusals int
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		n := random.Uint64N
+		setup := exchange.Setup{Edition: exchange.Edition, Assets: founding, Width: 4, Room: exchange.Room{Orders: 3 + uint32(seed%4), CrowdFee: 5, Outbox: 1}}
+		v := newVenue(t, setup, slices.Repeat([]uint64{50 << (2 * (seed / 4))}, accounts))
+		x, preview := newTwin(v), New(v.opening.Copy())
+		list := func(item frame.ListingItem) {
+			v.add(frame.Placed{Kind: frame.Listing, First: true, Bytes: item.Append(nil)}, true)
+		}
+		for lane := range uint16(lanes) {
+			list(frame.ListingItem{Action: frame.ListAsset, Number: founding + lane})
+			list(frame.ListingItem{Action: frame.ListMarket, Number: lane, Base: founding + lane, Lot: 1, Tick: 1})
+			item := frame.DepositItem{Account: uint64(lane), Asset: founding + lane, Amount: 3}
+			v.add(frame.Placed{Kind: frame.Deposit, Bytes: item.Append(nil)}, true)
+		}
+		preview.Run(v.frames, v.authentic, nil)
+		x.catchUp(t, v)
+
+		var foreseen exchange.Recorder
+		for range 60 {
+			txs := make([][]byte, 24)
+			for i := range txs {
+				ops, market := make([]frame.Op, 1+n(12)/11), uint16(n(lanes))
+				for k := range ops {
+					ops[k] = frame.Op{Kind: frame.PlaceOrder, Market: market, Side: frame.Side(n(2)), TimeInForce: frame.TimeInForce(n(2)), Price: 3, Lots: 1 + n(2)}
+					if n(4) == 0 {
+						ops[k].Kind = frame.CancelAll
+					}
+				}
+				txs[i] = v.tx(n(accounts), ops...)
+			}
+			wide, ordered, turn := planFrame(t, preview, txs, v.height, &foreseen)
+			inTurns += turn
+			for i := range foreseen.Txs[:turn] {
+				tx := &foreseen.Txs[i]
+				has := func(is func(exchange.Event) bool) bool { return slices.ContainsFunc(foreseen.EventsOf(tx), is) }
+				if has(func(e exchange.Event) bool { return e.Reason == exchange.ByFee }) && has(func(e exchange.Event) bool { return e.Kind == exchange.Filled }) {
+					fees++
+				}
+				if slices.Contains(foreseen.OutcomesOf(tx), exchange.StateFull) {
+					refusals++
+				}
+			}
+			v.add(sequenced(frame.MaxFrameWork, ordered...), true)
+			v.frames[0] = wide
+			x.catchUp(t, v)
+		}
+	}
+	t.Logf("of %d transactions in turns, %d paid for room as they traded, and %d found none", inTurns, fees, refusals)
+	require.Positive(t, min(fees, refusals))
+}
