@@ -60,7 +60,9 @@ func readLedger[T interface{ GetHeight() uint64 }](ctx context.Context, c *Clien
 			err = cmp.Or(c.restoredIf(ctx, true), fmt.Errorf("the ledger's nodes answer from block %d, before block %d", answer.GetHeight(), seen))
 		} else if err == nil {
 			raise(&c.ledgerRead, answer.GetHeight())
-			err = c.restoredIf(ctx, !c.readPin.Keep()) // which notes whose history that height is of
+			if !c.readPin.Keep() {
+				_, err = c.signingID(ctx) // which notes whose history the answer is of
+			}
 		}
 		return answer, err
 	})

@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,6 +28,8 @@ type restorable struct {
 	id       ChainID
 	height   uint64
 	signedBy []ChainID // of each request that it took
+
+	onCursors atomic.Pointer[context.CancelFunc] // if set, it is called in place of an answer
 }
 
 type restorableSequencer struct {
@@ -65,6 +69,10 @@ func (n *restorable) cursors() *api.LedgerGetCursorsResponse {
 }
 
 func (n *restorable) GetCursors(context.Context, *api.LedgerGetCursorsRequest) (*api.LedgerGetCursorsResponse, error) {
+	if giveUp := n.onCursors.Load(); giveUp != nil {
+		(*giveUp)()
+		return nil, errors.New("it is stopping")
+	}
 	return n.cursors(), nil
 }
 
@@ -159,4 +167,13 @@ func TestAVerifierThatHasMissedARestoreDoesNotStopANewClient(t *testing.T) {
 		require.False(t, found.Freshness.Stale)
 	}
 	require.Equal(t, restoredID(1), signerOf(t, c).signingID)
+}
+
+// The catalog is such a read, and a restore gives the numbers of lost listings out again.
+func TestAFirstReadOfTheLedgerIsNotUsedUntilItsHistoryIsKnown(t *testing.T) {
+	node := newRestorable(t, goods.ID())
+	ctx, giveUp := context.WithCancel(t.Context())
+	node.onCursors.Store(&giveUp)
+	_, err := clientOf(t, node, node, node).LedgerAccount(ctx, Address{})
+	require.Error(t, err)
 }

@@ -99,6 +99,10 @@ export async function openSession(options: ReaderOptions): Promise<Session> {
     verifiers.call(signal, async (node, call) => {
       const told = await node.getChain({}, call);
       options.checkChain?.(told);
+      if (told.catalogRevision > 0n) {
+        // A restore gives the numbers of lost listings to others, so this catalog holds only in this history.
+        link.signing.take(told.signingId, told.chainId);
+      }
       return told;
     }),
   );

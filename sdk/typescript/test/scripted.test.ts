@@ -167,6 +167,17 @@ test("a verifier that has missed a restore does not stop a new client", async (t
   assert.deepEqual(signedFor, [restoredId(1)]);
 });
 
+test("a client that has read listings signs nothing after a restore", async (t) => {
+  let asked = 0;
+  const signingId = () => (asked++ === 0 ? vectors.chain : restoredId(1));
+  const getChain = () => ({
+    chainId: vectors.chain,
+    catalogRevision: 1n,
+    assets: [{ symbol: "USD" }, { id: 1, symbol: asked === 0 ? "LOST" : "OTHER" }],
+  });
+  await assert.rejects(scripted(t, { signingId, verifier: { getChain } }), { name: "RestoredError" });
+});
+
 test("a new client signs under the newest id, whatever a stale or a foreign sequencer tells", async (t) => {
   const others = new Map([
     ["g0", vectors.chain],
