@@ -68,6 +68,7 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | | [waves](waves.md) | What do the journal, the survey and a duel cost at a million a second? |
 | | [lanes](lanes.md) | How do markets run on separate cores, with the result of running in order? |
 | | [marks](marks.md) | How do keys and accounts run on separate cores too, and what does a wrong guess cost? |
+| | [state-images](state-images.md) | How do a move, a restart and memory stay the same at any window? |
 | | [replay-pipeline](replay-pipeline.md) | Why had replay gained nothing, and how are its cores given out? |
 | | [one-state](one-state.md) | How does a verifier keep four states in the memory of one? |
 | | [exchange-execution](exchange-execution.md) | What is left to gain in the one thread that executes? |
