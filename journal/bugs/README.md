@@ -336,6 +336,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [VE32](VE32-images-that-were-damaged-or-half-written.md) | a damaged image stopped a duel, and half-written ones stayed | fixed |
 | [VE33](VE33-history-left-no-room-for-an-image.md) | history left no room for an image of a grown state | fixed |
 | [VE34](VE34-reads-hung-on-a-lent-final-state.md) | reads waited without a limit for the final state | fixed |
+| [VE35](VE35-a-probe-took-the-duels-memory.md) | a probe took the memory that its duels needed | fixed, and not yet drilled |
+| [LI1](LI1-a-repeated-listing-said-its-name-was-taken.md) | a repeated listing said that its name was taken | fixed |
 | [Flake (a)](flake-a-writes-after-the-stop.md) | a ledger node wrote to its folder after it had unlocked it | fixed |
 | [Flake b](flake-b-two-errors-for-one-timeout.md) | `TestAWriteToAVanishedNodeEnds` failed now and then | fixed |
 | [Flake (c)](flake-c-a-vote-on-no-disk.md) | a test forbade repeating a vote that no disk remembered | fixed |

@@ -18,9 +18,9 @@ const (
 	// LongestShortWindow is the longest window in which each batch can be backed alone, with a whole clock.
 	LongestShortWindow = 600
 
-	// longStakes is S under a long window. One verifier may have to duel all the others at once, and must
+	// LongStakes is S under a long window. One verifier may have to duel all the others at once, and must
 	// get through their slow moves within a clock. See journal/long-window.md.
-	longStakes = 2048
+	LongStakes = 2048
 	// longOpen is how many periods can be backed at once: a window's seven, and five for overtime.
 	longOpen = 12
 )
@@ -34,7 +34,7 @@ func ForWindow(window uint64, l Ledger) Params {
 	if window <= LongestShortWindow || max(window, l.BatchBlocks) > maxBlocks || l.BatchBlocks == 0 { // Validate refuses the last two
 		return p.Shortened(window, l)
 	}
-	p.Window, p.Open, p.Tables.Stakes = window, longOpen, longStakes
+	p.Window, p.Open, p.Tables.Stakes = window, longOpen, LongStakes
 	// A period is over a seventh of the window only where block space has lengthened the rounds.
 	for batches := max(window/7/l.BatchBlocks, 1); ; batches++ {
 		if long := p.withPeriods(batches, l); longOpen*long.Long.Period > window+long.Grace() {
