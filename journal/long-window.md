@@ -73,6 +73,9 @@ A profile of such a catch-up showed waste. The chronicle encoded every duel at e
 That was not enough. A third run, at once and with no other cluster beside it, lost in block 10,131, just as it reached the tip. It caught up at about 250 blocks a second even where the duels stood still,
 against about 2,700 in the test of length, which had one duel. Why is not known yet. The test has not been changed, and has not passed with 200 liars.
 
+A fourth run was profiled on a busy machine, and stopped once the verifier had caught up, which took 34 s. The first stage was at work for only 35 to 48% of two 10 s samples.
+In a dump of its goroutines it was waiting for blocks, of which it fetches 8 at a time. The one validator spent 45% of its time checking moves that were submitted. So try the fetch next.
+
 ## Wrong guesses
 
 - The first simulator run with liars in the window's last block passed with no duel at all. The last two blocks were the censors', so the liars were late. Each row now checks that all its liars got in.
