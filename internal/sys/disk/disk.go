@@ -192,7 +192,7 @@ func (f Format) check(file *os.File, add func(sum io.Writer, body *io.SectionRea
 		return nil, fmt.Errorf("%w: it does not start like a %s file", ErrDamaged, f.Name)
 	}
 	sum := crc32.New(castagnoli)
-	_, _ = sum.Write(f.header())
+	_, _ = sum.Write(header[:])
 	if err := add(sum, io.NewSectionReader(file, headerBytes, end-headerBytes)); err != nil {
 		return nil, err
 	}
@@ -200,14 +200,14 @@ func (f Format) check(file *os.File, add func(sum io.Writer, body *io.SectionRea
 	if _, err := file.ReadAt(stored[:], end); err != nil {
 		return nil, err
 	}
-	// A checksum that fits this version shows that the version itself is what is damaged. No release writes version 0.
-	fits, version := binary.LittleEndian.Uint32(stored[:]) == sum.Sum32(), binary.LittleEndian.Uint32(header[nameBytes:])
-	if version != f.Version && version != 0 && !fits {
+	// Every version has this header and checksum, so a damaged version is not taken for another release's.
+	if binary.LittleEndian.Uint32(stored[:]) != sum.Sum32() {
+		return nil, fmt.Errorf("%w: its checksum does not match", ErrDamaged)
+	}
+	version := binary.LittleEndian.Uint32(header[nameBytes:])
+	if version != f.Version {
 		return nil, fmt.Errorf("%w: it is %s version %d, and this release reads version %d; run the release that wrote it, or a later one",
 			ErrVersion, f.Name, version, f.Version)
-	}
-	if version != f.Version || !fits {
-		return nil, fmt.Errorf("%w: its checksum does not match", ErrDamaged)
 	}
 	return io.NewSectionReader(file, headerBytes, end-headerBytes), nil
 }
