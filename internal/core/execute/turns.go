@@ -42,7 +42,7 @@ func newTurns(c *crew, store *state.Store, newLane func() *state.Writer, workers
 	for i := range t.splits {
 		t.splits[i] = new(rules.Split)
 	}
-	t.team = rules.NewTeam(bases)
+	t.team = rules.NewTeam(bases, state.Secret())
 	return t
 }
 

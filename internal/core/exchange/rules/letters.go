@@ -4,7 +4,6 @@ package rules
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/tidewell/quayside/internal/core/exchange/host"
@@ -24,9 +23,9 @@ type Team struct {
 	_      [64]byte
 }
 
-// NewTeam returns one with a host over each base.
-func NewTeam(bases []*host.Base) *Team {
-	t := &Team{secret: rand.Uint64() | 1}
+// NewTeam returns one with a host over each base. The secret keeps an attacker from aiming accounts at one host.
+func NewTeam(bases []*host.Base, secret uint64) *Team {
+	t := &Team{secret: secret | 1}
 	for number, base := range bases {
 		h := NewHost(base)
 		h.post.team, h.post.number = t, uint8(number)

@@ -4,7 +4,6 @@ package rules
 
 import (
 	"math"
-	"math/rand/v2"
 
 	. "github.com/tidewell/quayside/internal/core/exchange/events"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -35,8 +34,8 @@ type Unposted struct {
 	first, read int                            // of the recorder's credits
 }
 
-// NewUnposted returns one that has no credits.
-func NewUnposted() *Unposted { return &Unposted{secret: rand.Uint64() | 1} }
+// NewUnposted returns one that has no credits. The secret keys its hash.
+func NewUnposted(secret uint64) *Unposted { return &Unposted{secret: secret | 1} }
 
 func (u *Unposted) slot(account uint32, asset uint16, bits int) uint64 {
 	hash := (uint64(asset)<<32 | uint64(account)) * u.secret

@@ -1,6 +1,8 @@
 package preview
 
 import (
+	"math/rand/v2"
+
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/exchange/rules"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
@@ -16,7 +18,7 @@ type credits struct {
 // unposted readies the record for the next frames, and returns where to add their credits.
 func (r *run) unposted() *rules.Unposted {
 	if r.credits.sums == nil && exchange.NewView(r.Store).Width() > 1 {
-		r.credits.sums, r.Record.KeepsCredits = rules.NewUnposted(), true
+		r.credits.sums, r.Record.KeepsCredits = rules.NewUnposted(rand.Uint64()), true
 	}
 	return r.credits.sums
 }
