@@ -38,4 +38,3 @@ An attacker can make it walk an account's orders again for each new grant, so th
 - Removals get half of a block's work. With all of it, a mass of orders that end together would shut out everybody's cancels. So a wall of over 73,000 lasts a block for each 73,000, in its own market.
 - A taker in the same few milliseconds as a revocation can meet the orders that it left.
 - With the operator gone, a forced order clears 511 and a forced `remove_ended` 256, as it would for so many live orders of one lot.
-- A book feed that is behind its verifier's head gives levels as they were stored.

@@ -1,21 +1,16 @@
 package verifier
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
-	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/node/orderevents"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 )
 
 // An order that has ended stays in the state until somebody removes it. The sequencer does so at once, but it may
 // be gone. So reads leave such orders out, and a feed that has caught up tells of them without waiting for their removal.
-
-// maxEndedLevels in one message keep it well under the 4 MiB that gRPC clients accept. Any others follow in the next.
-const maxEndedLevels = 50_000
 
 // endedOrders are the head's. They are found once for each block that somebody asks about.
 type endedOrders struct {
@@ -67,40 +62,6 @@ func (s *service) orderFeed(account uint64) func(history.View, uint64) (*api.Wat
 				})
 			}
 		}
-		return out, nil
-	}
-}
-
-// bookFeed returns the steps of one reader's feed of a market's book.
-func (s *service) bookFeed(market uint16) func(history.View, uint64) (*api.WatchBookResponse, error) {
-	type level struct {
-		side  api.OrderSide
-		price uint64
-	}
-	told := map[level]uint64{} // the live lots, where those are not all, until the level next changes
-	return func(v history.View, from uint64) (*api.WatchBookResponse, error) {
-		out, err := v.Book(from, market)
-		for _, change := range out.Changes {
-			delete(told, level{change.Side, change.Price})
-		}
-		ended := s.endedAt(history.Position{Height: out.Height, Transactions: out.Next})
-		if err != nil || ended == nil {
-			return out, err
-		}
-		var live []*api.LevelChange
-		for _, side := range []frame.Side{frame.Buy, frame.Sell} {
-			for price, left := range ended.Levels(market, side) {
-				at := level{orderevents.Side(side), price}
-				if lots, ok := told[at]; (!ok || lots != left.Lots) && len(live) < maxEndedLevels {
-					told[at] = left.Lots
-					live = append(live, &api.LevelChange{Side: at.side, Price: price, Lots: left.Lots})
-				}
-			}
-		}
-		out.Changes = append(slices.DeleteFunc(out.Changes, func(change *api.LevelChange) bool {
-			_, corrected := told[level{change.Side, change.Price}]
-			return corrected
-		}), live...)
 		return out, nil
 	}
 }

@@ -18,13 +18,15 @@ const (
 	heartbeat = time.Second
 )
 
+type sender[T any] interface{ Send(*T) error }
+
 // feed streams the messages that step makes, each from where the last one ended.
 // Step returns a message that lacks only its freshness, which finish adds.
 func feed[T any, M interface {
 	*T
 	GetNext() uint64
 	GetHeight() uint64
-}](ctx context.Context, s *service, stream *connect.ServerStream[T], from *uint64,
+}](ctx context.Context, s *service, stream sender[T], from *uint64,
 	step func(view history.View, from uint64) (M, error), finish func(M, *api.Freshness),
 ) error {
 	leave, err := s.feeds.Take(ctx)
@@ -110,6 +112,7 @@ func (s *service) WatchBook(ctx context.Context, r *api.WatchBookRequest, stream
 	if err := s.checkMarket(r.Market, nil); err != nil {
 		return err
 	}
-	return feed(ctx, s, stream, r.From, s.bookFeed(uint16(r.Market)),
+	book := &bookFeed{service: s, market: uint16(r.Market), stream: stream, held: map[level]uint64{}, told: map[level]uint64{}}
+	return feed(ctx, s, book, r.From, book.step,
 		func(m *api.WatchBookResponse, f *api.Freshness) { m.Freshness = f })
 }
