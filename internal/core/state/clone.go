@@ -2,6 +2,7 @@ package state
 
 import (
 	"maps"
+	"slices"
 	"sync/atomic"
 )
 
@@ -72,22 +73,23 @@ func (s *Store) CopyCells() *Store {
 
 // copyCells fills a new chunk: in one piece if every page has something, and otherwise with just those pages.
 func (c *chunk) copyCells(from *chunk, large bool) {
-	var used []int
-	cells := newSlab(large)
-	for p := range cells {
-		if from.read(uint16(p*pageCells), cells[p][:]); cells[p] != zeroPage {
-			used, c.stale[p], c.changed = append(used, p), allGroups, true
-		}
+	if !slices.ContainsFunc(from.pages[:], isBlank) {
+		c.slab = newSlab(large)
 	}
-	if len(used) == chunkPages {
-		c.slab = cells
-	}
-	for _, p := range used {
-		if c.pages[p] = &cells[p]; c.slab == nil {
-			c.pages[p] = duplicate(&cells[p])
+	for p, cells := range from.pages {
+		switch {
+		case c.slab != nil:
+			c.slab[p], c.pages[p] = *cells, &c.slab[p]
+		case isBlank(cells):
+			continue
+		default:
+			c.pages[p] = duplicate(cells)
 		}
+		c.stale[p], c.changed = allGroups, true
 	}
 }
+
+func isBlank(cells *page) bool { return cells == &zeroPage || *cells == zeroPage }
 
 // Copy is Clone for two stores that will both be written all over. It copies
 // every page now, on all cores, so that neither writer has to.
