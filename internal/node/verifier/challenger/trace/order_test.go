@@ -62,7 +62,10 @@ func (s *slowSource) NeedsSurvey(batch uint64) bool {
 }
 
 func (s *slowSource) pass(what string, batch uint64, cost time.Duration) {
-	time.Sleep(cost + crossTime*time.Duration(max(batch, s.at)-min(batch, s.at)))
+	s.mu.Lock()
+	distance := max(batch, s.at) - min(batch, s.at)
+	s.mu.Unlock()
+	time.Sleep(cost + crossTime*time.Duration(distance))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.held {
