@@ -21,3 +21,5 @@ A founding market has a range of addresses to itself, and every account has a pl
 
 Replay with 1,000 markets first ran at 0.73 of the rate with 12, in one run. The scout skipped prices near the best, which stay in the cache only while books are few. With that changed, the medians of three give 0.79, within wide noise.
 The largest part of the remaining difference in the profile is hashing the state.
+
+[A patch](listings/chaos.patch) has `chaos` list, halt and close lanes. The audit passed with it, but the tests of `chaos` ran past 400 s once on a busy machine, and why is not known.
