@@ -337,6 +337,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [VE33](VE33-history-left-no-room-for-an-image.md) | history left no room for an image of a grown state | fixed |
 | [READ-8](READ-8-a-book-feed-showed-ended-orders.md) | a book feed that was behind showed ended orders | fixed, within a stated limit |
 | [DK90](DK90-a-damaged-version-stopped-a-node.md) | a file damaged in its version and elsewhere stopped a node | fixed |
+| [EX90](EX90-a-search-left-a-rejection-unhandled.md) | a search left a rejection unhandled | fixed |
 | [VE34](VE34-reads-hung-on-a-lent-final-state.md) | reads waited without a limit for the final state | fixed |
 | [VE35](VE35-a-probe-took-the-duels-memory.md) | a probe took the memory that its duels needed | fixed, and not yet drilled |
 | [LI1](LI1-a-repeated-listing-said-its-name-was-taken.md) | a repeated listing said that its name was taken | fixed |

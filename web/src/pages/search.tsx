@@ -132,10 +132,10 @@ async function search(reader: Reader, query: string, call: CallOptions) {
   if (!hash && account !== undefined) {
     lookups.push(...byNumber(reader, "account", account, call));
   }
-  const markets = (await reader.refreshCatalog(call)).markets
+  const [{ matches, dropped }, catalog] = await Promise.all([gather(lookups), reader.refreshCatalog(call)]);
+  const markets = catalog.markets
     .filter(({ name }) => name.toUpperCase().includes(query.toUpperCase().replace("/", "-")))
     .map(({ name }) => ({ name, to: href("market", name), detail: "market" }));
-  const { matches, dropped } = await gather(lookups);
   return { matches: [...matches, ...markets], dropped };
 }
 
