@@ -37,7 +37,7 @@ type segment struct {
 	salt   uint32
 	ends   []int // the offset after each record
 	synced int   // bytes known to be on disk
-	filled int   // bytes of the file, with the zeros after its records
+	filled int   // bytes of the file, with the filler after its records
 }
 
 func (s *segment) next() uint64 { return s.first + uint64(len(s.ends)) }
@@ -59,15 +59,22 @@ func (s *segment) appendRecord(dst []byte, entry *raft.Log, synced int) []byte {
 	return dst
 }
 
-// fillBytes are written ahead at a time. A sync of a file that has not grown need not wait for the file system's journal.
-const fillBytes = 256 << 10
+const (
+	// fillBytes are written ahead at a time. A sync of a file that has not grown need not wait for the file system's journal.
+	fillBytes = 256 << 10
+	// Programs that copy a file read it in multiples of sectorBytes.
+	sectorBytes = 512
+)
 
-// fillAhead appends zeros to a write that makes the file longer. A file is full
-// before the next begins, so only the newest has any, and they read as a torn write.
+// filler is not zeros, so that a place which has yet to be written differs from one that the disk has lost.
+var filler = bytes.Repeat([]byte{0xA5}, fillBytes)
+
+// fillAhead appends filler to a write that makes the file longer. A file is full
+// before the next begins, so only the newest has any, and it reads as a torn write.
 func (s *segment) fillAhead(data []byte, at, full int) []byte {
 	end := at + len(data)
 	if end > s.filled && end+fillBytes <= full && len(data) < fillBytes/16 { // large ones would be written twice, for little gain
-		data = append(data, make([]byte, fillBytes)...)
+		data = append(data, filler...)
 	}
 	s.filled = max(s.filled, at+len(data))
 	return data
@@ -107,7 +114,7 @@ func (s *segment) scan(content []byte, newest bool) error {
 		at += size
 		s.ends = append(s.ends, at)
 	}
-	if at < len(content) && (!newest || s.writtenAfter(content, at)) {
+	if at < len(content) && (!newest || s.isDamage(content, at)) {
 		return fmt.Errorf("%w: entry %d, at byte %d, fails its checksum", disk.ErrDamaged, s.next(), at)
 	}
 	if len(s.ends) == 0 && !newest {
@@ -116,15 +123,25 @@ func (s *segment) scan(content []byte, newest bool) error {
 	return nil
 }
 
-// writtenAfter reports whether a record was written after the flaw had been
-// synced. Then the flaw is damage, and not a torn write.
-func (s *segment) writtenAfter(content []byte, flaw int) bool {
+// isDamage reports whether a record was written after the flaw had been synced, so that the flaw is no torn
+// write. It is no damage either if the file is a copy, which read that place before the log had reached it.
+func (s *segment) isDamage(content []byte, flaw int) bool {
 	var entry raft.Log
 	for at := flaw + 1; at+recordHead <= len(content); at++ {
 		if le.Uint64(content[at+8:])-s.next() > uint64((at-flaw)/recordHead) {
 			continue
 		}
 		if size, synced := s.decodeRecord(content[at:], &entry); size > 0 && synced > flaw {
+			return !unwritten(content[:at], flaw)
+		}
+	}
+	return false
+}
+
+// unwritten reports whether content has filler from an offset to the end of its sector, or in all of a later one.
+func unwritten(content []byte, from int) bool {
+	for end := from - from%sectorBytes + sectorBytes; end <= len(content); from, end = end, end+sectorBytes {
+		if bytes.HasPrefix(filler, content[from:end]) {
 			return true
 		}
 	}
