@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -27,10 +26,17 @@ type attempt struct {
 	err      error
 }
 
-func (a attempt) tookAll() bool {
-	return a.err == nil && !slices.ContainsFunc(a.response.Receipts, func(r *api.Receipt) bool {
-		return r.Status != api.Receipt_ACCEPTED && r.Status != api.Receipt_POSTED
-	})
+// settled counts the transactions that need not be sent again.
+func (a attempt) settled() (count int) {
+	if a.err != nil {
+		return 0
+	}
+	for _, r := range a.response.Receipts {
+		if r.Status == api.Receipt_ACCEPTED || r.Status == api.Receipt_POSTED || r.Status == api.Receipt_USED {
+			count++
+		}
+	}
+	return count
 }
 
 // refused reports whether an honest node did not take a transaction.
@@ -55,7 +61,7 @@ func (s *sender) start(ctx context.Context, node sequencer, request *api.SubmitR
 	return done
 }
 
-// hedged returns a node's answer to a request, unless it is late and the next node takes the whole request first.
+// hedged returns a node's answer to a request, unless it is late and the next node settles more of it.
 // Whatever the other node did not plainly refuse becomes doubtful.
 func (s *sender) hedged(ctx context.Context, node sequencer, request *api.SubmitRequest, batch []*flight, after time.Duration) attempt {
 	ring := &s.client.sequencers
@@ -69,20 +75,32 @@ func (s *sender) hedged(ctx context.Context, node sequencer, request *api.Submit
 	if next == node {
 		return <-own
 	}
-	spare := s.start(ctx, next, request)
-	answer, other := attempt{err: errUnsure}, attempt{err: errUnsure}
-	for awaited := 2; awaited > 0 && !answer.tookAll(); awaited-- {
-		select {
-		case answer = <-own:
-		case other = <-spare:
-			if other.tookAll() {
-				answer, other = other, answer
-				ring.turn.CompareAndSwap(turn, turn+1)
-			}
-		}
+	answer, other := await(own, s.start(ctx, next, request), len(batch))
+	if other.settled() > answer.settled() {
+		answer, other = other, answer
+		ring.turn.CompareAndSwap(turn, turn+1)
 	}
 	for i, f := range batch {
 		f.doubtful = f.doubtful || !other.refused(i)
 	}
 	return answer
+}
+
+// await returns what two nodes have made of count transactions, as soon as the first has settled any or the
+// spare all. After a lesser answer that could count, the other node has submitHedge to do better.
+func await(own, spare <-chan attempt, count int) (answer, other attempt) {
+	answer, other = attempt{err: errUnsure}, attempt{err: errUnsure}
+	var enough <-chan time.Time
+	for awaited := 2; awaited > 0 && answer.settled() == 0 && other.settled() < count; awaited-- {
+		select {
+		case answer = <-own:
+			enough = time.After(submitHedge)
+		case other = <-spare:
+			if other.settled() > 0 {
+				enough = time.After(submitHedge)
+			}
+		case <-enough:
+		}
+	}
+	return answer, other
 }

@@ -33,6 +33,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [SQ13](SQ13-a-hedged-request-delayed-its-answer.md) | a hedged request could delay its answer | fixed |
+| [SQ14](SQ14-a-copy-of-a-running-log-looked-damaged.md) | a copy of a running sequencer's log could look damaged | fixed |
 | [UP80](UP80-a-lost-key-stopped-configure.md) | a validator whose key was lost could not be given a successor | fixed |
 | [UP81](UP81-removing-a-node-broke-earlier-clients.md) | removing a node broke earlier clients | fixed |
 | [UP82](UP82-retired-keys-spoke-for-the-present.md) | retired keys misled readers that had the handovers | fixed, within a stated limit |

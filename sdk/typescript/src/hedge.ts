@@ -15,17 +15,22 @@ export interface Hedged<T> {
   other?: PromiseSettledResult<T> | { status: "open" };
 }
 
+const OPEN = { status: "open" } as const;
+
 async function settled<T>(call: Promise<T>): Promise<PromiseSettledResult<T>> {
   const [result] = await Promise.allSettled([call]);
   return result;
 }
 
-/** Returns a node's answer, unless it is late and the next node gives a good one first. */
+/**
+ * Returns a node's answer, unless it is late and the next node's is worth more. Worth runs from 0 to 1. It returns as
+ * soon as the first's has any, or the next's all. After a lesser answer that could count, the other has `HEDGE_MS`.
+ */
 export async function hedged<T>(
   signal: AbortSignal,
   afterMs: number,
   calls: { own: (signal: AbortSignal) => Promise<T>; spare: (signal: AbortSignal) => Spare<T> | undefined },
-  isGood: (answer: T) => boolean,
+  worthOf: (answer: T) => number,
 ): Promise<Hedged<T>> {
   const open = new AbortController();
   const abort = () => open.abort(signal.reason);
@@ -38,16 +43,25 @@ export async function hedged<T>(
       return { answer: await own };
     }
     const other = settled(spare.answer);
-    const good = (result: PromiseSettledResult<T>) => result.status === "fulfilled" && isGood(result.value);
-    const ownWins = await Promise.race([own.then(good), other.then(async (got) => !good(got) && good(await own))]);
-    if (ownWins) {
-      return { answer: await own, other: { status: "open" } };
+    const worth = (result: Hedged<T>["other"]) => (result?.status === "fulfilled" ? worthOf(result.value) : 0);
+    const briefly = (call: typeof own) => Promise.race([call, sleep(HEDGE_MS, open.signal).then(() => OPEN)]);
+    const ownFirst = await Promise.race([own.then(() => true), other.then(() => false)]);
+    if (ownFirst) {
+      const answer = await own;
+      const rival = worth(answer) > 0 ? OPEN : await briefly(other);
+      if (worth(rival) === 0) {
+        return { answer, other: rival };
+      }
+    } else if (worth(await other) === 0) {
+      return { answer: await own, other: await other };
     }
-    if (good(await other)) {
-      spare.stay();
-      return { answer: await other, other: { status: "open" } };
+    const answer = await other;
+    const rival = !ownFirst && worth(answer) === 1 ? OPEN : await briefly(own);
+    if (worth(rival) >= worth(answer)) {
+      return { answer: await own, other: answer };
     }
-    return { answer: await own, other: await other };
+    spare.stay();
+    return { answer, other: rival };
   } finally {
     signal.removeEventListener("abort", abort);
     open.abort();

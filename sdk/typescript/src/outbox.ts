@@ -28,8 +28,7 @@ const BYTES_PER_FIELD = 4;
  */
 const OVERDUE_BLOCKS = 4;
 const SOONEST_OVERDUE_MS = 1000;
-const TAKEN = [Receipt_Status.ACCEPTED, Receipt_Status.POSTED];
-const SPENT = [...TAKEN, Receipt_Status.USED];
+const SPENT = [Receipt_Status.ACCEPTED, Receipt_Status.POSTED, Receipt_Status.USED];
 const NEVER_PASSES = [Refusal_Code.MALFORMED, Refusal_Code.BAD_SIGNATURE, Refusal_Code.REVOKED_KEY];
 
 /** A transaction between `send` and posted. */
@@ -230,7 +229,10 @@ export class Outbox {
         own: (signal) => submit(node, signal),
         spare: (signal) => this.sequencers.ring.callNext(turn, (next) => submit(next, signal)),
       },
-      ({ receipts }) => receipts.length === batch.length && receipts.every(({ status }) => TAKEN.includes(status)),
+      ({ receipts }) =>
+        receipts.length === batch.length
+          ? receipts.filter(({ status }) => SPENT.includes(status)).length / batch.length
+          : 0,
     );
     this.#last = { ms: performance.now() - began, size };
     const untaken = new Set(batch.filter((_, i) => tookNothing(other, i)));
