@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// load starts all the clients.
-func (r *Run) load(rate float64) {
+// load starts all the clients, and sets trading fees with any flags for that command.
+func (r *Run) load(rate float64, feeFlags ...string) {
 	r.observe()
 	r.useCommands()
 	r.senders.Go(r.keepPaying)
@@ -17,7 +17,7 @@ func (r *Run) load(rate float64) {
 	trading.Options = true
 	r.send(trading, modest, forger)
 	if r.edition.Load() >= 2 {
-		r.setFees("LAX-USD", 0)
+		r.setFees("LAX-USD", 0, feeFlags...)
 	}
 }
 

@@ -24,13 +24,14 @@ func (r *Run) asAdmin(args ...string) []string {
 }
 
 // setFees draws rates, and names a new account each time, by which the judge knows them.
-func (r *Run) setFees(name string, market int) (account Num) {
+func (r *Run) setFees(name string, market int, flags ...string) (account Num) {
 	rng := r.random(fmt.Sprint("fees", r.feeSets))
 	l := &Listing{Kind: "set_fees", Number: market, Maker: 1 + Num(rng.IntN(10_000)), Taker: 1 + Num(rng.IntN(10_000)), Account: Num(firstFeeAccount + r.feeSets)}
 	r.feeSets++
 	r.rec.add(Event{Listing: l})
 	percent := func(rate Num) string { return fmt.Sprintf("%d.%04d%%", rate/10_000, rate%10_000) }
-	r.need(r.asAdmin("market", "fees", name, "--maker", percent(l.Maker), "--taker", percent(l.Taker), "--account", fmt.Sprint(l.Account))...)
+	args := r.asAdmin("market", "fees", name, "--maker", percent(l.Maker), "--taker", percent(l.Taker), "--account", fmt.Sprint(l.Account))
+	r.need(append(args, flags...)...)
 	return l.Account
 }
 
