@@ -97,8 +97,7 @@ func TestOnePrunedDiskRestoresTheLedger(t *testing.T) {
 	w.prunes(3)
 	w.StartAll()
 	w.pruneAllSoFar(&chunker{id: w.state.ID()}, 3)
-	w.agree(3)
-	w.StopAll()
+	w.stopAllWithNothingMissingAt(3)
 	for i := range 3 {
 		w.Wipe(i)
 	}

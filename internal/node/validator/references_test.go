@@ -97,7 +97,7 @@ func TestAChunkThatOneValidatorGotIsPostedAndOutlastsAllButOneDisk(t *testing.T)
 	w.agree(0, 1, 2, 3)
 	w.serves(block, 0, 1, 2, 3)
 
-	w.StopAll()
+	w.stopAllWithNothingMissingAt(0)
 	for _, i := range []int{1, 2, 3} {
 		w.Wipe(i)
 	}

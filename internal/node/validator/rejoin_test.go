@@ -41,6 +41,16 @@ func (w *world) copyDisk(i int) (restore func()) {
 	}
 }
 
+// stopAllWithNothingMissingAt stops a ledger that can spare one node, with every signed block on the holder's disk.
+// Otherwise the rest may have signed one more, and losing their disks rightly halts the ledger.
+func (w *world) stopAllWithNothingMissingAt(holder int) {
+	w.t.Helper()
+	w.Stop((holder + 1) % len(w.Nodes)) // each block now needs the holder's vote
+	w.advance(2)
+	w.agree(holder)
+	w.StopAll()
+}
+
 // keyWatch fails the test if a node signs a step twice, even if no peer sees it.
 type keyWatch struct {
 	mu    sync.Mutex
@@ -162,7 +172,7 @@ func TestAQuorumOfEmptyDisksDoesNotFoundTheChainAgain(t *testing.T) {
 	w := newWorld(t, 4)
 	w.StartAll()
 	w.advance(5)
-	w.StopAll()
+	w.stopAllWithNothingMissingAt(3)
 	for i := range 3 {
 		w.Wipe(i)
 		w.Restart(i)
@@ -229,8 +239,7 @@ func TestAQuorumOfOldDisksDoesNotSignAgainWhatAnAbsentValidatorHolds(t *testing.
 	}
 	w.land((&chunker{id: w.state.ID()}).next(1000))
 	w.advance(5)
-	w.agree(4)
-	w.StopAll()
+	w.stopAllWithNothingMissingAt(4)
 	for i, restore := range restores {
 		restore()
 		w.Restart(i)
@@ -376,7 +385,7 @@ func TestTheLedgerSurvivesOnOneDisk(t *testing.T) {
 	w.StartAll()
 	w.land((&chunker{id: w.state.ID()}).next(1000))
 	w.advance(5)
-	w.StopAll()
+	w.stopAllWithNothingMissingAt(3)
 	for i := range 3 {
 		w.Wipe(i)
 	}
