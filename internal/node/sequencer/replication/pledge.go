@@ -156,11 +156,7 @@ func (m *Member) entrust(ctx context.Context, partner, third string, present boo
 	var wanted pledge.Pledge
 	hear := func(holds pledge.Pledge) pledge.Pledge {
 		var freed bool
-		epoch, _ := m.Epochs.Epoch()
-		m.word.step(func(maker *pledge.Maker) {
-			worn := epoch.Count > maker.Pledge().Epoch // the next rotation would end it, so it is given back and made anew
-			wanted, freed = maker.Hear(partner, holds, present || worn)
-		})
+		m.word.step(func(maker *pledge.Maker) { wanted, freed = maker.Hear(partner, holds, present) })
 		if freed && present {
 			m.Log.Info("a peer is back", "peer", third)
 		}

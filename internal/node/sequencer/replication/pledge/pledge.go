@@ -51,8 +51,11 @@ func (m Maker) Allows(peer string) bool { return !m.pledge.Made() || m.pledge.To
 // Bind shuts out all but partner, unless the node is already bound. The caller
 // must then read where the node stands. A node that doubts its log may not bind,
 // since it may have done more than it recalls.
+//
+// In a later epoch it may bind to the same partner again, which keeps the old pledge until it has the new.
 func (m *Maker) Bind(partner string, epoch uint64, doubts bool) (bound bool) {
-	if m.pledge.Made() || doubts {
+	renews := m.pledge.To == partner && epoch > m.pledge.Epoch
+	if m.pledge.Made() && !renews || doubts {
 		return false
 	}
 	*m = Maker{pledge: Pledge{To: partner, Epoch: epoch}}

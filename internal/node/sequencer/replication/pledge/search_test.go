@@ -247,3 +247,16 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		t.Logf("if %s: %s", f, story)
 	}
 }
+
+func TestAPledgeIsRenewedWithoutBeingGivenBack(t *testing.T) {
+	var m Maker
+	old := Pledge{To: "P", Term: 3}
+	m.TakeUp(old)
+	require.False(t, m.Bind("P", 0, false))
+	require.False(t, m.Bind("Q", 1, false))
+	require.False(t, m.Bind("P", 1, true))
+	require.True(t, m.Bind("P", 1, false))
+	m.Stand(Standing{Term: 4})
+	wanted, _ := m.Hear("P", old, false)
+	require.Equal(t, Pledge{To: "P", Epoch: 1, Term: 4}, wanted)
+}
