@@ -41,7 +41,11 @@ func (s *service) GetChain(context.Context, *api.GetChainRequest) (*api.GetChain
 	out.Assets, out.Markets = catalog.Assets(h.catalog, 0, frame.MaxAssets), catalog.Markets(h.catalog, 0, frame.MaxMarkets)
 	view := s.ledger.get()
 	out.LedgerFee, out.InboxItemFee, out.DepositToKeyFee = view.fees.Ledger, view.fees.InboxItem, view.openingFee
-	out.SigningId = s.up.Eras.List().Newest().SigningID.String()
+	signingID, current := s.lookout.SigningID()
+	if !current {
+		return nil, refuse(connect.CodeUnavailable, "the ledger was restored, and this node has yet to reach that block; retry, or ask another verifier")
+	}
+	out.SigningId = signingID.String()
 	params := view.params
 	out.ImageHash = view.image.String()
 	out.GameEdition, out.WindowBlocks, out.ClockBlocks = disputelog.Edition(params), params.Window, params.Clock

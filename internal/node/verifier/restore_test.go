@@ -1,8 +1,11 @@
 package verifier
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -76,5 +79,38 @@ func TestAVerifierThatMeetsAnotherHistoryAnswersNothingUntilAnAct(t *testing.T) 
 	w.restore()
 	s := p.until("it has rebuilt", func(s *status) bool { return s.NotReady == "" && hasAlert(s, follow.KeptAside) })
 	require.Less(t, s.Position.Transactions, lost.Transactions)
+	require.Equal(t, w.signingID.String(), must(p.GetChain(t.Context(), new(api.GetChainRequest))).SigningId)
+}
+
+// Its catalog and fees may be those of blocks that the restore dropped.
+func TestAVerifierShortOfARestoreDoesNotDescribeTheChain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{})
+	p := w.watcher().start()
+	p.reach(w.trade(1))
+	p.stop()
+	w.trade(1)
+	w.restore()
+	var withheld atomic.Bool
+	withheld.Store(true)
+	w.ledger.Stop(0)
+	w.ledger.Nodes[0].Hooks.Serve = func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			if withheld.Load() && strings.HasPrefix(r.URL.Path, "/v1/blocks") {
+				http.Error(out, "not now", http.StatusServiceUnavailable)
+				return
+			}
+			next.ServeHTTP(out, r)
+		})
+	}
+	w.ledger.StartAll()
+
+	p.launch().until("it says that it is short of a restore", func(*status) bool {
+		chain, err := p.GetChain(t.Context(), new(api.GetChainRequest))
+		require.NotEqual(t, w.signingID.String(), chain.GetSigningId())
+		return err != nil && strings.Contains(err.Error(), "the ledger was restored")
+	})
+	withheld.Store(false)
+	p.reach(w.trade(1))
 	require.Equal(t, w.signingID.String(), must(p.GetChain(t.Context(), new(api.GetChainRequest))).SigningId)
 }
