@@ -60,3 +60,18 @@ func TestAStolenTradingKeyCannotEmptyItsAccount(t *testing.T) {
 		})
 	}
 }
+
+func TestTheWorstStateAllowsForEveryRegionThatGrowsWithAccounts(t *testing.T) {
+	cells := func(accounts int) (reachable, worst uint64) {
+		x := openWith(t, testSetup, slices.Repeat([][]exchange.Holding{{{Amount: funds}}}, accounts)...)
+		x.lanes(1)
+		for _, extent := range x.Extents() {
+			reachable += uint64(extent.End - extent.First)
+		}
+		g := genesis.Genesis{ReferenceRoom: 1, Opening: genesis.Opening{Accounts: uint64(accounts)}} // with no assets, so that balances hide nothing
+		return reachable, g.WorstCells(exchange.Room{})
+	}
+	reachableOfFew, worstOfFew := cells(100)
+	reachable, worst := cells(500)
+	require.Equal(t, reachable-reachableOfFew, worst-worstOfFew)
+}

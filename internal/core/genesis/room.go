@@ -33,11 +33,8 @@ func (g *Genesis) WorstCells(room exchange.Room) uint64 {
 	)
 	keys := exchange.MostKeys(g.Opening.Accounts, room)
 	accounts := g.Opening.Accounts + uint64(room.NewKeys)
-	// In quarters of a cell: the account, its annex, its opening key's index, its presence and its balances.
-	quarters := 13 + 4*uint64((len(g.Assets)+3)/4)
-	if len(g.Markets) > 32 {
-		quarters += 2
-	}
+	// In quarters of a cell: the account, its opening key and that key's index take 4 each, its presence 2, and its annex and sweep 1 each.
+	quarters := 16 + 4*uint64((len(g.Assets)+3)/4)
 	return accounts*quarters/4 + keys - g.Opening.Accounts + orderCells*uint64(room.Orders) + marketCells*uint64(len(g.Markets)) +
 		uint64(room.Outbox) + ringCells*uint64(g.Setup().ReferenceRoom) + exchange.ListedCells(room)
 }
