@@ -293,6 +293,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [SQ8](SQ8-feed-without-the-ledger.md) | a node that was cut off from the ledger never withdrew a provisional outcome | fixed |
 | [SQ9](SQ9-deposed-during-takeover.md) | a leader that was deposed during its takeover stayed leaderless | fixed |
 | [SQ10](SQ10-first-to-die-cannot-return.md) | a sequencer could not rejoin once a second had died | fixed |
+| [NODE-1](NODE-1-a-renewal-left-no-pledge.md) | renewing a pledge left 400 ms without one | fixed |
 | [SQ11](SQ11-torn-write-taken-for-damage.md) | a user's bytes made a torn write look like damage | fixed |
 | [SQ12](SQ12-questions-fill-the-room.md) | one client with no key filled the room for `NextSequence` | fixed |
 | [TR1](TR1-a-close-cancelled-orders-silently.md) | closing a market cancelled orders with no event | fixed |
@@ -340,6 +341,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [READ-8](READ-8-a-book-feed-showed-ended-orders.md) | a book feed that was behind showed ended orders | fixed, within a stated limit |
 | [DK90](DK90-a-damaged-version-stopped-a-node.md) | a file damaged in its version and elsewhere stopped a node | fixed |
 | [EX90](EX90-a-search-left-a-rejection-unhandled.md) | a search left a rejection unhandled | fixed |
+| [VE40](VE40-a-new-signing-id-with-a-lost-catalog.md) | `GetChain` paired a new signing id with data from before the restore | fixed |
+| [VE41](VE41-the-worst-state-was-undercounted.md) | the worst state left out two regions | fixed |
 | [VE34](VE34-reads-hung-on-a-lent-final-state.md) | reads waited without a limit for the final state | fixed |
 | [VE35](VE35-a-probe-took-the-duels-memory.md) | a probe took the memory that its duels needed | fixed, and not yet drilled |
 | [LI1](LI1-a-repeated-listing-said-its-name-was-taken.md) | a repeated listing said that its name was taken | fixed |
@@ -350,6 +353,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [Flake (e)](flake-e-a-port-that-fetch-refuses.md) | a node could get a port that `fetch` refuses | fixed |
 | [Flake f](flake-f-gateways-on-a-stalled-machine.md) | the test of gateways assumed that none is ever slow | fixed |
 | [Flake g](flake-g-a-slow-block-shrank-the-next.md) | one slow block changed the test of the byte cap | fixed |
+| [Flake h](flake-h-the-last-disk-lacked-the-last-block.md) | tests wiped every disk that held the last block | fixed |
 
 ## Reported, and not in this code
 
