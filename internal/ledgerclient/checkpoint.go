@@ -19,6 +19,9 @@ import (
 // checkpointSlack is the size up to which a checkpoint is fetched on nobody's word. It is a state with 340,000 balances.
 const checkpointSlack = 16 << 20
 
+// CheckpointBlocks is the most blocks that a ledger node lets pass between two checkpoints.
+const CheckpointBlocks = 100
+
 // Checkpoint is a ledger node's saved state.
 type Checkpoint struct {
 	State *ledger.State
@@ -55,10 +58,17 @@ func DecodeCheckpoint(g *genesis.Genesis, machines ledger.Machines, encoded []by
 // checked with [Client.CheckState]. It lets a reader that needs no old frames
 // start near the tip.
 func (c *Client) Checkpoint(ctx context.Context, machines ledger.Machines, height uint64) (Checkpoint, error) {
-	return c.checkpoint(ctx, machines, height, checkpointSlack)
+	return c.checkpoint(ctx, machines, height, height, checkpointSlack)
 }
 
-func (c *Client) checkpoint(ctx context.Context, machines ledger.Machines, height uint64, slack int) (Checkpoint, error) {
+// StateAfter returns some node's saved state from a later block than height, checked with [Client.CheckState].
+func (c *Client) StateAfter(ctx context.Context, height uint64) (*ledger.State, error) {
+	checkpoint, err := c.checkpoint(ctx, ledger.BuiltIn(), height, 0, checkpointSlack)
+	return checkpoint.State, err
+}
+
+// checkpoint returns one from a later block than height, which needs no block up to gone.
+func (c *Client) checkpoint(ctx context.Context, machines ledger.Machines, height, gone uint64, slack int) (Checkpoint, error) {
 	vouched := sync.OnceValue(func() int { return vouchedSize(c.checkpointOffers(ctx, height), c.faulty()) + slack })
 	return first(ctx, c, every(fileHedge), func(ctx context.Context, n *node) (Checkpoint, error) {
 		encoded, err := c.downloadCheckpoint(ctx, n, slack, vouched)
@@ -72,8 +82,8 @@ func (c *Client) checkpoint(ctx context.Context, machines ledger.Machines, heigh
 		if checkpoint.State.Height() <= height {
 			return Checkpoint{}, fmt.Errorf("its checkpoint is at block %d, not after block %d", checkpoint.State.Height(), height)
 		}
-		if checkpoint.Oldest() <= height {
-			return Checkpoint{}, fmt.Errorf("its checkpoint needs the blocks from %d, and none up to %d is to be had", checkpoint.Oldest(), height)
+		if checkpoint.Oldest() <= gone {
+			return Checkpoint{}, fmt.Errorf("its checkpoint needs the blocks from %d, and none up to %d is to be had", checkpoint.Oldest(), gone)
 		}
 		return checkpoint, c.CheckState(ctx, checkpoint.State)
 	})

@@ -18,7 +18,7 @@ func (c *Client) SetChunkTimeout(timeout time.Duration) { c.chunkTimeout = timeo
 var ReadAll = readAll
 
 func (c *Client) CheckpointWithSlack(ctx context.Context, slack int) (Checkpoint, error) {
-	return c.checkpoint(ctx, ledger.BuiltIn(), 0, slack)
+	return c.checkpoint(ctx, ledger.BuiltIn(), 0, 0, slack)
 }
 
 func (c *Client) AskFirst(node int) {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
@@ -31,6 +33,8 @@ type Solo struct {
 	Address string
 	// Pooled is notified when the pool has taken a transaction.
 	Pooled clock.Signal
+	// Withheld is the last of the blocks that are not served.
+	Withheld atomic.Uint64
 
 	keys []ed25519.PrivateKey
 	file *os.File // of the blocks
@@ -53,6 +57,7 @@ func NewSolo(t testing.TB, g *genesis.Genesis, keys []ed25519.PrivateKey, openin
 	mux.Handle(apiconnect.NewLedgerServiceHandler(s))
 	mux.HandleFunc("GET /v1/blocks/{height}", s.serveBlock)
 	mux.HandleFunc("GET /v1/opening", func(w http.ResponseWriter, r *http.Request) { serveBytes(w, r, opening) })
+	mux.HandleFunc("GET /v1/checkpoint", s.serveCheckpoint)
 	s.Address = listen(t, g, mux)
 	return s
 }
@@ -107,7 +112,19 @@ func (s *Solo) record(ctx context.Context, height uint64) []byte {
 }
 
 func (s *Solo) serveBlock(w http.ResponseWriter, r *http.Request) {
-	serveBytes(w, r, s.record(r.Context(), must(strconv.ParseUint(r.PathValue("height"), 10, 64))))
+	height := must(strconv.ParseUint(r.PathValue("height"), 10, 64))
+	if height <= s.Withheld.Load() {
+		http.Error(w, "the block is withheld", http.StatusServiceUnavailable)
+		return
+	}
+	serveBytes(w, r, s.record(r.Context(), height))
+}
+
+// serveCheckpoint sends the present state, which only the next block proves.
+func (s *Solo) serveCheckpoint(w http.ResponseWriter, r *http.Request) {
+	var encoded []byte
+	s.Read(func(state *ledger.State) { encoded = ledgerclient.Checkpoint{State: state}.Encode() })
+	serveBytes(w, r, encoded)
 }
 
 // GetHeader implements the API.

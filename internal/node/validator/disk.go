@@ -20,7 +20,7 @@ import (
 
 // A start replays at most this much after the last checkpoint.
 const (
-	checkpointBlocks = 100
+	checkpointBlocks = ledgerclient.CheckpointBlocks
 	checkpointBytes  = 128 << 20
 	// namedDiscount is how much faster the bytes that a block names replay than those that it carries.
 	namedDiscount = 4

@@ -3,7 +3,7 @@ package verifier
 import (
 	"cmp"
 	"context"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/tidewell/quayside/api"
@@ -15,15 +15,17 @@ import (
 	"github.com/tidewell/quayside/internal/node/verifier/challenger/trace"
 )
 
-// defender joins a challenger to the node's replay. It belongs to the first stage.
+// defender joins a challenger to the node's replay. It belongs to the first stage, but scouts play too.
 type defender struct {
 	*challenger.Challenger
 	node   *node
 	trace  *trace.Trace
 	traced uint64 // the last batch whose signing id trace has
 	memory memoryCheck
-	scout  *scout // nil unless one is out
-	played atomic.Pointer[played]
+	scouts sync.WaitGroup
+
+	playing sync.Mutex
+	played  played
 }
 
 // played is the last block that the challenger has acted on.
@@ -32,15 +34,23 @@ type played struct {
 	status challenger.Status
 }
 
-func newDefender(n *node) *defender {
+func newDefender(n *node, base *ledger.State) *defender {
 	d := &defender{node: n, trace: trace.New(n.engine, n.id), memory: memoryCheck{spare: n.spareMemory}}
 	d.Challenger = challenger.New(challenger.Config{
 		Key: n.key, Limit: n.cfg.Stake, MayBack: n.cfg.MayBack,
 		Genesis: n.genesis, Ledger: n.up, Log: n.log, Metrics: n.metrics.moves,
 		Answer: d.answer, OnPressure: func(p pressure) { n.pressure.set(&p) },
 	})
-	d.played.Store(new(played))
+	d.played = played{base.Height(), d.Status(base)}
+	d.traceSealed(base)
 	return d
+}
+
+func (d *defender) traceSealed(base *ledger.State) {
+	for d.traced = max(d.traced, base.Final().Batch); d.traced < base.Sealed(); d.traced++ {
+		batch, _ := base.LastOf(d.traced + 1)
+		d.trace.Sealed(d.traced+1, batch.Chain)
+	}
 }
 
 func (d *defender) answer(ctx context.Context, work challenger.Work, due time.Time) (*game.Move, error) {
@@ -64,17 +74,10 @@ func (d *defender) act(ctx context.Context, base *ledger.State, effects *ledger.
 	if final := base.Final().Batch; final != d.node.ledger.get().final.Batch {
 		d.trace.Forget(final)
 	}
-	for d.traced = max(d.traced, base.Final().Batch); d.traced < base.Sealed(); d.traced++ {
-		batch, _ := base.LastOf(d.traced + 1)
-		d.trace.Sealed(d.traced+1, batch.Chain)
-	}
-	if d.scout != nil && base.Height()+staleBlocks >= d.node.up.Tip().Height && d.node.hasRoomToFollow(0) {
-		d.recallScout()
-	}
-	if d.scout == nil {
-		d.play(ctx, base, effects)
-	}
-	status := d.played.Load().status
+	d.traceSealed(base)
+	d.LogStakes(effects)
+	d.play(ctx, base, effects)
+	status := d.lastPlayed().status
 	status.Shortage = d.memory.review(d.node, status.Duels)
 	if g := d.node.genesis; !g.Devnet && d.node.cfg.MayBack == nil { // a devnet's short blocks would outrun any machine
 		status.Slowness = challenger.MachineSpeed().Shortfall(base.Limits(), g.BlockTime())
@@ -82,16 +85,30 @@ func (d *defender) act(ctx context.Context, base *ledger.State, effects *ledger.
 	return status
 }
 
-// play acts on a block, unless that has been done. The first stage calls it, or else its scout.
+// play acts on a block, unless that or a later one has been played.
 func (d *defender) play(ctx context.Context, base *ledger.State, effects *ledger.Effects) {
-	if base.Height() > d.played.Load().height {
-		d.played.Store(&played{base.Height(), d.Observe(ctx, base, effects, d.node.head.get().truth.Root)})
+	d.playing.Lock()
+	defer d.playing.Unlock()
+	if base.Height() > d.played.height {
+		d.played = played{base.Height(), d.Observe(ctx, base, effects, d.node.head.get().truth.Root)}
 	}
+}
+
+func (d *defender) lastPlayed() played {
+	d.playing.Lock()
+	defer d.playing.Unlock()
+	return d.played
+}
+
+func (d *defender) playFromFirstStage() {
+	d.playing.Lock()
+	defer d.playing.Unlock()
+	d.played.height = d.node.ledger.get().Height
 }
 
 // Wait returns once all that act started has ended.
 func (d *defender) Wait() {
-	d.recallScout()
+	d.scouts.Wait()
 	d.Challenger.Wait()
 	d.memory.tasks.Wait()
 }

@@ -110,7 +110,13 @@ type follower struct {
 }
 
 func (n *node) follow(ctx context.Context, opened func()) error {
-	f := &follower{node: n, opened: opened}
+	f := &follower{node: n}
+	f.opened = func() {
+		opened()
+		if d := f.defender; d != nil {
+			d.scouts.Go(func() { d.keepScouting(ctx) })
+		}
+	}
 	err := follow.Run(ctx, follow.Config{
 		Genesis: n.genesis, Data: n.lookout, Machine: f,
 		Sources: append(n.lookout.Keepsakes(n.genesis), follow.Verifiers(n.genesis, n.up, n.cfg.Snapshot)...),
@@ -155,13 +161,7 @@ func (f *follower) Execute(ctx context.Context, followed *follow.Block) (err err
 		// However large the ledger's state, a checkpoint must leave room to go on following the game.
 		b.replayBytes += min(int64(len(b.checkpoint.Chain)+len(b.checkpoint.Chronicle)), replayQueueBytes/4)
 	}
-	queued := f.queueFrames(b)
-	if f.defender != nil && b.params.IsLong() && (!queued || !f.hasRoomToFollow(b.replayBytes)) {
-		if err := f.defender.scoutFrom(ctx, base); err != nil {
-			return err
-		}
-	}
-	if !queued {
+	if !f.queueFrames(b) {
 		if err := f.frameRoom.Acquire(ctx, b.frameBytes); err != nil {
 			return err
 		}

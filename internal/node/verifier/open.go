@@ -134,7 +134,7 @@ func (f *follower) open(engine *replay.Engine) (*ledger.State, error) {
 	f.recorded.set(&recorded)
 	view := &ledgerView{facts: factsOf(base), outlines: f.chronicle.Outlines(), floor: f.chronicle.Floor, vouchers: vouch(nil, base)}
 	if f.key != nil {
-		f.defender = newDefender(f.node)
+		f.defender = newDefender(f.node, base)
 		view.resumed = new(f.defender.Status(base))
 	}
 	f.ledger.set(view)

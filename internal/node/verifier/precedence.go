@@ -46,12 +46,12 @@ func (n *node) replayMayWait(height uint64) bool {
 	if p := n.pressed(); !p.Late || p.AwaitsReplay || height+n.ledger.get().params.PaceWindow()/2 <= n.up.Tip().Height {
 		return false
 	}
-	return n.hasRoomToFollow(0)
+	return n.hasRoomToFollow()
 }
 
-// hasRoomToFollow is false if the first stage will soon have to wait for replay, once it has queued so many bytes more.
-func (n *node) hasRoomToFollow(bytes int64) bool {
-	bytes += replayQueueBytes / followRoom
+// hasRoomToFollow is false if the first stage will soon have to wait for replay.
+func (n *node) hasRoomToFollow() bool {
+	const bytes = replayQueueBytes / followRoom
 	if len(n.toReplay) > maxQueuedBlocks-maxQueuedBlocks/followRoom || !n.replayRoom.TryAcquire(bytes) {
 		return false
 	}

@@ -2,57 +2,86 @@ package verifier
 
 import (
 	"context"
-	"sync"
+	"errors"
 
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
-// After an outage of days, replay needs hours, and the first stage can run only a queue ahead of it. The duels that
-// are spending the node's allowance are at the tip, and mostly over periods that it replayed long ago. So a
-// scout goes ahead with a copy of the ledger's state, and plays from there until the first stage has caught up.
-type scout struct {
-	stop    context.CancelFunc
-	running sync.WaitGroup
+// After an outage of days, fetching the missed blocks takes hours, and replaying them more. But the duels that are
+// spending the node's allowance are at the tip, and over periods that it replayed before it left. They need only the
+// ledger's present state. So a scout leaps to a validator's checkpoint, and plays from there until the first stage has caught up.
+
+const (
+	// leapBlocks is how far behind the tip the game may be played. Half of it is more than a checkpoint's age.
+	leapBlocks = 2*ledgerclient.CheckpointBlocks + 10
+	// scoutPauseBlocks pass after a leap that failed.
+	scoutPauseBlocks = 15
+)
+
+var (
+	errOvertaken    = errors.New("the first stage has caught up")
+	errOtherHistory = errors.New("the ledger has been restored since this node's last block")
+)
+
+// keepScouting sends out a new scout whenever the last block that was played is far behind, until ctx ends.
+func (d *defender) keepScouting(ctx context.Context) {
+	n, recall := d.node, func() {}
+	defer func() { recall() }()
+	for n.up.AwaitTip(ctx, d.lastPlayed().height+leapBlocks) == nil {
+		played, tip := d.lastPlayed().height, n.up.Tip().Height
+		if played+leapBlocks > tip {
+			continue
+		}
+		// A short window's duels are over by now.
+		if _, current := n.lookout.SigningID(); current && n.ledger.get().params.IsLong() {
+			ahead, err := d.leap(ctx, played, tip)
+			if err == nil {
+				n.log.Info("the node is far behind, so it plays the game ahead of its replay", "from_block", ahead.Height(), "skipped", ahead.Height()-played)
+				recall()
+				recall = d.sendScout(ctx, ahead)
+				continue
+			}
+			if ctx.Err() == nil {
+				n.log.Warn("the game cannot be played ahead of replay for now", "error", err)
+			}
+		}
+		clock.Sleep(ctx, scoutPauseBlocks*n.genesis.BlockTime())
+	}
 }
 
-// scoutFrom sends a scout on from base, unless one is out.
-func (d *defender) scoutFrom(ctx context.Context, base *ledger.State) error {
-	if d.scout != nil {
-		return nil
-	}
-	n := d.node
-	ahead, err := ledger.Unmarshal(n.genesis, base.Marshal())
+// leap returns a state that is at least halfway to the tip, so that a faulty validator cannot make a scout crawl.
+func (d *defender) leap(ctx context.Context, played, tip uint64) (*ledger.State, error) {
+	ahead, err := d.node.up.StateAfter(ctx, (played+tip)/2)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	n.log.Info("replay is far behind, so the game is followed ahead of it", "from_block", base.Height())
-	d.scout = new(scout)
-	var scouting context.Context
-	scouting, d.scout.stop = context.WithCancel(ctx)
-	d.scout.running.Go(func() {
-		for {
-			err := n.up.FollowState(scouting, ahead, func(_ ledgerclient.Block, effects *ledger.Effects) error {
-				d.play(ctx, ahead, effects)
-				return nil
-			})
-			if !clock.Sleep(scouting, scoutPauseBlocks*n.genesis.BlockTime()) {
-				return
+	// No block links that state to the node's own. In another history its roots would be false, and lose the bond.
+	if _, current := d.node.lookout.SigningID(); !current {
+		return nil, errOtherHistory
+	}
+	return ahead, nil
+}
+
+// sendScout plays on ahead, and then on each later block in a task.
+func (d *defender) sendScout(ctx context.Context, ahead *ledger.State) (recall func()) {
+	n := d.node
+	d.play(ctx, ahead, new(ledger.Effects))
+	scouting, recall := context.WithCancel(ctx)
+	d.scouts.Go(func() {
+		err := n.up.FollowState(scouting, ahead, func(_ ledgerclient.Block, effects *ledger.Effects) error {
+			d.play(ctx, ahead, effects)
+			if n.ledger.get().Height+staleBlocks >= ahead.Height() && n.hasRoomToFollow() {
+				return errOvertaken
 			}
-			n.log.Warn("the game cannot be followed ahead of replay for now", "block", ahead.Height()+1, "error", err)
+			return nil
+		})
+		if scouting.Err() == nil && !errors.Is(err, errOvertaken) {
+			n.log.Warn("the game cannot be played ahead of replay for now", "block", ahead.Height()+1, "error", err)
+			clock.Sleep(scouting, scoutPauseBlocks*n.genesis.BlockTime())
+			d.playFromFirstStage() // a restore may have lost the scout's blocks
 		}
 	})
-	return nil
-}
-
-// scoutPauseBlocks pass before a scout that failed tries again. Anything lasting stops the first stage when that gets there.
-const scoutPauseBlocks = 15
-
-func (d *defender) recallScout() {
-	if d.scout != nil {
-		d.scout.stop()
-		d.scout.running.Wait()
-		d.scout = nil
-	}
+	return recall
 }

@@ -202,11 +202,32 @@ func moveBeforeReplay(t *testing.T, frameRoom int64) {
 	replay.shut(t)
 	w.stalled = true
 	p.launch()
-	w.hurryWhile(func(context.Context) (duels bool) {
-		w.solo.Read(func(s *ledger.State) { duels = s.Game().Counts().Duels > 0 })
-		return duels
-	})
+	w.hurryWhile(w.duelsRun)
 	replay.open()
+	w.stalled = false
+	w.catchUp(p)
+	w.awaitBeaten(p, thief)
+}
+
+func (w *week) duelsRun(context.Context) (duels bool) {
+	w.solo.Read(func(s *ledger.State) { duels = s.Game().Counts().Duels > 0 })
+	return duels
+}
+
+func TestMovesDoNotWaitForTheBlocksOfAnOutage(t *testing.T) {
+	t.Parallel()
+	w := newWeek(t, shortDay)
+	p := w.challenger("honest").start()
+	thief := w.attack("thief", liar.InventedWithdrawal, 1, 1)
+	w.awaitRoots(p, thief)
+	w.stop(p)
+	w.runTo(3.2)
+	require.True(t, w.duelsRun(t.Context()))
+	w.solo.Withheld.Store(w.height - w.day/10) // the thief has those
+	w.stalled = true
+	p.launch()
+	w.hurryWhile(w.duelsRun)
+	w.solo.Withheld.Store(0)
 	w.stalled = false
 	w.catchUp(p)
 	w.awaitBeaten(p, thief)

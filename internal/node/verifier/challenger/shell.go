@@ -97,7 +97,6 @@ func (c *Challenger) Observe(ctx context.Context, state *ledger.State, effects *
 	}
 	c.flush(ctx)
 	c.cfg.Metrics.count(actions.Landed)
-	c.logStakes(effects)
 	status := c.scheduler.Status(state)
 	if status.Delay != "" {
 		c.delay, c.delayedAt = status.Delay, now
@@ -157,7 +156,8 @@ func (c *Challenger) submit(ctx context.Context, txs [][]byte) {
 	c.scheduler.Sent(blocks)
 }
 
-func (c *Challenger) logStakes(effects *ledger.Effects) {
+// LogStakes logs what a block did to the stakes. It is for every block, also those that are too old to act on.
+func (c *Challenger) LogStakes(effects *ledger.Effects) {
 	for _, event := range effects.Game {
 		switch e := event.(type) {
 		case game.Locked:
