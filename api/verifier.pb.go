@@ -8717,8 +8717,10 @@ func (x *WatchTradesResponse) GetTrades() []*Trade {
 type WatchOrdersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first transaction number. By default, the node's position.
-	From          *uint64 `protobuf:"varint,1,opt,name=from,proto3,oneof" json:"from,omitempty"`
-	Account       uint64  `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	From    *uint64 `protobuf:"varint,1,opt,name=from,proto3,oneof" json:"from,omitempty"`
+	Account uint64  `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	// The block that your copy is of. The feed tells of no earlier one.
+	Height        uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8767,14 +8769,24 @@ func (x *WatchOrdersRequest) GetAccount() uint64 {
 	return 0
 }
 
+func (x *WatchOrdersRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 type WatchOrdersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The feed has now covered every transaction below this number. Resume from it.
 	Next uint64 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
 	// The feed has covered this block and all before it.
-	Height        uint64        `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	Freshness     *Freshness    `protobuf:"bytes,3,opt,name=freshness,proto3" json:"freshness,omitempty"`
-	Events        []*OrderEvent `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
+	Height    uint64        `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Freshness *Freshness    `protobuf:"bytes,3,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	Events    []*OrderEvent `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
+	// The feed has yet to say which orders have `ended`. Apply the events, but
+	// take your copy for the open orders only after a message without this.
+	CatchingUp    bool `protobuf:"varint,5,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8837,10 +8849,22 @@ func (x *WatchOrdersResponse) GetEvents() []*OrderEvent {
 	return nil
 }
 
+func (x *WatchOrdersResponse) GetCatchingUp() bool {
+	if x != nil {
+		return x.CatchingUp
+	}
+	return false
+}
+
 type WatchBookRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          *uint64                `protobuf:"varint,1,opt,name=from,proto3,oneof" json:"from,omitempty"`
-	Market        uint32                 `protobuf:"varint,2,opt,name=market,proto3" json:"market,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	From   *uint64                `protobuf:"varint,1,opt,name=from,proto3,oneof" json:"from,omitempty"`
+	Market uint32                 `protobuf:"varint,2,opt,name=market,proto3" json:"market,omitempty"`
+	// The block that your copy is of. Orders end with no transaction, so `from` alone
+	// does not name a book. The feed tells of no earlier block.
+	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	// You handle `reset`. Otherwise the feed ends with `failed_precondition` in its place.
+	AllowReset    bool `protobuf:"varint,4,opt,name=allow_reset,json=allowReset,proto3" json:"allow_reset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8889,13 +8913,29 @@ func (x *WatchBookRequest) GetMarket() uint32 {
 	return 0
 }
 
+func (x *WatchBookRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *WatchBookRequest) GetAllowReset() bool {
+	if x != nil {
+		return x.AllowReset
+	}
+	return false
+}
+
 type WatchBookResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Next      uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
 	Height    uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	Freshness *Freshness             `protobuf:"bytes,3,opt,name=freshness,proto3" json:"freshness,omitempty"`
-	// The levels that changed since the last message, once each. They give the book at `next`.
-	Changes       []*LevelChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The levels that changed since the last message, once each. They give the book at `next` and `height`.
+	Changes []*LevelChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Over 200,000 levels have changed. Empty your copy: `changes` has the whole book.
+	Reset_        bool `protobuf:"varint,5,opt,name=reset,proto3" json:"reset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8956,6 +8996,13 @@ func (x *WatchBookResponse) GetChanges() []*LevelChange {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *WatchBookResponse) GetReset_() bool {
+	if x != nil {
+		return x.Reset_
+	}
+	return false
 }
 
 type LevelChange struct {
@@ -9876,25 +9923,32 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x124\n" +
 	"\tfreshness\x18\x03 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12*\n" +
-	"\x06trades\x18\x04 \x03(\v2\x12.quayside.v1.TradeR\x06trades\"P\n" +
+	"\x06trades\x18\x04 \x03(\v2\x12.quayside.v1.TradeR\x06trades\"h\n" +
 	"\x12WatchOrdersRequest\x12\x17\n" +
 	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x18\n" +
-	"\aaccount\x18\x02 \x01(\x04R\aaccountB\a\n" +
-	"\x05_from\"\xa8\x01\n" +
+	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06heightB\a\n" +
+	"\x05_from\"\xc9\x01\n" +
 	"\x13WatchOrdersResponse\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x124\n" +
 	"\tfreshness\x18\x03 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12/\n" +
-	"\x06events\x18\x04 \x03(\v2\x17.quayside.v1.OrderEventR\x06events\"L\n" +
+	"\x06events\x18\x04 \x03(\v2\x17.quayside.v1.OrderEventR\x06events\x12\x1f\n" +
+	"\vcatching_up\x18\x05 \x01(\bR\n" +
+	"catchingUp\"\x85\x01\n" +
 	"\x10WatchBookRequest\x12\x17\n" +
 	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x16\n" +
-	"\x06market\x18\x02 \x01(\rR\x06marketB\a\n" +
-	"\x05_from\"\xa9\x01\n" +
+	"\x06market\x18\x02 \x01(\rR\x06market\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x1f\n" +
+	"\vallow_reset\x18\x04 \x01(\bR\n" +
+	"allowResetB\a\n" +
+	"\x05_from\"\xbf\x01\n" +
 	"\x11WatchBookResponse\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x124\n" +
 	"\tfreshness\x18\x03 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x122\n" +
-	"\achanges\x18\x04 \x03(\v2\x18.quayside.v1.LevelChangeR\achanges\"c\n" +
+	"\achanges\x18\x04 \x03(\v2\x18.quayside.v1.LevelChangeR\achanges\x12\x14\n" +
+	"\x05reset\x18\x05 \x01(\bR\x05reset\"c\n" +
 	"\vLevelChange\x12*\n" +
 	"\x04side\x18\x01 \x01(\x0e2\x16.quayside.v1.OrderSideR\x04side\x12\x14\n" +
 	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x12\n" +

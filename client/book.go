@@ -39,10 +39,13 @@ func (c *Client) FollowBook(ctx context.Context, market uint16) iter.Seq2[*Book,
 			return
 		}
 		book := &Book{Bids: levels(first.Bids), Asks: levels(first.Asks)}
-		for update, err := range c.WatchBook(ctx, first.Position.Transactions, market) {
+		for update, err := range c.watchBook(ctx, first.Position, market, true) {
 			if err != nil {
 				yield(nil, err)
 				return
+			}
+			if update.Reset_ {
+				book.Bids, book.Asks = nil, nil
 			}
 			for _, change := range update.Changes {
 				book.apply(change)

@@ -24,21 +24,21 @@ type Filter struct {
 // and its Next is where to resume, in this process or another. The feed ends with an
 // error only when ctx does, the request is wrong, or no verifier keeps history that old.
 func (c *Client) WatchTransactions(ctx context.Context, from uint64, filter Filter) iter.Seq2[*api.WatchTransactionsResponse, error] {
-	return posted(ctx, c, from, verifier.WatchTransactions, func(from *uint64) *api.WatchTransactionsRequest {
+	return posted(ctx, c, from, 0, verifier.WatchTransactions, func(from *uint64, _ uint64) *api.WatchTransactionsRequest {
 		return &api.WatchTransactionsRequest{From: from, Account: filter.Account}
 	})
 }
 
 // WatchTrades follows posted trades: see [Client.WatchTransactions].
 func (c *Client) WatchTrades(ctx context.Context, from uint64, filter Filter) iter.Seq2[*api.WatchTradesResponse, error] {
-	return posted(ctx, c, from, verifier.WatchTrades, func(from *uint64) *api.WatchTradesRequest {
+	return posted(ctx, c, from, 0, verifier.WatchTrades, func(from *uint64, _ uint64) *api.WatchTradesRequest {
 		return &api.WatchTradesRequest{From: from, Account: filter.Account, Market: filter.Market}
 	})
 }
 
 // WatchOutcomes follows the ids and outcomes of all posted transactions, in columns: see [Client.WatchTransactions].
 func (c *Client) WatchOutcomes(ctx context.Context, from uint64) iter.Seq2[*api.WatchOutcomesResponse, error] {
-	return posted(ctx, c, from, verifier.WatchOutcomes, func(from *uint64) *api.WatchOutcomesRequest {
+	return posted(ctx, c, from, 0, verifier.WatchOutcomes, func(from *uint64, _ uint64) *api.WatchOutcomesRequest {
 		return &api.WatchOutcomesRequest{From: from, Ids: true}
 	})
 }
@@ -46,8 +46,12 @@ func (c *Client) WatchOutcomes(ctx context.Context, from uint64) iter.Seq2[*api.
 // WatchBook follows the changes to a market's price levels: see [Client.WatchTransactions].
 // [Client.FollowBook] applies them for you.
 func (c *Client) WatchBook(ctx context.Context, from uint64, market uint16) iter.Seq2[*api.WatchBookResponse, error] {
-	return posted(ctx, c, from, verifier.WatchBook, func(from *uint64) *api.WatchBookRequest {
-		return &api.WatchBookRequest{From: from, Market: uint32(market)}
+	return c.watchBook(ctx, &api.Position{Transactions: from}, market, false)
+}
+
+func (c *Client) watchBook(ctx context.Context, at *api.Position, market uint16, allowReset bool) iter.Seq2[*api.WatchBookResponse, error] {
+	return posted(ctx, c, at.Transactions, at.Height, verifier.WatchBook, func(from *uint64, height uint64) *api.WatchBookRequest {
+		return &api.WatchBookRequest{From: from, Height: height, Market: uint32(market), AllowReset: allowReset}
 	})
 }
 
@@ -92,14 +96,14 @@ type feedMessage[T any] interface {
 
 var errStuck = errors.New("its feed is stale and has stopped moving")
 
-func posted[Request, T any, Message feedMessage[T]](ctx context.Context, c *Client, from uint64,
-	open func(verifier, context.Context, Request) (*connect.ServerStreamForClient[T], error), request func(from *uint64) Request,
+func posted[Request, T any, Message feedMessage[T]](ctx context.Context, c *Client, from, fromHeight uint64,
+	open func(verifier, context.Context, Request) (*connect.ServerStreamForClient[T], error), request func(from *uint64, height uint64) Request,
 ) iter.Seq2[*T, error] {
 	return func(yield func(*T, error) bool) {
-		next, height := from, uint64(0)
+		next, height := from, fromHeight
 		err := c.verifiers.try(ctx, func(node verifier) error {
 			moved := time.Now()
-			return receive(ctx, node, open, request(new(next)), func(received *T) (bool, error) {
+			return receive(ctx, node, open, request(new(next), height), func(received *T) (bool, error) {
 				m := Message(received)
 				advanced := m.GetNext() > next || m.GetHeight() > height
 				// A node that is behind the last one has nothing to add yet.

@@ -70,8 +70,12 @@ func sideOf(side api.OrderSide) Side {
 // WatchOrders follows every change of an account's orders: see [Client.WatchTransactions].
 // [Client.FollowOrders] applies them for you.
 func (c *Client) WatchOrders(ctx context.Context, from, account uint64) iter.Seq2[*api.WatchOrdersResponse, error] {
-	return posted(ctx, c, from, verifier.WatchOrders, func(from *uint64) *api.WatchOrdersRequest {
-		return &api.WatchOrdersRequest{From: from, Account: account}
+	return c.watchOrders(ctx, &api.Position{Transactions: from}, account)
+}
+
+func (c *Client) watchOrders(ctx context.Context, at *api.Position, account uint64) iter.Seq2[*api.WatchOrdersResponse, error] {
+	return posted(ctx, c, at.Transactions, at.Height, verifier.WatchOrders, func(from *uint64, height uint64) *api.WatchOrdersRequest {
+		return &api.WatchOrdersRequest{From: from, Height: height, Account: account}
 	})
 }
 
@@ -84,17 +88,22 @@ func (c *Client) FollowOrders(ctx context.Context, account uint64) iter.Seq2[*Op
 			yield(nil, err)
 			return
 		}
-		open := &OpenOrders{Account: account, Orders: map[OrderName]OpenOrder{}}
+		open := &OpenOrders{Account: account, Orders: map[OrderName]OpenOrder{}, Height: first.Position.Height, Next: first.Position.Transactions}
 		for _, o := range first.Orders {
 			open.Orders[OrderName{uint16(o.Market), o.Id}] = OpenOrder{Side: sideOf(o.Side), Price: o.Price, Lots: o.Lots, Filled: o.Filled}
 		}
-		for update, err := range c.WatchOrders(ctx, first.Position.Transactions, account) {
+		var held []*api.OrderEvent // until the feed has said which orders have ended
+		for update, err := range c.watchOrders(ctx, first.Position, account) {
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			open.Apply(update.Events)
-			open.Events, open.Height, open.Next, open.Stale = update.Events, max(update.Height, first.Position.Height), update.Next, update.Freshness.GetStale()
+			held = append(held, update.Events...)
+			open.Events, open.Stale = nil, update.Freshness.GetStale()
+			if !update.CatchingUp {
+				open.Apply(held)
+				open.Events, open.Height, open.Next, held = held, update.Height, update.Next, nil
+			}
 			if !yield(open, nil) {
 				return
 			}

@@ -179,10 +179,10 @@ type VerifierServiceClient interface {
 	// Trades.
 	WatchTrades(context.Context, *api.WatchTradesRequest) (*connect.ServerStreamForClient[api.WatchTradesResponse], error)
 	// Every change of an account's orders. Call ListOrders, then watch from its
-	// position's `transactions`.
+	// position: its `transactions` as `from`, and its `height`.
 	WatchOrders(context.Context, *api.WatchOrdersRequest) (*connect.ServerStreamForClient[api.WatchOrdersResponse], error)
 	// Changes to a market's price levels. Call GetBook, then watch from its
-	// position's `transactions`.
+	// position: its `transactions` as `from`, and its `height`.
 	WatchBook(context.Context, *api.WatchBookRequest) (*connect.ServerStreamForClient[api.WatchBookResponse], error)
 	// The state at the last final root, for a new verifier to start from. The
 	// receiver checks all of it against the ledger, and need not trust the sender.
@@ -727,10 +727,10 @@ type VerifierServiceHandler interface {
 	// Trades.
 	WatchTrades(context.Context, *api.WatchTradesRequest, *connect.ServerStream[api.WatchTradesResponse]) error
 	// Every change of an account's orders. Call ListOrders, then watch from its
-	// position's `transactions`.
+	// position: its `transactions` as `from`, and its `height`.
 	WatchOrders(context.Context, *api.WatchOrdersRequest, *connect.ServerStream[api.WatchOrdersResponse]) error
 	// Changes to a market's price levels. Call GetBook, then watch from its
-	// position's `transactions`.
+	// position: its `transactions` as `from`, and its `height`.
 	WatchBook(context.Context, *api.WatchBookRequest, *connect.ServerStream[api.WatchBookResponse]) error
 	// The state at the last final root, for a new verifier to start from. The
 	// receiver checks all of it against the ledger, and need not trust the sender.

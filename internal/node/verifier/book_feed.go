@@ -1,7 +1,9 @@
 package verifier
 
 import (
-	"time"
+	"context"
+
+	"connectrpc.com/connect"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
@@ -10,76 +12,106 @@ import (
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 )
 
-// maxLevels of ended orders, and as many that are held back, keep a message under the 4 MiB that gRPC clients accept.
-const maxLevels = 50_000
+// maxLevels, of up to 20 bytes each, keep a message under the 4 MiB that gRPC clients accept.
+const maxLevels = 2 * maxListed
 
-type level struct {
-	side  api.OrderSide
-	price uint64
-}
+var sides = [...]frame.Side{frame.Buy, frame.Sell}
 
-// bookFeed is one reader's feed of a market's book. History has levels as they are stored, and only
-// a state tells which orders have ended. So changes are held back until history reaches a head that the feed has seen.
-type bookFeed struct {
-	*service
+// bookChanges is how a reader's copy of one book differs from the book.
+type bookChanges struct {
 	market uint16
-	stream sender[api.WatchBookResponse]
-
-	goal  history.Position
-	ended *exchange.Ended // at the goal
-
-	held   map[level]uint64
-	told   map[level]uint64 // the live lots, where those are not all, until the level next changes
-	sent   history.Position
-	sentAt time.Time
+	held   map[history.Level]uint64
+	told   map[history.Level]uint64 // the live lots, where those are not all, until the level next changes
 }
 
-func (f *bookFeed) step(v history.View, from uint64) (*api.WatchBookResponse, error) {
-	if f.sentAt.IsZero() {
-		f.sent.Transactions, f.sentAt = from, time.Now()
-	}
-	if f.ended == nil || f.goal.Height < v.End().Height {
-		f.goal = f.readHead(func(v exchange.View) { f.ended = f.endedIn(v) }).Position
-	}
-	return v.Book(from, f.market)
+func newBookChanges(market uint16) *bookChanges {
+	return &bookChanges{market: market, held: map[history.Level]uint64{}, told: map[history.Level]uint64{}}
 }
 
-// Send passes a step on, with all that was held back, or else holds it back too.
-func (f *bookFeed) Send(out *api.WatchBookResponse) error {
-	for _, change := range out.Changes {
-		at := level{change.Side, change.Price}
-		f.held[at] = change.Lots
-		delete(f.told, at)
-	}
-	reached := history.Position{Height: out.Height, Transactions: out.Next}
-	switch {
-	case reached == f.goal:
-		f.leaveOutEnded()
-	case out.Next > f.goal.Transactions: // the reader is ahead of this node
-	case len(f.held) >= maxLevels:
-	case time.Since(f.sentAt) < heartbeat:
-		return nil
-	default:
-		f.sentAt = time.Now()
-		return f.stream.Send(&api.WatchBookResponse{Next: f.sent.Transactions, Height: f.sent.Height, Freshness: f.contact.freshness(f.sent.Height)})
-	}
-	out.Changes = nil
-	for at, lots := range f.held {
-		out.Changes = append(out.Changes, &api.LevelChange{Side: at.side, Price: at.price, Lots: lots})
-	}
-	f.held, f.sent, f.sentAt = map[level]uint64{}, reached, time.Now()
-	return f.stream.Send(out)
+// set notes the lots that a level stores, which may be those of ended orders.
+func (b *bookChanges) set(at history.Level, lots uint64) {
+	b.held[at] = lots
+	delete(b.told, at)
 }
 
-func (f *bookFeed) leaveOutEnded() {
-	room := maxLevels
-	for _, side := range []frame.Side{frame.Buy, frame.Sell} {
-		for price, left := range f.ended.Levels(f.market, side) {
-			at := level{orderevents.Side(side), price}
-			lots, ok := f.told[at]
-			if (!ok || lots != left.Lots) && room > 0 {
-				f.told[at], f.held[at], room = left.Lots, left.Lots, room-1
+func (b *bookChanges) leaveOut(ended *exchange.Ended) {
+	for _, side := range sides {
+		for price, left := range ended.Levels(b.market, side) {
+			at := history.Level{Side: side, Price: price}
+			lots, ok := b.told[at]
+			if !ok || lots != left.Lots {
+				b.told[at], b.held[at] = left.Lots, left.Lots
 			}
 		}
 	}
+}
+
+// reset makes the changes those from an empty book, or holds over limit of them.
+func (b *bookChanges) reset(v exchange.View, ended *exchange.Ended, limit int) {
+	clear(b.told)
+	b.leaveOut(ended)
+	clear(b.held)
+	for _, side := range sides {
+		for _, live := range ended.LiveDepth(v, b.market, side, limit+1) {
+			b.held[history.Level{Side: side, Price: live.Price}] = live.Lots
+		}
+	}
+}
+
+// take returns the changes, and counts them as sent.
+func (b *bookChanges) take() (changes []*api.LevelChange) {
+	for at, lots := range b.held {
+		changes = append(changes, &api.LevelChange{Side: orderevents.Side(at.Side), Price: at.Price, Lots: lots})
+	}
+	if len(changes) > 0 {
+		b.held = map[history.Level]uint64{}
+	}
+	return changes
+}
+
+// bookFeed is one reader's feed of a market's book, as a [gatherer].
+type bookFeed struct {
+	service  *service
+	stream   sender[api.WatchBookResponse]
+	mayReset bool
+	changes  *bookChanges
+	sent     history.Position
+}
+
+func (f *bookFeed) overflows() bool { return len(f.changes.held) > f.service.feedLevels }
+
+func (f *bookFeed) gather(v history.View, from, to uint64) (history.Position, error) {
+	if f.overflows() {
+		return history.Position{Transactions: to}, nil
+	}
+	return v.Levels(from, to, f.changes.market, f.changes.set)
+}
+
+func (f *bookFeed) isFull() bool { return false }
+
+func (f *bookFeed) interim(history.Position) error { return f.send(new(api.WatchBookResponse)) }
+
+func (f *bookFeed) arrive(ctx context.Context, goal sighting) (history.Position, error) {
+	f.changes.leaveOut(goal.ended)
+	reset := f.overflows()
+	if reset && f.mayReset {
+		err := f.service.heavy(ctx, func() error {
+			goal = f.service.sight(func(v exchange.View, ended *exchange.Ended) { f.changes.reset(v, ended, f.service.feedLevels) })
+			return nil
+		})
+		if err != nil {
+			return f.sent, err
+		}
+	}
+	if f.overflows() {
+		return f.sent, refuse(connect.CodeFailedPrecondition,
+			"the feed's next message would have over %d price levels; call GetBook again, and watch from its position", f.service.feedLevels)
+	}
+	f.sent = goal.Position
+	return f.sent, f.send(&api.WatchBookResponse{Reset_: reset, Changes: f.changes.take()})
+}
+
+func (f *bookFeed) send(out *api.WatchBookResponse) error {
+	out.Next, out.Height, out.Freshness = f.sent.Transactions, f.sent.Height, f.service.contact.freshness(min(f.sent.Height, f.service.head.get().Height))
+	return f.stream.Send(out)
 }

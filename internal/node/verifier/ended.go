@@ -3,9 +3,7 @@ package verifier
 import (
 	"sync"
 
-	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
-	"github.com/tidewell/quayside/internal/node/orderevents"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 )
 
@@ -31,37 +29,20 @@ func (s *service) endedIn(v exchange.View) *exchange.Ended {
 	return e.found
 }
 
-// endedAt returns nil unless a feed's position is the head's.
-func (s *service) endedAt(at history.Position) (ended *exchange.Ended) {
-	if s.head.get().Position != at || s.readHead(func(v exchange.View) { ended = s.endedIn(v) }).Position != at {
-		return nil
-	}
-	return ended
+// sighting is a head's position, with the orders that have ended there.
+type sighting struct {
+	history.Position
+	ended *exchange.Ended
 }
 
-// orderFeed returns the steps of one reader's feed of an account's orders.
-func (s *service) orderFeed(account uint64) func(history.View, uint64) (*api.WatchOrdersResponse, error) {
-	var told map[exchange.EndedOrder]bool
-	return func(v history.View, from uint64) (*api.WatchOrdersResponse, error) {
-		out, err := v.Orders(from, account)
-		if len(out.Events) > 0 { // an equal order may have been placed again
-			told = nil
+// sight also calls read with that head's state, unless it is nil.
+func (s *service) sight(read func(exchange.View, *exchange.Ended)) (seen sighting) {
+	h := s.readHead(func(v exchange.View) {
+		seen.ended = s.endedIn(v)
+		if read != nil {
+			read(v, seen.ended)
 		}
-		ended := s.endedAt(history.Position{Height: out.Height, Transactions: out.Next})
-		if err != nil || ended == nil {
-			return out, err
-		}
-		before := told
-		told = map[exchange.EndedOrder]bool{}
-		for _, o := range ended.Of(account) {
-			told[o] = true
-			if !before[o] {
-				out.Events = append(out.Events, &api.OrderEvent{
-					Kind: "ended", Reason: o.Why.String(), Height: out.Height,
-					Account: account, Market: uint32(o.Market), OrderId: o.ID, Side: orderevents.Side(o.Side), Price: o.Price, Lots: o.Lots,
-				})
-			}
-		}
-		return out, nil
-	}
+	})
+	seen.Position = h.Position
+	return seen
 }

@@ -1,30 +1,20 @@
 package verifier
 
 import (
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/core/ledger"
-	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 )
 
 // Nothing is posted after the orders, so nobody removes the one that ends.
 func TestNoReadOrFeedShowsAnEndedOrderWithTheOperatorGone(t *testing.T) { // RU85
 	t.Parallel()
-	const maker = 1
 	w := newWorld(t, setup{})
 	p, last := w.watcher().start(), w.tip()+60
-	ctx, cancel := context.WithTimeout(t.Context(), 2*validatortest.Patience)
-	defer cancel()
-	orders := frame.Sign(w.people.PrivateKey(maker), w.signingID, frame.DomainForced, maker, 0, []frame.Op{
-		{Kind: frame.PlaceOrder, OrderID: 1, Price: 100, Lots: 5, LastBlock: last}, {Kind: frame.PlaceOrder, OrderID: 2, Price: 100, Lots: 2},
-	})
-	w.land(ledger.Sign(validatortest.Key("rich"), w.signingID, &ledger.Inbox{Forced: [][]byte{orders}}))
-	p.reach(w.post())
+	ctx := patiently(t)
+	p.reach(w.force(bid(1, 100, 5, last), bid(2, 100, 2, 0)))
 
 	var events []*api.OrderEvent
 	for feed := must(p.WatchOrders(ctx, &api.WatchOrdersRequest{Account: maker, From: new(uint64(0))})); len(events) < 3; {

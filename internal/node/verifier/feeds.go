@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -20,15 +21,23 @@ const (
 
 type sender[T any] interface{ Send(*T) error }
 
-// feed streams the messages that step makes, each from where the last one ended.
-// Step returns a message that lacks only its freshness, which finish adds.
-func feed[T any, M interface {
-	*T
-	GetNext() uint64
-	GetHeight() uint64
-}](ctx context.Context, s *service, stream sender[T], from *uint64,
-	step func(view history.View, from uint64) (M, error), finish func(M, *api.Freshness),
-) error {
+// watchedStream counts the readers that are dropped for taking no message.
+type watchedStream[T any] struct {
+	sender[T]
+	metrics *metrics
+}
+
+func (w watchedStream[T]) Send(message *T) error {
+	began := time.Now()
+	err := w.sender.Send(message)
+	if err != nil && time.Since(began) >= budget.ReaderPatience {
+		w.metrics.droppedReaders.Inc()
+	}
+	return err
+}
+
+// seated runs a feed in one of the node's seats, from a transaction number or else from the node's position.
+func seated[T any](ctx context.Context, s *service, stream sender[T], from *uint64, run func(stream sender[T], from uint64) error) error {
 	leave, err := s.feeds.Take(ctx)
 	if err != nil {
 		return err
@@ -40,35 +49,40 @@ func feed[T any, M interface {
 	if err != nil {
 		return err
 	}
-	next := view.End().Transactions
-	if from != nil {
-		next = *from
-	}
-	for {
-		var message M
-		err := s.heavy(ctx, func() (err error) {
-			view = s.recorded.get()
-			message, err = step(*view, next)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		finish(message, s.contact.freshness(message.GetHeight()))
-		began := time.Now()
-		if err := stream.Send(message); err != nil {
-			if time.Since(began) >= budget.ReaderPatience {
-				s.metrics.droppedReaders.Inc()
+	return run(watchedStream[T]{stream, s.metrics}, *cmp.Or(from, new(view.End().Transactions)))
+}
+
+// feed streams the messages that step makes, each from where the last one ended.
+// Step returns a message that lacks only its freshness, which finish adds.
+func feed[T any, M interface {
+	*T
+	GetNext() uint64
+	GetHeight() uint64
+}](ctx context.Context, s *service, stream sender[T], from *uint64,
+	step func(view history.View, from uint64) (M, error), finish func(M, *api.Freshness),
+) error {
+	return seated(ctx, s, stream, from, func(stream sender[T], next uint64) error {
+		for {
+			var view *history.View
+			var message M
+			err := s.heavy(ctx, func() (err error) {
+				view = s.recorded.get()
+				message, err = step(*view, next)
+				return err
+			})
+			if err != nil {
+				return err
 			}
-			return err
+			finish(message, s.contact.freshness(message.GetHeight()))
+			if err := stream.Send(message); err != nil {
+				return err
+			}
+			next = message.GetNext()
+			if next >= view.End().Transactions {
+				s.recorded.awaitUntil(ctx, time.Now().Add(heartbeat), func(v *history.View) bool { return v != view })
+			}
 		}
-		next = message.GetNext()
-		if next >= view.End().Transactions {
-			quiet, cancel := context.WithTimeout(ctx, heartbeat)
-			s.recorded.await(quiet, func(v *history.View) bool { return v != view })
-			cancel()
-		}
-	}
+	})
 }
 
 // WatchTransactions implements the API.
@@ -103,8 +117,10 @@ func (s *service) WatchTrades(ctx context.Context, r *api.WatchTradesRequest, st
 
 // WatchOrders implements the API.
 func (s *service) WatchOrders(ctx context.Context, r *api.WatchOrdersRequest, stream *connect.ServerStream[api.WatchOrdersResponse]) error {
-	return feed(ctx, s, stream, r.From, s.orderFeed(r.Account),
-		func(m *api.WatchOrdersResponse, f *api.Freshness) { m.Freshness = f })
+	return seated(ctx, s, stream, r.From, func(stream sender[api.WatchOrdersResponse], from uint64) error {
+		at := history.Position{Height: r.Height, Transactions: from}
+		return s.pursue(ctx, at, &orderFeed{service: s, stream: stream, account: r.Account, sent: at})
+	})
 }
 
 // WatchBook implements the API.
@@ -112,7 +128,8 @@ func (s *service) WatchBook(ctx context.Context, r *api.WatchBookRequest, stream
 	if err := s.checkMarket(r.Market, nil); err != nil {
 		return err
 	}
-	book := &bookFeed{service: s, market: uint16(r.Market), stream: stream, held: map[level]uint64{}, told: map[level]uint64{}}
-	return feed(ctx, s, book, r.From, book.step,
-		func(m *api.WatchBookResponse, f *api.Freshness) { m.Freshness = f })
+	return seated(ctx, s, stream, r.From, func(stream sender[api.WatchBookResponse], from uint64) error {
+		at := history.Position{Height: r.Height, Transactions: from}
+		return s.pursue(ctx, at, &bookFeed{service: s, stream: stream, mayReset: r.AllowReset, changes: newBookChanges(uint16(r.Market)), sent: at})
+	})
 }

@@ -3,6 +3,7 @@ package verifier
 import (
 	"context"
 	"sync/atomic"
+	"time"
 )
 
 // latest is a value that one goroutine replaces and any may read or wait for.
@@ -42,4 +43,11 @@ func (l *latest[T]) await(ctx context.Context, good func(*T) bool) *T {
 			return nil
 		}
 	}
+}
+
+// awaitUntil is await with a deadline.
+func (l *latest[T]) awaitUntil(ctx context.Context, deadline time.Time, good func(*T) bool) *T {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	return l.await(ctx, good)
 }

@@ -91,6 +91,7 @@ type node struct {
 
 	spareMemory  func() (uint64, error)
 	pacePatience time.Duration // the least
+	feedLevels   int           // the most in a book feed's message
 	startHeld    bool          // tests keep the engine from its background work
 	// hold, if set, is called before each stage takes a block. Tests stall a stage with it.
 	hold func(stage string, height uint64)
@@ -176,6 +177,7 @@ func newNode(homeDir string, cfg Config, log *slog.Logger) (*node, error) {
 		replayRoom: semaphore.NewWeighted(replayQueueBytes), historyRoom: semaphore.NewWeighted(historyQueueBytes),
 		frameRoom: semaphore.NewWeighted(frameQueueBytes), frameRoomBytes: frameQueueBytes,
 		historyRoomBytes: historyQueueBytes, recorders: newRecorders(), spareMemory: memory.Spare, pacePatience: minPacePatience,
+		feedLevels: maxLevels,
 	}, nil
 }
 

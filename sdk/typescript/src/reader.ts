@@ -431,7 +431,7 @@ export class Reader {
   watchOrders(account: Whole, options: FeedOptions = {}) {
     checkFeed(options, "from");
     const request = { account: whole("account", account) };
-    return this.#feed(options, (node, from, call) => node.watchOrders({ ...request, from }, call));
+    return this.#feed(options, (node, from, call, height) => node.watchOrders({ ...request, from, height }, call));
   }
 
   /** Yields a market's whole book: now, after each change, and at least once a second. */
@@ -449,10 +449,15 @@ export class Reader {
     const first = start.position?.transactions ?? 0n;
     let book: Book = { bids: start.bids, asks: start.asks, next: first, freshness: start.freshness };
     yield book;
-    const feed = this.#resume(signal, first, (node, from, call) => node.watchBook({ from, market }, call));
-    for await (const { changes, next, freshness } of feed) {
-      const bids = changed(book.bids, OrderSide.BUY, changes);
-      book = { bids, asks: changed(book.asks, OrderSide.SELL, changes), next, freshness };
+    const feed = this.#resume(
+      signal,
+      first,
+      (node, from, call, height) => node.watchBook({ from, height, market, allowReset: true }, call),
+      start.position?.height,
+    );
+    for await (const { changes, next, freshness, reset } of feed) {
+      const bids = changed(reset ? [] : book.bids, OrderSide.BUY, changes);
+      book = { bids, asks: changed(reset ? [] : book.asks, OrderSide.SELL, changes), next, freshness };
       yield book;
     }
   }
@@ -550,7 +555,7 @@ export class Reader {
 
   #feed<T extends FeedMessage>(
     options: FeedOptions,
-    open: (node: Verifier, from: bigint, attempt: Attempt) => AsyncIterable<T>,
+    open: (node: Verifier, from: bigint, attempt: Attempt, height: bigint) => AsyncIterable<T>,
   ): AsyncGenerator<T, void> {
     const from = optional("from", options.from);
     return this.until(options.signal, (signal) => this.#resume(signal, from, open));
@@ -559,14 +564,15 @@ export class Reader {
   async *#resume<T extends FeedMessage>(
     signal: AbortSignal,
     from: bigint | undefined,
-    open: (node: Verifier, from: bigint, attempt: Attempt) => AsyncIterable<T>,
+    open: (node: Verifier, from: bigint, attempt: Attempt, height: bigint) => AsyncIterable<T>,
+    height = 0n,
   ): AsyncGenerator<T, void> {
     // The start is fixed first, so that a node that fails before its first message leaves no gap.
     const first = from ?? (await this.escrow({ signal, timeoutMs: Infinity })).position?.transactions ?? 0n;
     let next = first;
-    let height = 0n;
     const stale = (message: T) => message.freshness?.stale === true;
-    for await (const message of this.#verifiers.follow(signal, (node, call) => open(node, next, call), stale)) {
+    const messages = this.#verifiers.follow(signal, (node, call) => open(node, next, call, height), stale);
+    for await (const message of messages) {
       next = message.next = max(next, message.next);
       height = message.height = max(height, message.height);
       this.#verifiedHeight = max(this.#verifiedHeight, height);

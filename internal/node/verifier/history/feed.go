@@ -7,7 +7,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/merkle"
-	"github.com/tidewell/quayside/internal/node/orderevents"
 	"github.com/tidewell/quayside/internal/node/verifier/history/segmentlog"
 )
 
@@ -119,29 +118,24 @@ func (v View) Trades(from uint64, market *uint32, account *uint64) (*api.WatchTr
 	return out, err
 }
 
-// Book returns the levels of a market that changed, each as it was left.
-func (v View) Book(from uint64, market uint16) (*api.WatchBookResponse, error) {
-	type level struct {
-		side  frame.Side
-		price uint64
-	}
-	out, changed := new(api.WatchBookResponse), map[level]*api.LevelChange{}
-	var err error
-	out.Next, out.Height, err = v.step(pages(v.Scan(from)), from, compactStepBytes, func(p *page) bool {
+// Level names a price level of a market.
+type Level struct {
+	Side  frame.Side
+	Price uint64
+}
+
+// Levels visits each change of a market's levels, with the lots that it left, from one transaction up to another at most.
+// It returns how far it got.
+func (v View) Levels(from, to uint64, market uint16, visit func(Level, uint64)) (Position, error) {
+	next, height, err := v.step(pages(v.Scan(from)), from, compactStepBytes, func(p *page) bool {
 		events := p.eventsFrom(from)
 		for i := range events {
 			e := &events[i]
-			if !e.changesBook() || e.Market != market {
-				continue
+			if e.changesBook() && e.Market == market && p.number(e) < to {
+				visit(Level{e.Side, e.Price}, e.After)
 			}
-			change := changed[level{e.Side, e.Price}]
-			if change == nil {
-				change = &api.LevelChange{Side: orderevents.Side(e.Side), Price: e.Price}
-				changed[level{e.Side, e.Price}], out.Changes = change, append(out.Changes, change)
-			}
-			change.Lots = e.After
 		}
-		return true
+		return p.first < to
 	})
-	return out, err
+	return Position{Height: height, Transactions: min(next, to)}, err
 }
