@@ -138,7 +138,10 @@ func run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) (err
 	n.desk = front.New(front.Options{SigningID: n.signingID, BlockTime: n.genesis.BlockTime(), Gate: n.gate, Node: admission{n},
 		Stopping: n.stopping, Ready: n.ready, Metrics: n.registerMetrics(server.Metrics)})
 	path, handler := apiconnect.NewSequencerServiceHandler(service{n, n.desk}, serve.HandlerOptions(job.MaxBytes))
-	server.Service(path, serve.NameSigningID(handler, func() (frame.ChainID, bool) { return n.signingID, true }))
+	signingID := func() (frame.ChainID, bool) { return n.signingID, true }
+	server.Service(path, serve.NameSigningID(handler, signingID))
+	path, handler = apiconnect.NewLevelServiceHandler(service{n, n.desk}, serve.HandlerOptions(job.MaxBytes))
+	server.Service(path, serve.NameSigningID(handler, signingID))
 	log.Info("sequencer started", "name", cfg.Name, "listen", cfg.Listen, "chain", n.chain.String())
 
 	var parts sync.WaitGroup

@@ -38,6 +38,7 @@ type Preview struct {
 	view     *posted.View
 	replica  *backlog.Replica
 	rebuilds atomic.Uint64
+	copier   sync.Mutex // taken before mu by readers of [Books], so that at most one of them is ahead of the preview itself
 
 	mu      sync.Mutex
 	run     *run // nil until it can be built

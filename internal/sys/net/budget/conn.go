@@ -27,7 +27,8 @@ type conn struct {
 	// much it holds. Unread is what has arrived, less what handlers have taken.
 	unread     int64
 	openBodies int
-	starved    int // of the open bodies, those with nothing buffered
+	upgraded   bool // so HTTP buffers nothing
+	starved    int  // of the open bodies, those with nothing buffered
 }
 
 type listener struct {
@@ -111,7 +112,9 @@ func (c *conn) Read(p []byte) (int, error) {
 			return 0, net.ErrClosed
 		}
 		c.heard = now
-		c.setUnread(c.unread + int64(n))
+		if !c.upgraded {
+			c.setUnread(c.unread + int64(n))
+		}
 	}
 	return n, err
 }

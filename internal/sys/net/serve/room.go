@@ -30,25 +30,30 @@ const (
 	maxKeys = 40_960
 )
 
-// newBudget gives clients three quarters of the process's file descriptors at
-// most. A node that cannot open its own files must stop.
-func (s *Server) newBudget(cfg Config) (*budget.Budget, error) {
+// Room returns the pools of strangers, stakers and peers. They get three quarters of the
+// process's file descriptors at most. A node that cannot open its own files must stop.
+func (s *Server) Room(cfg Config) (strangers, stakers, peers budget.Limits, err error) {
 	var files syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
-		return nil, err
-	}
-	if files.Cur < leastFiles {
-		return nil, fmt.Errorf("%w: the process may open %d, and a node needs %d at the very least", syscall.EMFILE, files.Cur, leastFiles)
+	err = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
+	if err == nil && files.Cur < leastFiles {
+		err = fmt.Errorf("%w: the process may open %d, and a node needs %d at the very least", syscall.EMFILE, files.Cur, leastFiles)
 	}
 	sixteenth, bytes := int(min(files.Cur, 1<<30)/16), int64(cmp.Or(cfg.ClientMiB, defaultClientMiB))<<20
 	forStrangers := 12 * sixteenth
 	if s.Standing != nil {
 		forStrangers = 9 * sixteenth
 	}
-	b := budget.New(
-		budget.Limits{Connections: min(int(cmp.Or(cfg.MaxConnections, defaultConnections)), forStrangers), Bytes: bytes},
+	return budget.Limits{Connections: min(int(cmp.Or(cfg.MaxConnections, defaultConnections)), forStrangers), Bytes: bytes},
 		budget.Limits{Connections: min(stakerConnections, 2*sixteenth), Bytes: bytes},
-		budget.Limits{Connections: min(peerConnections, sixteenth), Bytes: 2 * bytes})
+		budget.Limits{Connections: min(peerConnections, sixteenth), Bytes: 2 * bytes}, err
+}
+
+func (s *Server) newBudget(cfg Config) (*budget.Budget, error) {
+	strangers, stakers, peers, err := s.Room(cfg)
+	if err != nil {
+		return nil, err
+	}
+	b := budget.New(strangers, stakers, peers)
 	for _, standing := range []budget.Standing{budget.Stranger, budget.Staker, budget.Peer} {
 		s.reportUsage(b, standing)
 	}
