@@ -5435,13 +5435,16 @@ type Operation struct {
 	Outcome string `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	Asset   uint32 `protobuf:"varint,3,opt,name=asset,proto3" json:"asset,omitempty"`
 	Amount  uint64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
-	// The account that receives a transfer, or whose order a remove_ended names.
-	To      uint64    `protobuf:"varint,5,opt,name=to,proto3" json:"to,omitempty"`
-	Market  uint32    `protobuf:"varint,6,opt,name=market,proto3" json:"market,omitempty"`
-	Side    OrderSide `protobuf:"varint,7,opt,name=side,proto3,enum=quayside.v1.OrderSide" json:"side,omitempty"`
-	Price   uint64    `protobuf:"varint,8,opt,name=price,proto3" json:"price,omitempty"`
-	Lots    uint64    `protobuf:"varint,9,opt,name=lots,proto3" json:"lots,omitempty"`
-	OrderId uint32    `protobuf:"varint,10,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	// The account that receives a transfer or the fees of a set_fees, or whose order a remove_ended names.
+	To uint64 `protobuf:"varint,5,opt,name=to,proto3" json:"to,omitempty"`
+	// The rates of a set_fees, in millionths of a trade's quote amount.
+	MakerRate uint32    `protobuf:"varint,42,opt,name=maker_rate,json=makerRate,proto3" json:"maker_rate,omitempty"`
+	TakerRate uint32    `protobuf:"varint,43,opt,name=taker_rate,json=takerRate,proto3" json:"taker_rate,omitempty"`
+	Market    uint32    `protobuf:"varint,6,opt,name=market,proto3" json:"market,omitempty"`
+	Side      OrderSide `protobuf:"varint,7,opt,name=side,proto3,enum=quayside.v1.OrderSide" json:"side,omitempty"`
+	Price     uint64    `protobuf:"varint,8,opt,name=price,proto3" json:"price,omitempty"`
+	Lots      uint64    `protobuf:"varint,9,opt,name=lots,proto3" json:"lots,omitempty"`
+	OrderId   uint32    `protobuf:"varint,10,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
 	// gtc (good till cancelled), ioc (immediate or cancel), fok (fill or kill) or post_only.
 	TimeInForce string `protobuf:"bytes,11,opt,name=time_in_force,json=timeInForce,proto3" json:"time_in_force,omitempty"`
 	// The last block of an order or of a cancel_after, or 0 for none.
@@ -5534,6 +5537,20 @@ func (x *Operation) GetAmount() uint64 {
 func (x *Operation) GetTo() uint64 {
 	if x != nil {
 		return x.To
+	}
+	return 0
+}
+
+func (x *Operation) GetMakerRate() uint32 {
+	if x != nil {
+		return x.MakerRate
+	}
+	return 0
+}
+
+func (x *Operation) GetTakerRate() uint32 {
+	if x != nil {
+		return x.TakerRate
 	}
 	return 0
 }
@@ -9580,13 +9597,17 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"last_block\x18\v \x01(\x04R\tlastBlock\x12#\n" +
 	"\rsignature_tag\x18\x14 \x01(\tR\fsignatureTag\x12!\n" +
-	"\finbox_number\x18\x15 \x01(\x04R\vinboxNumber\"\xc2\x06\n" +
+	"\finbox_number\x18\x15 \x01(\x04R\vinboxNumber\"\x80\a\n" +
 	"\tOperation\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x14\n" +
 	"\x05asset\x18\x03 \x01(\rR\x05asset\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x04R\x06amount\x12\x0e\n" +
-	"\x02to\x18\x05 \x01(\x04R\x02to\x12\x16\n" +
+	"\x02to\x18\x05 \x01(\x04R\x02to\x12\x1d\n" +
+	"\n" +
+	"maker_rate\x18* \x01(\rR\tmakerRate\x12\x1d\n" +
+	"\n" +
+	"taker_rate\x18+ \x01(\rR\ttakerRate\x12\x16\n" +
 	"\x06market\x18\x06 \x01(\rR\x06market\x12*\n" +
 	"\x04side\x18\a \x01(\x0e2\x16.quayside.v1.OrderSideR\x04side\x12\x14\n" +
 	"\x05price\x18\b \x01(\x04R\x05price\x12\x12\n" +

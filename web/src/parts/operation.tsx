@@ -102,7 +102,8 @@ export function OperationText({ op }: { op: verifier.Operation }) {
     case "set_fees":
       return (
         <>
-          set the fees of {chain.market(op.market)}, for <AccountLink to={op.to} />
+          set the fees of {chain.market(op.market)} to {op.makerRate / 10_000}% for makers and {op.takerRate / 10_000}%
+          for takers, paid to <AccountLink to={op.to} />
         </>
       );
     case "revoke_key":

@@ -81,7 +81,9 @@ func describeListing(l *frame.ListingItem) *api.Operation {
 	if l.Action == frame.ListAsset {
 		return &api.Operation{Kind: l.Action.String(), Asset: uint32(l.Number)}
 	}
-	return &api.Operation{Kind: l.Action.String(), Market: uint32(l.Number), To: l.FeeAccount}
+	return &api.Operation{
+		Kind: l.Action.String(), Market: uint32(l.Number), To: l.FeeAccount, MakerRate: uint32(l.MakerFee), TakerRate: uint32(l.TakerFee),
+	}
 }
 
 func describeOp(op *frame.Op) *api.Operation {
