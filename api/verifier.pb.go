@@ -3150,7 +3150,11 @@ type OrderEvent struct {
 	// For `rested`: the lots that had traded before, under a `replace` too.
 	Filled uint64 `protobuf:"varint,13,opt,name=filled,proto3" json:"filled,omitempty"`
 	// For `filled`: the trading fee that the order's owner paid, in the quote asset.
-	Fee           uint64 `protobuf:"varint,14,opt,name=fee,proto3" json:"fee,omitempty"`
+	Fee uint64 `protobuf:"varint,14,opt,name=fee,proto3" json:"fee,omitempty"`
+	// For `filled`, once it is posted.
+	TradeId string `protobuf:"bytes,15,opt,name=trade_id,json=tradeId,proto3" json:"trade_id,omitempty"`
+	// Its transaction's block's time, in milliseconds since 1970.
+	TimeMs        int64 `protobuf:"varint,16,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3279,6 +3283,20 @@ func (x *OrderEvent) GetFilled() uint64 {
 func (x *OrderEvent) GetFee() uint64 {
 	if x != nil {
 		return x.Fee
+	}
+	return 0
+}
+
+func (x *OrderEvent) GetTradeId() string {
+	if x != nil {
+		return x.TradeId
+	}
+	return ""
+}
+
+func (x *OrderEvent) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
 	}
 	return 0
 }
@@ -5716,8 +5734,12 @@ type Trade struct {
 	Maker       uint64    `protobuf:"varint,9,opt,name=maker,proto3" json:"maker,omitempty"`
 	MakerOrder  uint32    `protobuf:"varint,10,opt,name=maker_order,json=makerOrder,proto3" json:"maker_order,omitempty"`
 	// In the quote asset.
-	TakerFee      uint64 `protobuf:"varint,11,opt,name=taker_fee,json=takerFee,proto3" json:"taker_fee,omitempty"`
-	MakerFee      uint64 `protobuf:"varint,12,opt,name=maker_fee,json=makerFee,proto3" json:"maker_fee,omitempty"`
+	TakerFee uint64 `protobuf:"varint,11,opt,name=taker_fee,json=takerFee,proto3" json:"taker_fee,omitempty"`
+	MakerFee uint64 `protobuf:"varint,12,opt,name=maker_fee,json=makerFee,proto3" json:"maker_fee,omitempty"`
+	// Its transaction's number and its place among that one's trades, from 0, as in `8214-2`. A provisional trade has none.
+	Id string `protobuf:"bytes,13,opt,name=id,proto3" json:"id,omitempty"`
+	// The block's time, in milliseconds since 1970.
+	TimeMs        int64 `protobuf:"varint,14,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5836,6 +5858,20 @@ func (x *Trade) GetMakerFee() uint64 {
 	return 0
 }
 
+func (x *Trade) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Trade) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 type GetStatementRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -5850,7 +5886,11 @@ type GetStatementRequest struct {
 	// If the node lacks some of the history asked for, answer from the rest in place of `out_of_range`.
 	// That gain was not measured. It is off so that a short history never passes for a whole one.
 	// Set it if you pass the answer's `partial` on to its reader. See journal/bugs/H1-short-history.md.
-	Partial       bool `protobuf:"varint,6,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,6,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Covers only blocks from this time on, in milliseconds since 1970.
+	FromTimeMs int64 `protobuf:"varint,7,opt,name=from_time_ms,json=fromTimeMs,proto3" json:"from_time_ms,omitempty"`
+	// Covers only blocks before this time, unless it is 0. The last page then closes with the balances of that time.
+	ToTimeMs      int64 `protobuf:"varint,8,opt,name=to_time_ms,json=toTimeMs,proto3" json:"to_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5925,6 +5965,20 @@ func (x *GetStatementRequest) GetPartial() bool {
 		return x.Partial
 	}
 	return false
+}
+
+func (x *GetStatementRequest) GetFromTimeMs() int64 {
+	if x != nil {
+		return x.FromTimeMs
+	}
+	return 0
+}
+
+func (x *GetStatementRequest) GetToTimeMs() int64 {
+	if x != nil {
+		return x.ToTimeMs
+	}
+	return 0
 }
 
 // For each asset, opening + credits - debits = closing. One page's closing is
@@ -6113,7 +6167,9 @@ type StatementLine struct {
 	// The other account in a transfer, trade or fee.
 	Counterparty *uint64 `protobuf:"varint,11,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
 	// A transfer's reference, as in Operation.
-	Reference     string `protobuf:"bytes,12,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference string `protobuf:"bytes,12,opt,name=reference,proto3" json:"reference,omitempty"`
+	// Set if the reason is trade or trading_fee.
+	Fill          *Fill `protobuf:"bytes,13,opt,name=fill,proto3" json:"fill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6232,6 +6288,116 @@ func (x *StatementLine) GetReference() string {
 	return ""
 }
 
+func (x *StatementLine) GetFill() *Fill {
+	if x != nil {
+		return x.Fill
+	}
+	return nil
+}
+
+// One account's side of a trade.
+type Fill struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	TradeId string                 `protobuf:"bytes,1,opt,name=trade_id,json=tradeId,proto3" json:"trade_id,omitempty"`
+	Market  uint32                 `protobuf:"varint,2,opt,name=market,proto3" json:"market,omitempty"`
+	OrderId uint32                 `protobuf:"varint,3,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	Side    OrderSide              `protobuf:"varint,4,opt,name=side,proto3,enum=quayside.v1.OrderSide" json:"side,omitempty"`
+	Price   uint64                 `protobuf:"varint,5,opt,name=price,proto3" json:"price,omitempty"`
+	Lots    uint64                 `protobuf:"varint,6,opt,name=lots,proto3" json:"lots,omitempty"`
+	// In the quote asset. It also has a line of its own.
+	Fee uint64 `protobuf:"varint,7,opt,name=fee,proto3" json:"fee,omitempty"`
+	// Its order was resting.
+	Maker         bool `protobuf:"varint,8,opt,name=maker,proto3" json:"maker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fill) Reset() {
+	*x = Fill{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fill) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fill) ProtoMessage() {}
+
+func (x *Fill) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fill.ProtoReflect.Descriptor instead.
+func (*Fill) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *Fill) GetTradeId() string {
+	if x != nil {
+		return x.TradeId
+	}
+	return ""
+}
+
+func (x *Fill) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
+	}
+	return 0
+}
+
+func (x *Fill) GetOrderId() uint32 {
+	if x != nil {
+		return x.OrderId
+	}
+	return 0
+}
+
+func (x *Fill) GetSide() OrderSide {
+	if x != nil {
+		return x.Side
+	}
+	return OrderSide_ORDER_SIDE_UNSPECIFIED
+}
+
+func (x *Fill) GetPrice() uint64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *Fill) GetLots() uint64 {
+	if x != nil {
+		return x.Lots
+	}
+	return 0
+}
+
+func (x *Fill) GetFee() uint64 {
+	if x != nil {
+		return x.Fee
+	}
+	return 0
+}
+
+func (x *Fill) GetMaker() bool {
+	if x != nil {
+		return x.Maker
+	}
+	return false
+}
+
 type ListTradesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Market  uint32                 `protobuf:"varint,1,opt,name=market,proto3" json:"market,omitempty"`
@@ -6241,14 +6407,25 @@ type ListTradesRequest struct {
 	// If the node lacks some of the history asked for, answer from the rest in place of `out_of_range`.
 	// That gain was not measured. It is off so that a short history never passes for a whole one.
 	// Set it if you pass the answer's `partial` on to its reader. See journal/bugs/H1-short-history.md.
-	Partial       bool `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Only this account's trades.
+	Account *uint64 `protobuf:"varint,5,opt,name=account,proto3,oneof" json:"account,omitempty"`
+	// With `account`: its trades in every market, whatever `market` says.
+	AllMarkets bool `protobuf:"varint,6,opt,name=all_markets,json=allMarkets,proto3" json:"all_markets,omitempty"`
+	// Only trades after the one with this id, and from this time on, in milliseconds since 1970.
+	// With either, the page has the first `limit` trades that match. Otherwise it has the last.
+	After      string `protobuf:"bytes,7,opt,name=after,proto3" json:"after,omitempty"`
+	FromTimeMs *int64 `protobuf:"varint,8,opt,name=from_time_ms,json=fromTimeMs,proto3,oneof" json:"from_time_ms,omitempty"`
+	// Only trades before the one with this id, and before this time unless it is 0.
+	Before        string `protobuf:"bytes,9,opt,name=before,proto3" json:"before,omitempty"`
+	ToTimeMs      int64  `protobuf:"varint,10,opt,name=to_time_ms,json=toTimeMs,proto3" json:"to_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListTradesRequest) Reset() {
 	*x = ListTradesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6260,7 +6437,7 @@ func (x *ListTradesRequest) String() string {
 func (*ListTradesRequest) ProtoMessage() {}
 
 func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6273,7 +6450,7 @@ func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesRequest.ProtoReflect.Descriptor instead.
 func (*ListTradesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{65}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListTradesRequest) GetMarket() uint32 {
@@ -6304,6 +6481,48 @@ func (x *ListTradesRequest) GetPartial() bool {
 	return false
 }
 
+func (x *ListTradesRequest) GetAccount() uint64 {
+	if x != nil && x.Account != nil {
+		return *x.Account
+	}
+	return 0
+}
+
+func (x *ListTradesRequest) GetAllMarkets() bool {
+	if x != nil {
+		return x.AllMarkets
+	}
+	return false
+}
+
+func (x *ListTradesRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListTradesRequest) GetFromTimeMs() int64 {
+	if x != nil && x.FromTimeMs != nil {
+		return *x.FromTimeMs
+	}
+	return 0
+}
+
+func (x *ListTradesRequest) GetBefore() string {
+	if x != nil {
+		return x.Before
+	}
+	return ""
+}
+
+func (x *ListTradesRequest) GetToTimeMs() int64 {
+	if x != nil {
+		return x.ToTimeMs
+	}
+	return 0
+}
+
 type ListTradesResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -6311,14 +6530,16 @@ type ListTradesResponse struct {
 	// Oldest first.
 	Trades []*Trade `protobuf:"bytes,3,rep,name=trades,proto3" json:"trades,omitempty"`
 	// The node lacks history that this answer would have drawn on.
-	Partial       bool `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`
+	// The limit left some out. Ask again `after` the last if the page has the first trades, or else `before` the first.
+	More          bool `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6330,7 +6551,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6343,7 +6564,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{66}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ListTradesResponse) GetPosition() *Position {
@@ -6374,6 +6595,741 @@ func (x *ListTradesResponse) GetPartial() bool {
 	return false
 }
 
+func (x *ListTradesResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+type GetOrderRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	AtLeast *Position              `protobuf:"bytes,2,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	Market  uint32                 `protobuf:"varint,3,opt,name=market,proto3" json:"market,omitempty"`
+	// The name that its owner gave it. If that has been used again, the answer is about the latest order.
+	Id uint32 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
+	// Events to list: 1,000 by default, 10,000 at most. A page never splits a transaction, so it may have a few more.
+	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Tells of the order as it was before the transaction with this number. That gives earlier events, or an earlier order of that name.
+	Before        *uint64 `protobuf:"varint,6,opt,name=before,proto3,oneof" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOrderRequest) Reset() {
+	*x = GetOrderRequest{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOrderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOrderRequest) ProtoMessage() {}
+
+func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
+func (*GetOrderRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *GetOrderRequest) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *GetOrderRequest) GetAtLeast() *Position {
+	if x != nil {
+		return x.AtLeast
+	}
+	return nil
+}
+
+func (x *GetOrderRequest) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
+	}
+	return 0
+}
+
+func (x *GetOrderRequest) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GetOrderRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *GetOrderRequest) GetBefore() uint64 {
+	if x != nil && x.Before != nil {
+		return *x.Before
+	}
+	return 0
+}
+
+type GetOrderResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Freshness *Freshness             `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	// open, filled, cancelled, ended (it can no longer trade, and is not yet removed),
+	// dropped (what did not trade at once never rested) or refused.
+	Status string `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	// Why it was cancelled or has ended, as in OrderEvent, or the outcome that dropped or refused it.
+	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Its terms since it was last placed or replaced. `lots` is 0 unless it is open, and only then is `fee_rate` set.
+	Order *Order `protobuf:"bytes,5,opt,name=order,proto3" json:"order,omitempty"`
+	// The lots that were ordered then, with those that had traded.
+	Size uint64 `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
+	// The transaction that did so.
+	Transaction uint64 `protobuf:"varint,7,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// Its latest events, oldest first, through any replaces.
+	Events []*OrderEvent `protobuf:"bytes,8,rep,name=events,proto3" json:"events,omitempty"`
+	// It has earlier events: ask again `before` the first one's transaction.
+	More          bool `protobuf:"varint,9,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOrderResponse) Reset() {
+	*x = GetOrderResponse{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOrderResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOrderResponse) ProtoMessage() {}
+
+func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
+func (*GetOrderResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *GetOrderResponse) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *GetOrderResponse) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *GetOrderResponse) GetStatus() string {
+	if x != nil {
+		return x.Status
+	}
+	return ""
+}
+
+func (x *GetOrderResponse) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *GetOrderResponse) GetOrder() *Order {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *GetOrderResponse) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *GetOrderResponse) GetTransaction() uint64 {
+	if x != nil {
+		return x.Transaction
+	}
+	return 0
+}
+
+func (x *GetOrderResponse) GetEvents() []*OrderEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *GetOrderResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+// A market's trades in a span of time, by their blocks' times.
+type Candle struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its start, in milliseconds since 1970.
+	TimeMs int64  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Open   uint64 `protobuf:"varint,2,opt,name=open,proto3" json:"open,omitempty"`
+	High   uint64 `protobuf:"varint,3,opt,name=high,proto3" json:"high,omitempty"`
+	Low    uint64 `protobuf:"varint,4,opt,name=low,proto3" json:"low,omitempty"`
+	Close  uint64 `protobuf:"varint,5,opt,name=close,proto3" json:"close,omitempty"`
+	// The sums of the trades' lots, and of their lots times their prices. Each stops at 2^64 - 1.
+	// Multiply `value` by the market's tick for units of the quote asset.
+	Lots          uint64 `protobuf:"varint,6,opt,name=lots,proto3" json:"lots,omitempty"`
+	Value         uint64 `protobuf:"varint,7,opt,name=value,proto3" json:"value,omitempty"`
+	Trades        uint64 `protobuf:"varint,8,opt,name=trades,proto3" json:"trades,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Candle) Reset() {
+	*x = Candle{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Candle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Candle) ProtoMessage() {}
+
+func (x *Candle) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Candle.ProtoReflect.Descriptor instead.
+func (*Candle) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{70}
+}
+
+func (x *Candle) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Candle) GetOpen() uint64 {
+	if x != nil {
+		return x.Open
+	}
+	return 0
+}
+
+func (x *Candle) GetHigh() uint64 {
+	if x != nil {
+		return x.High
+	}
+	return 0
+}
+
+func (x *Candle) GetLow() uint64 {
+	if x != nil {
+		return x.Low
+	}
+	return 0
+}
+
+func (x *Candle) GetClose() uint64 {
+	if x != nil {
+		return x.Close
+	}
+	return 0
+}
+
+func (x *Candle) GetLots() uint64 {
+	if x != nil {
+		return x.Lots
+	}
+	return 0
+}
+
+func (x *Candle) GetValue() uint64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+func (x *Candle) GetTrades() uint64 {
+	if x != nil {
+		return x.Trades
+	}
+	return 0
+}
+
+type ListCandlesRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Market  uint32                 `protobuf:"varint,1,opt,name=market,proto3" json:"market,omitempty"`
+	AtLeast *Position              `protobuf:"bytes,2,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	// 1m, 5m, 15m, 30m, 1h, 4h or 1d. Days start at midnight UTC.
+	Interval string `protobuf:"bytes,3,opt,name=interval,proto3" json:"interval,omitempty"`
+	// Intervals to cover: 300 by default, 1,000 at most.
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Starts with the interval that has this time, in milliseconds since 1970. By default, the page covers the last intervals.
+	FromTimeMs *int64 `protobuf:"varint,5,opt,name=from_time_ms,json=fromTimeMs,proto3,oneof" json:"from_time_ms,omitempty"`
+	// Only intervals that start before this time, unless it is 0.
+	ToTimeMs int64 `protobuf:"varint,6,opt,name=to_time_ms,json=toTimeMs,proto3" json:"to_time_ms,omitempty"`
+	// As in ListTradesRequest.
+	Partial       bool `protobuf:"varint,7,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCandlesRequest) Reset() {
+	*x = ListCandlesRequest{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCandlesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCandlesRequest) ProtoMessage() {}
+
+func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCandlesRequest.ProtoReflect.Descriptor instead.
+func (*ListCandlesRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{71}
+}
+
+func (x *ListCandlesRequest) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
+	}
+	return 0
+}
+
+func (x *ListCandlesRequest) GetAtLeast() *Position {
+	if x != nil {
+		return x.AtLeast
+	}
+	return nil
+}
+
+func (x *ListCandlesRequest) GetInterval() string {
+	if x != nil {
+		return x.Interval
+	}
+	return ""
+}
+
+func (x *ListCandlesRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListCandlesRequest) GetFromTimeMs() int64 {
+	if x != nil && x.FromTimeMs != nil {
+		return *x.FromTimeMs
+	}
+	return 0
+}
+
+func (x *ListCandlesRequest) GetToTimeMs() int64 {
+	if x != nil {
+		return x.ToTimeMs
+	}
+	return 0
+}
+
+func (x *ListCandlesRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+type ListCandlesResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Freshness *Freshness             `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	// Oldest first. An interval with no trade has none. The last may still be open.
+	Candles []*Candle `protobuf:"bytes,3,rep,name=candles,proto3" json:"candles,omitempty"`
+	// The page covers the intervals from this time up to that one.
+	FromTimeMs int64 `protobuf:"varint,4,opt,name=from_time_ms,json=fromTimeMs,proto3" json:"from_time_ms,omitempty"`
+	ToTimeMs   int64 `protobuf:"varint,5,opt,name=to_time_ms,json=toTimeMs,proto3" json:"to_time_ms,omitempty"`
+	// The limit left later intervals out: ask again from `to_time_ms`.
+	More bool `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
+	// The node lacks history that this answer would have drawn on.
+	Partial       bool `protobuf:"varint,7,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCandlesResponse) Reset() {
+	*x = ListCandlesResponse{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCandlesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCandlesResponse) ProtoMessage() {}
+
+func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCandlesResponse.ProtoReflect.Descriptor instead.
+func (*ListCandlesResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{72}
+}
+
+func (x *ListCandlesResponse) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *ListCandlesResponse) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *ListCandlesResponse) GetCandles() []*Candle {
+	if x != nil {
+		return x.Candles
+	}
+	return nil
+}
+
+func (x *ListCandlesResponse) GetFromTimeMs() int64 {
+	if x != nil {
+		return x.FromTimeMs
+	}
+	return 0
+}
+
+func (x *ListCandlesResponse) GetToTimeMs() int64 {
+	if x != nil {
+		return x.ToTimeMs
+	}
+	return 0
+}
+
+func (x *ListCandlesResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *ListCandlesResponse) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+type ListTickersRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	AtLeast *Position              `protobuf:"bytes,1,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	// Only this market's.
+	Market *uint32 `protobuf:"varint,2,opt,name=market,proto3,oneof" json:"market,omitempty"`
+	// As in ListTradesRequest.
+	Partial       bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTickersRequest) Reset() {
+	*x = ListTickersRequest{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTickersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTickersRequest) ProtoMessage() {}
+
+func (x *ListTickersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTickersRequest.ProtoReflect.Descriptor instead.
+func (*ListTickersRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{73}
+}
+
+func (x *ListTickersRequest) GetAtLeast() *Position {
+	if x != nil {
+		return x.AtLeast
+	}
+	return nil
+}
+
+func (x *ListTickersRequest) GetMarket() uint32 {
+	if x != nil && x.Market != nil {
+		return *x.Market
+	}
+	return 0
+}
+
+func (x *ListTickersRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+type ListTickersResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Freshness *Freshness             `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	// By market.
+	Tickers []*Ticker `protobuf:"bytes,3,rep,name=tickers,proto3" json:"tickers,omitempty"`
+	// That of the position's block, in milliseconds since 1970.
+	TimeMs int64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The node lacks history that this answer would have drawn on.
+	Partial       bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTickersResponse) Reset() {
+	*x = ListTickersResponse{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTickersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTickersResponse) ProtoMessage() {}
+
+func (x *ListTickersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTickersResponse.ProtoReflect.Descriptor instead.
+func (*ListTickersResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{74}
+}
+
+func (x *ListTickersResponse) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *ListTickersResponse) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *ListTickersResponse) GetTickers() []*Ticker {
+	if x != nil {
+		return x.Tickers
+	}
+	return nil
+}
+
+func (x *ListTickersResponse) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *ListTickersResponse) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+type Ticker struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Market uint32                 `protobuf:"varint,1,opt,name=market,proto3" json:"market,omitempty"`
+	Status MarketStatus           `protobuf:"varint,2,opt,name=status,proto3,enum=quayside.v1.MarketStatus" json:"status,omitempty"`
+	// Each is absent if its side of the book is empty.
+	Bid *Level `protobuf:"bytes,3,opt,name=bid,proto3" json:"bid,omitempty"`
+	Ask *Level `protobuf:"bytes,4,opt,name=ask,proto3" json:"ask,omitempty"`
+	// The price of its last trade, or 0 if it has had none today or in the 30 days before.
+	LastPrice uint64 `protobuf:"varint,5,opt,name=last_price,json=lastPrice,proto3" json:"last_price,omitempty"`
+	// Its trades of this minute and of the 24 hours before. Absent if it had none.
+	Day           *Candle `protobuf:"bytes,6,opt,name=day,proto3" json:"day,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ticker) Reset() {
+	*x = Ticker{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ticker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ticker) ProtoMessage() {}
+
+func (x *Ticker) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ticker.ProtoReflect.Descriptor instead.
+func (*Ticker) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{75}
+}
+
+func (x *Ticker) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
+	}
+	return 0
+}
+
+func (x *Ticker) GetStatus() MarketStatus {
+	if x != nil {
+		return x.Status
+	}
+	return MarketStatus_MARKET_STATUS_OPEN
+}
+
+func (x *Ticker) GetBid() *Level {
+	if x != nil {
+		return x.Bid
+	}
+	return nil
+}
+
+func (x *Ticker) GetAsk() *Level {
+	if x != nil {
+		return x.Ask
+	}
+	return nil
+}
+
+func (x *Ticker) GetLastPrice() uint64 {
+	if x != nil {
+		return x.LastPrice
+	}
+	return 0
+}
+
+func (x *Ticker) GetDay() *Candle {
+	if x != nil {
+		return x.Day
+	}
+	return nil
+}
+
 type ListBlocksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first height. 0 means the latest `limit` blocks.
@@ -6387,7 +7343,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6399,7 +7355,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6412,7 +7368,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{67}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListBlocksRequest) GetFrom() uint64 {
@@ -6448,7 +7404,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6460,7 +7416,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6473,7 +7429,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{68}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListBlocksResponse) GetPosition() *Position {
@@ -6535,7 +7491,7 @@ type BlockSummary struct {
 
 func (x *BlockSummary) Reset() {
 	*x = BlockSummary{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6547,7 +7503,7 @@ func (x *BlockSummary) String() string {
 func (*BlockSummary) ProtoMessage() {}
 
 func (x *BlockSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6560,7 +7516,7 @@ func (x *BlockSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockSummary.ProtoReflect.Descriptor instead.
 func (*BlockSummary) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{69}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *BlockSummary) GetHeight() uint64 {
@@ -6717,7 +7673,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6729,7 +7685,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6742,7 +7698,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{70}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ListBatchesRequest) GetFrom() uint64 {
@@ -6804,7 +7760,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6816,7 +7772,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6829,7 +7785,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{71}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ListBatchesResponse) GetPosition() *Position {
@@ -6907,7 +7863,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6919,7 +7875,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6932,7 +7888,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{72}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Batch) GetNumber() uint64 {
@@ -7092,7 +8048,7 @@ type RootClaim struct {
 
 func (x *RootClaim) Reset() {
 	*x = RootClaim{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7104,7 +8060,7 @@ func (x *RootClaim) String() string {
 func (*RootClaim) ProtoMessage() {}
 
 func (x *RootClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7117,7 +8073,7 @@ func (x *RootClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootClaim.ProtoReflect.Descriptor instead.
 func (*RootClaim) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{73}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *RootClaim) GetRoot() string {
@@ -7183,7 +8139,7 @@ type GetDisputeRequest struct {
 
 func (x *GetDisputeRequest) Reset() {
 	*x = GetDisputeRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7195,7 +8151,7 @@ func (x *GetDisputeRequest) String() string {
 func (*GetDisputeRequest) ProtoMessage() {}
 
 func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7208,7 +8164,7 @@ func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeRequest.ProtoReflect.Descriptor instead.
 func (*GetDisputeRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{74}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *GetDisputeRequest) GetBatch() uint64 {
@@ -7279,7 +8235,7 @@ type GetDisputeResponse struct {
 
 func (x *GetDisputeResponse) Reset() {
 	*x = GetDisputeResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7291,7 +8247,7 @@ func (x *GetDisputeResponse) String() string {
 func (*GetDisputeResponse) ProtoMessage() {}
 
 func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7304,7 +8260,7 @@ func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeResponse.ProtoReflect.Descriptor instead.
 func (*GetDisputeResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{75}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *GetDisputeResponse) GetPosition() *Position {
@@ -7472,7 +8428,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7484,7 +8440,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7497,7 +8453,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{76}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -7562,7 +8518,7 @@ type Rival struct {
 
 func (x *Rival) Reset() {
 	*x = Rival{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7574,7 +8530,7 @@ func (x *Rival) String() string {
 func (*Rival) ProtoMessage() {}
 
 func (x *Rival) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7587,7 +8543,7 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rival.ProtoReflect.Descriptor instead.
 func (*Rival) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{77}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Rival) GetStake() uint64 {
@@ -7721,7 +8677,7 @@ type Duel struct {
 
 func (x *Duel) Reset() {
 	*x = Duel{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7733,7 +8689,7 @@ func (x *Duel) String() string {
 func (*Duel) ProtoMessage() {}
 
 func (x *Duel) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7746,7 +8702,7 @@ func (x *Duel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duel.ProtoReflect.Descriptor instead.
 func (*Duel) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{78}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Duel) GetNumber() uint64 {
@@ -7883,7 +8839,7 @@ type Narrowing struct {
 
 func (x *Narrowing) Reset() {
 	*x = Narrowing{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7895,7 +8851,7 @@ func (x *Narrowing) String() string {
 func (*Narrowing) ProtoMessage() {}
 
 func (x *Narrowing) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7908,7 +8864,7 @@ func (x *Narrowing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Narrowing.ProtoReflect.Descriptor instead.
 func (*Narrowing) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{79}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Narrowing) GetHeight() uint64 {
@@ -7972,7 +8928,7 @@ type DecidingStep struct {
 
 func (x *DecidingStep) Reset() {
 	*x = DecidingStep{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7984,7 +8940,7 @@ func (x *DecidingStep) String() string {
 func (*DecidingStep) ProtoMessage() {}
 
 func (x *DecidingStep) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7997,7 +8953,7 @@ func (x *DecidingStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidingStep.ProtoReflect.Descriptor instead.
 func (*DecidingStep) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{80}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *DecidingStep) GetPosition() uint64 {
@@ -8086,7 +9042,7 @@ type GetEscrowRequest struct {
 
 func (x *GetEscrowRequest) Reset() {
 	*x = GetEscrowRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8098,7 +9054,7 @@ func (x *GetEscrowRequest) String() string {
 func (*GetEscrowRequest) ProtoMessage() {}
 
 func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8111,7 +9067,7 @@ func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowRequest.ProtoReflect.Descriptor instead.
 func (*GetEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{81}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *GetEscrowRequest) GetAtLeast() *Position {
@@ -8136,7 +9092,7 @@ type GetEscrowResponse struct {
 
 func (x *GetEscrowResponse) Reset() {
 	*x = GetEscrowResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8148,7 +9104,7 @@ func (x *GetEscrowResponse) String() string {
 func (*GetEscrowResponse) ProtoMessage() {}
 
 func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8161,7 +9117,7 @@ func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowResponse.ProtoReflect.Descriptor instead.
 func (*GetEscrowResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{82}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *GetEscrowResponse) GetPosition() *Position {
@@ -8219,7 +9175,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8231,7 +9187,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8244,7 +9200,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{83}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Escrow) GetAsset() uint32 {
@@ -8287,7 +9243,7 @@ type WatchTransactionsRequest struct {
 
 func (x *WatchTransactionsRequest) Reset() {
 	*x = WatchTransactionsRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8299,7 +9255,7 @@ func (x *WatchTransactionsRequest) String() string {
 func (*WatchTransactionsRequest) ProtoMessage() {}
 
 func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8312,7 +9268,7 @@ func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{84}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *WatchTransactionsRequest) GetFrom() uint64 {
@@ -8343,7 +9299,7 @@ type WatchTransactionsResponse struct {
 
 func (x *WatchTransactionsResponse) Reset() {
 	*x = WatchTransactionsResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8355,7 +9311,7 @@ func (x *WatchTransactionsResponse) String() string {
 func (*WatchTransactionsResponse) ProtoMessage() {}
 
 func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8368,7 +9324,7 @@ func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{85}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *WatchTransactionsResponse) GetNext() uint64 {
@@ -8410,7 +9366,7 @@ type WatchOutcomesRequest struct {
 
 func (x *WatchOutcomesRequest) Reset() {
 	*x = WatchOutcomesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8422,7 +9378,7 @@ func (x *WatchOutcomesRequest) String() string {
 func (*WatchOutcomesRequest) ProtoMessage() {}
 
 func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8435,7 +9391,7 @@ func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{86}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *WatchOutcomesRequest) GetFrom() uint64 {
@@ -8483,7 +9439,7 @@ type WatchOutcomesResponse struct {
 
 func (x *WatchOutcomesResponse) Reset() {
 	*x = WatchOutcomesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8495,7 +9451,7 @@ func (x *WatchOutcomesResponse) String() string {
 func (*WatchOutcomesResponse) ProtoMessage() {}
 
 func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8508,7 +9464,7 @@ func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{87}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *WatchOutcomesResponse) GetNext() uint64 {
@@ -8614,7 +9570,7 @@ type WatchTradesRequest struct {
 
 func (x *WatchTradesRequest) Reset() {
 	*x = WatchTradesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8626,7 +9582,7 @@ func (x *WatchTradesRequest) String() string {
 func (*WatchTradesRequest) ProtoMessage() {}
 
 func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8639,7 +9595,7 @@ func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesRequest.ProtoReflect.Descriptor instead.
 func (*WatchTradesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{88}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *WatchTradesRequest) GetFrom() uint64 {
@@ -8675,7 +9631,7 @@ type WatchTradesResponse struct {
 
 func (x *WatchTradesResponse) Reset() {
 	*x = WatchTradesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8687,7 +9643,7 @@ func (x *WatchTradesResponse) String() string {
 func (*WatchTradesResponse) ProtoMessage() {}
 
 func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8700,7 +9656,7 @@ func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesResponse.ProtoReflect.Descriptor instead.
 func (*WatchTradesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{89}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *WatchTradesResponse) GetNext() uint64 {
@@ -8744,7 +9700,7 @@ type WatchOrdersRequest struct {
 
 func (x *WatchOrdersRequest) Reset() {
 	*x = WatchOrdersRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8756,7 +9712,7 @@ func (x *WatchOrdersRequest) String() string {
 func (*WatchOrdersRequest) ProtoMessage() {}
 
 func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8769,7 +9725,7 @@ func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersRequest.ProtoReflect.Descriptor instead.
 func (*WatchOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{90}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *WatchOrdersRequest) GetFrom() uint64 {
@@ -8810,7 +9766,7 @@ type WatchOrdersResponse struct {
 
 func (x *WatchOrdersResponse) Reset() {
 	*x = WatchOrdersResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8822,7 +9778,7 @@ func (x *WatchOrdersResponse) String() string {
 func (*WatchOrdersResponse) ProtoMessage() {}
 
 func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8835,7 +9791,7 @@ func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersResponse.ProtoReflect.Descriptor instead.
 func (*WatchOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{91}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *WatchOrdersResponse) GetNext() uint64 {
@@ -8888,7 +9844,7 @@ type WatchBookRequest struct {
 
 func (x *WatchBookRequest) Reset() {
 	*x = WatchBookRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8900,7 +9856,7 @@ func (x *WatchBookRequest) String() string {
 func (*WatchBookRequest) ProtoMessage() {}
 
 func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8913,7 +9869,7 @@ func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookRequest.ProtoReflect.Descriptor instead.
 func (*WatchBookRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{92}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *WatchBookRequest) GetFrom() uint64 {
@@ -8959,7 +9915,7 @@ type WatchBookResponse struct {
 
 func (x *WatchBookResponse) Reset() {
 	*x = WatchBookResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8971,7 +9927,7 @@ func (x *WatchBookResponse) String() string {
 func (*WatchBookResponse) ProtoMessage() {}
 
 func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8984,7 +9940,7 @@ func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookResponse.ProtoReflect.Descriptor instead.
 func (*WatchBookResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{93}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *WatchBookResponse) GetNext() uint64 {
@@ -9034,7 +9990,7 @@ type LevelChange struct {
 
 func (x *LevelChange) Reset() {
 	*x = LevelChange{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9046,7 +10002,7 @@ func (x *LevelChange) String() string {
 func (*LevelChange) ProtoMessage() {}
 
 func (x *LevelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9059,7 +10015,7 @@ func (x *LevelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LevelChange.ProtoReflect.Descriptor instead.
 func (*LevelChange) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{94}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *LevelChange) GetSide() OrderSide {
@@ -9083,6 +10039,625 @@ func (x *LevelChange) GetLots() uint64 {
 	return 0
 }
 
+type WatchPaymentsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          *uint64                `protobuf:"varint,1,opt,name=from,proto3,oneof" json:"from,omitempty"`
+	Account       uint64                 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchPaymentsRequest) Reset() {
+	*x = WatchPaymentsRequest{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[104]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchPaymentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchPaymentsRequest) ProtoMessage() {}
+
+func (x *WatchPaymentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[104]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchPaymentsRequest.ProtoReflect.Descriptor instead.
+func (*WatchPaymentsRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{104}
+}
+
+func (x *WatchPaymentsRequest) GetFrom() uint64 {
+	if x != nil && x.From != nil {
+		return *x.From
+	}
+	return 0
+}
+
+func (x *WatchPaymentsRequest) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+type WatchPaymentsResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Next      uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
+	Height    uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Freshness *Freshness             `protobuf:"bytes,3,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	// Transfers, deposits, withdrawals and fees, other than trading fees.
+	Lines         []*StatementLine `protobuf:"bytes,4,rep,name=lines,proto3" json:"lines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchPaymentsResponse) Reset() {
+	*x = WatchPaymentsResponse{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[105]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchPaymentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchPaymentsResponse) ProtoMessage() {}
+
+func (x *WatchPaymentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[105]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchPaymentsResponse.ProtoReflect.Descriptor instead.
+func (*WatchPaymentsResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{105}
+}
+
+func (x *WatchPaymentsResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *WatchPaymentsResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *WatchPaymentsResponse) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *WatchPaymentsResponse) GetLines() []*StatementLine {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+type WatchBlocksRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last block that you have. By default, the feed starts with a snapshot at the node's position.
+	AfterHeight *uint64 `protobuf:"varint,1,opt,name=after_height,json=afterHeight,proto3,oneof" json:"after_height,omitempty"`
+	// The feed ends after this block, unless it is 0.
+	UntilHeight uint64 `protobuf:"varint,2,opt,name=until_height,json=untilHeight,proto3" json:"until_height,omitempty"`
+	// Only this account's events, or only this market's trades. The feed then
+	// skips blocks that have none, and has nothing that comes from the state.
+	Account       *uint64 `protobuf:"varint,3,opt,name=account,proto3,oneof" json:"account,omitempty"`
+	Market        *uint32 `protobuf:"varint,4,opt,name=market,proto3,oneof" json:"market,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchBlocksRequest) Reset() {
+	*x = WatchBlocksRequest{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[106]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchBlocksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchBlocksRequest) ProtoMessage() {}
+
+func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[106]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchBlocksRequest.ProtoReflect.Descriptor instead.
+func (*WatchBlocksRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{106}
+}
+
+func (x *WatchBlocksRequest) GetAfterHeight() uint64 {
+	if x != nil && x.AfterHeight != nil {
+		return *x.AfterHeight
+	}
+	return 0
+}
+
+func (x *WatchBlocksRequest) GetUntilHeight() uint64 {
+	if x != nil {
+		return x.UntilHeight
+	}
+	return 0
+}
+
+func (x *WatchBlocksRequest) GetAccount() uint64 {
+	if x != nil && x.Account != nil {
+		return *x.Account
+	}
+	return 0
+}
+
+func (x *WatchBlocksRequest) GetMarket() uint32 {
+	if x != nil && x.Market != nil {
+		return *x.Market
+	}
+	return 0
+}
+
+// A block is one or more messages. A heartbeat repeats the last block's height, and has nothing in it.
+type WatchBlocksResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The count of transactions after the block.
+	Next      uint64     `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
+	Height    uint64     `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Freshness *Freshness `protobuf:"bytes,3,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	TimeMs    int64      `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Another message of this block follows. If the feed breaks before that, drop this one too.
+	More bool `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
+	// An encoded BlockEvents, for a run of the block's transactions. Together, a block's are the same events on every node.
+	Events []byte `protobuf:"bytes,6,opt,name=events,proto3" json:"events,omitempty"`
+	// The rest comes from the node's state, which it has only for its latest block. So a block with this
+	// set has none of it, and the next without has all that changed meanwhile.
+	CatchingUp bool `protobuf:"varint,7,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	// The block has every book whole, every ticker and every open candle. Forget
+	// your own at its first message. A feed's first block that is not `catching_up` is one, and a later one can be.
+	Snapshot bool `protobuf:"varint,8,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// A market may be in several of the block's messages. One that is new to the feed is there even with no change.
+	Books []*BookChanges `protobuf:"bytes,9,rep,name=books,proto3" json:"books,omitempty"`
+	// All the orders that have ended and are not yet removed, after the block's events.
+	Ended   []*OrderEvent   `protobuf:"bytes,10,rep,name=ended,proto3" json:"ended,omitempty"`
+	Tickers []*Ticker       `protobuf:"bytes,11,rep,name=tickers,proto3" json:"tickers,omitempty"`
+	Candles []*MarketCandle `protobuf:"bytes,12,rep,name=candles,proto3" json:"candles,omitempty"`
+	// The node lacks history that the tickers and candles would have drawn on.
+	Partial       bool `protobuf:"varint,13,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchBlocksResponse) Reset() {
+	*x = WatchBlocksResponse{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[107]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchBlocksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchBlocksResponse) ProtoMessage() {}
+
+func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[107]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchBlocksResponse.ProtoReflect.Descriptor instead.
+func (*WatchBlocksResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{107}
+}
+
+func (x *WatchBlocksResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *WatchBlocksResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *WatchBlocksResponse) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *WatchBlocksResponse) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *WatchBlocksResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *WatchBlocksResponse) GetEvents() []byte {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *WatchBlocksResponse) GetCatchingUp() bool {
+	if x != nil {
+		return x.CatchingUp
+	}
+	return false
+}
+
+func (x *WatchBlocksResponse) GetSnapshot() bool {
+	if x != nil {
+		return x.Snapshot
+	}
+	return false
+}
+
+func (x *WatchBlocksResponse) GetBooks() []*BookChanges {
+	if x != nil {
+		return x.Books
+	}
+	return nil
+}
+
+func (x *WatchBlocksResponse) GetEnded() []*OrderEvent {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+func (x *WatchBlocksResponse) GetTickers() []*Ticker {
+	if x != nil {
+		return x.Tickers
+	}
+	return nil
+}
+
+func (x *WatchBlocksResponse) GetCandles() []*MarketCandle {
+	if x != nil {
+		return x.Candles
+	}
+	return nil
+}
+
+func (x *WatchBlocksResponse) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+type BlockEvents struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the posted order.
+	Trades []*Trade `protobuf:"bytes,1,rep,name=trades,proto3" json:"trades,omitempty"`
+	// Once each.
+	Accounts      []*EncodedAccountEvents `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockEvents) Reset() {
+	*x = BlockEvents{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[108]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockEvents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockEvents) ProtoMessage() {}
+
+func (x *BlockEvents) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[108]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockEvents.ProtoReflect.Descriptor instead.
+func (*BlockEvents) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{108}
+}
+
+func (x *BlockEvents) GetTrades() []*Trade {
+	if x != nil {
+		return x.Trades
+	}
+	return nil
+}
+
+func (x *BlockEvents) GetAccounts() []*EncodedAccountEvents {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+type EncodedAccountEvents struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	// An encoded AccountEvents.
+	Events        []byte `protobuf:"bytes,2,opt,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EncodedAccountEvents) Reset() {
+	*x = EncodedAccountEvents{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[109]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EncodedAccountEvents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EncodedAccountEvents) ProtoMessage() {}
+
+func (x *EncodedAccountEvents) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[109]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EncodedAccountEvents.ProtoReflect.Descriptor instead.
+func (*EncodedAccountEvents) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{109}
+}
+
+func (x *EncodedAccountEvents) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *EncodedAccountEvents) GetEvents() []byte {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+// Each list is in the posted order.
+type AccountEvents struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OrderEvents []*OrderEvent          `protobuf:"bytes,1,rep,name=order_events,json=orderEvents,proto3" json:"order_events,omitempty"`
+	// As in WatchPaymentsResponse.
+	Payments      []*StatementLine `protobuf:"bytes,2,rep,name=payments,proto3" json:"payments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountEvents) Reset() {
+	*x = AccountEvents{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[110]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountEvents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountEvents) ProtoMessage() {}
+
+func (x *AccountEvents) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[110]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountEvents.ProtoReflect.Descriptor instead.
+func (*AccountEvents) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{110}
+}
+
+func (x *AccountEvents) GetOrderEvents() []*OrderEvent {
+	if x != nil {
+		return x.OrderEvents
+	}
+	return nil
+}
+
+func (x *AccountEvents) GetPayments() []*StatementLine {
+	if x != nil {
+		return x.Payments
+	}
+	return nil
+}
+
+type BookChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Market        uint32                 `protobuf:"varint,1,opt,name=market,proto3" json:"market,omitempty"`
+	Changes       []*LevelChange         `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BookChanges) Reset() {
+	*x = BookChanges{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[111]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BookChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BookChanges) ProtoMessage() {}
+
+func (x *BookChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[111]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BookChanges.ProtoReflect.Descriptor instead.
+func (*BookChanges) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{111}
+}
+
+func (x *BookChanges) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
+	}
+	return 0
+}
+
+func (x *BookChanges) GetChanges() []*LevelChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// One that has changed.
+type MarketCandle struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Market uint32                 `protobuf:"varint,1,opt,name=market,proto3" json:"market,omitempty"`
+	// As in ListCandlesRequest.
+	Interval      string  `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"`
+	Candle        *Candle `protobuf:"bytes,3,opt,name=candle,proto3" json:"candle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarketCandle) Reset() {
+	*x = MarketCandle{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[112]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarketCandle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarketCandle) ProtoMessage() {}
+
+func (x *MarketCandle) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[112]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarketCandle.ProtoReflect.Descriptor instead.
+func (*MarketCandle) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{112}
+}
+
+func (x *MarketCandle) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
+	}
+	return 0
+}
+
+func (x *MarketCandle) GetInterval() string {
+	if x != nil {
+		return x.Interval
+	}
+	return ""
+}
+
+func (x *MarketCandle) GetCandle() *Candle {
+	if x != nil {
+		return x.Candle
+	}
+	return nil
+}
+
 type DownloadSnapshotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -9091,7 +10666,7 @@ type DownloadSnapshotRequest struct {
 
 func (x *DownloadSnapshotRequest) Reset() {
 	*x = DownloadSnapshotRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9103,7 +10678,7 @@ func (x *DownloadSnapshotRequest) String() string {
 func (*DownloadSnapshotRequest) ProtoMessage() {}
 
 func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9116,7 +10691,7 @@ func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{95}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{113}
 }
 
 type DownloadSnapshotResponse struct {
@@ -9129,7 +10704,7 @@ type DownloadSnapshotResponse struct {
 
 func (x *DownloadSnapshotResponse) Reset() {
 	*x = DownloadSnapshotResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9141,7 +10716,7 @@ func (x *DownloadSnapshotResponse) String() string {
 func (*DownloadSnapshotResponse) ProtoMessage() {}
 
 func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9154,7 +10729,7 @@ func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{96}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *DownloadSnapshotResponse) GetData() []byte {
@@ -9417,7 +10992,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x06filled\x18\x06 \x01(\x04R\x06filled\x12\x1d\n" +
 	"\n" +
 	"last_block\x18\a \x01(\x04R\tlastBlock\x12\x19\n" +
-	"\bfee_rate\x18\b \x01(\rR\afeeRate\"\xf9\x02\n" +
+	"\bfee_rate\x18\b \x01(\rR\afeeRate\"\xad\x03\n" +
 	"\n" +
 	"OrderEvent\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x16\n" +
@@ -9434,7 +11009,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x06reason\x18\v \x01(\tR\x06reason\x12\x1a\n" +
 	"\bincoming\x18\f \x01(\bR\bincoming\x12\x16\n" +
 	"\x06filled\x18\r \x01(\x04R\x06filled\x12\x10\n" +
-	"\x03fee\x18\x0e \x01(\x04R\x03fee\"J\n" +
+	"\x03fee\x18\x0e \x01(\x04R\x03fee\x12\x19\n" +
+	"\btrade_id\x18\x0f \x01(\tR\atradeId\x12\x17\n" +
+	"\atime_ms\x18\x10 \x01(\x03R\x06timeMs\"J\n" +
 	"\x16ListTradingFeesRequest\x120\n" +
 	"\bat_least\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\"\xb6\x01\n" +
 	"\x17ListTradingFeesResponse\x121\n" +
@@ -9639,7 +11216,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\t_slippageB\x0e\n" +
 	"\f_new_accountB\n" +
 	"\n" +
-	"\b_new_key\"\xe2\x02\n" +
+	"\b_new_key\"\x8b\x03\n" +
 	"\x05Trade\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x16\n" +
@@ -9656,14 +11233,20 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"makerOrder\x12\x1b\n" +
 	"\ttaker_fee\x18\v \x01(\x04R\btakerFee\x12\x1b\n" +
-	"\tmaker_fee\x18\f \x01(\x04R\bmakerFee\"\xcb\x01\n" +
+	"\tmaker_fee\x18\f \x01(\x04R\bmakerFee\x12\x0e\n" +
+	"\x02id\x18\r \x01(\tR\x02id\x12\x17\n" +
+	"\atime_ms\x18\x0e \x01(\x03R\x06timeMs\"\x8b\x02\n" +
 	"\x13GetStatementRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x17\n" +
 	"\x04from\x18\x03 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06latest\x18\x05 \x01(\bR\x06latest\x12\x18\n" +
-	"\apartial\x18\x06 \x01(\bR\apartialB\a\n" +
+	"\apartial\x18\x06 \x01(\bR\apartial\x12 \n" +
+	"\ffrom_time_ms\x18\a \x01(\x03R\n" +
+	"fromTimeMs\x12\x1c\n" +
+	"\n" +
+	"to_time_ms\x18\b \x01(\x03R\btoTimeMsB\a\n" +
 	"\x05_from\"\xef\x02\n" +
 	"\x14GetStatementResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
@@ -9677,7 +11260,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\apartial\x18\t \x01(\bR\apartial\";\n" +
 	"\vAssetAmount\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xf5\x02\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x9c\x03\n" +
 	"\rStatementLine\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12\x16\n" +
@@ -9691,18 +11274,109 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\abalance\x18\n" +
 	" \x01(\x04R\abalance\x12'\n" +
 	"\fcounterparty\x18\v \x01(\x04H\x00R\fcounterparty\x88\x01\x01\x12\x1c\n" +
-	"\treference\x18\f \x01(\tR\treferenceB\x0f\n" +
-	"\r_counterparty\"\x8d\x01\n" +
+	"\treference\x18\f \x01(\tR\treference\x12%\n" +
+	"\x04fill\x18\r \x01(\v2\x11.quayside.v1.FillR\x04fillB\x0f\n" +
+	"\r_counterparty\"\xd2\x01\n" +
+	"\x04Fill\x12\x19\n" +
+	"\btrade_id\x18\x01 \x01(\tR\atradeId\x12\x16\n" +
+	"\x06market\x18\x02 \x01(\rR\x06market\x12\x19\n" +
+	"\border_id\x18\x03 \x01(\rR\aorderId\x12*\n" +
+	"\x04side\x18\x04 \x01(\x0e2\x16.quayside.v1.OrderSideR\x04side\x12\x14\n" +
+	"\x05price\x18\x05 \x01(\x04R\x05price\x12\x12\n" +
+	"\x04lots\x18\x06 \x01(\x04R\x04lots\x12\x10\n" +
+	"\x03fee\x18\a \x01(\x04R\x03fee\x12\x14\n" +
+	"\x05maker\x18\b \x01(\bR\x05maker\"\xdd\x02\n" +
 	"\x11ListTradesRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\rR\x06market\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
-	"\apartial\x18\x04 \x01(\bR\apartial\"\xc3\x01\n" +
+	"\apartial\x18\x04 \x01(\bR\apartial\x12\x1d\n" +
+	"\aaccount\x18\x05 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x1f\n" +
+	"\vall_markets\x18\x06 \x01(\bR\n" +
+	"allMarkets\x12\x14\n" +
+	"\x05after\x18\a \x01(\tR\x05after\x12%\n" +
+	"\ffrom_time_ms\x18\b \x01(\x03H\x01R\n" +
+	"fromTimeMs\x88\x01\x01\x12\x16\n" +
+	"\x06before\x18\t \x01(\tR\x06before\x12\x1c\n" +
+	"\n" +
+	"to_time_ms\x18\n" +
+	" \x01(\x03R\btoTimeMsB\n" +
+	"\n" +
+	"\b_accountB\x0f\n" +
+	"\r_from_time_ms\"\xd7\x01\n" +
 	"\x12ListTradesResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12*\n" +
 	"\x06trades\x18\x03 \x03(\v2\x12.quayside.v1.TradeR\x06trades\x12\x18\n" +
-	"\apartial\x18\x04 \x01(\bR\apartial\"o\n" +
+	"\apartial\x18\x04 \x01(\bR\apartial\x12\x12\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\"\xc3\x01\n" +
+	"\x0fGetOrderRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x120\n" +
+	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x16\n" +
+	"\x06market\x18\x03 \x01(\rR\x06market\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\rR\x02id\x12\x14\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
+	"\x06before\x18\x06 \x01(\x04H\x00R\x06before\x88\x01\x01B\t\n" +
+	"\a_before\"\xd0\x02\n" +
+	"\x10GetOrderResponse\x121\n" +
+	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
+	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12\x16\n" +
+	"\x06status\x18\x03 \x01(\tR\x06status\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12(\n" +
+	"\x05order\x18\x05 \x01(\v2\x12.quayside.v1.OrderR\x05order\x12\x12\n" +
+	"\x04size\x18\x06 \x01(\x04R\x04size\x12 \n" +
+	"\vtransaction\x18\a \x01(\x04R\vtransaction\x12/\n" +
+	"\x06events\x18\b \x03(\v2\x17.quayside.v1.OrderEventR\x06events\x12\x12\n" +
+	"\x04more\x18\t \x01(\bR\x04more\"\xb3\x01\n" +
+	"\x06Candle\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x12\n" +
+	"\x04open\x18\x02 \x01(\x04R\x04open\x12\x12\n" +
+	"\x04high\x18\x03 \x01(\x04R\x04high\x12\x10\n" +
+	"\x03low\x18\x04 \x01(\x04R\x03low\x12\x14\n" +
+	"\x05close\x18\x05 \x01(\x04R\x05close\x12\x12\n" +
+	"\x04lots\x18\x06 \x01(\x04R\x04lots\x12\x14\n" +
+	"\x05value\x18\a \x01(\x04R\x05value\x12\x16\n" +
+	"\x06trades\x18\b \x01(\x04R\x06trades\"\x80\x02\n" +
+	"\x12ListCandlesRequest\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\rR\x06market\x120\n" +
+	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x1a\n" +
+	"\binterval\x18\x03 \x01(\tR\binterval\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
+	"\ffrom_time_ms\x18\x05 \x01(\x03H\x00R\n" +
+	"fromTimeMs\x88\x01\x01\x12\x1c\n" +
+	"\n" +
+	"to_time_ms\x18\x06 \x01(\x03R\btoTimeMs\x12\x18\n" +
+	"\apartial\x18\a \x01(\bR\apartialB\x0f\n" +
+	"\r_from_time_ms\"\x9b\x02\n" +
+	"\x13ListCandlesResponse\x121\n" +
+	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
+	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12-\n" +
+	"\acandles\x18\x03 \x03(\v2\x13.quayside.v1.CandleR\acandles\x12 \n" +
+	"\ffrom_time_ms\x18\x04 \x01(\x03R\n" +
+	"fromTimeMs\x12\x1c\n" +
+	"\n" +
+	"to_time_ms\x18\x05 \x01(\x03R\btoTimeMs\x12\x12\n" +
+	"\x04more\x18\x06 \x01(\bR\x04more\x12\x18\n" +
+	"\apartial\x18\a \x01(\bR\apartial\"\x88\x01\n" +
+	"\x12ListTickersRequest\x120\n" +
+	"\bat_least\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x1b\n" +
+	"\x06market\x18\x02 \x01(\rH\x00R\x06market\x88\x01\x01\x12\x18\n" +
+	"\apartial\x18\x03 \x01(\bR\apartialB\t\n" +
+	"\a_market\"\xe0\x01\n" +
+	"\x13ListTickersResponse\x121\n" +
+	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
+	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12-\n" +
+	"\atickers\x18\x03 \x03(\v2\x13.quayside.v1.TickerR\atickers\x12\x17\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x18\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\"\xe5\x01\n" +
+	"\x06Ticker\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\rR\x06market\x121\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x19.quayside.v1.MarketStatusR\x06status\x12$\n" +
+	"\x03bid\x18\x03 \x01(\v2\x12.quayside.v1.LevelR\x03bid\x12$\n" +
+	"\x03ask\x18\x04 \x01(\v2\x12.quayside.v1.LevelR\x03ask\x12\x1d\n" +
+	"\n" +
+	"last_price\x18\x05 \x01(\x04R\tlastPrice\x12%\n" +
+	"\x03day\x18\x06 \x01(\v2\x13.quayside.v1.CandleR\x03day\"o\n" +
 	"\x11ListBlocksRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x120\n" +
@@ -9973,7 +11647,57 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\vLevelChange\x12*\n" +
 	"\x04side\x18\x01 \x01(\x0e2\x16.quayside.v1.OrderSideR\x04side\x12\x14\n" +
 	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x12\n" +
-	"\x04lots\x18\x03 \x01(\x04R\x04lots\"\x19\n" +
+	"\x04lots\x18\x03 \x01(\x04R\x04lots\"R\n" +
+	"\x14WatchPaymentsRequest\x12\x17\n" +
+	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\x04R\aaccountB\a\n" +
+	"\x05_from\"\xab\x01\n" +
+	"\x15WatchPaymentsResponse\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x124\n" +
+	"\tfreshness\x18\x03 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x120\n" +
+	"\x05lines\x18\x04 \x03(\v2\x1a.quayside.v1.StatementLineR\x05lines\"\xc3\x01\n" +
+	"\x12WatchBlocksRequest\x12&\n" +
+	"\fafter_height\x18\x01 \x01(\x04H\x00R\vafterHeight\x88\x01\x01\x12!\n" +
+	"\funtil_height\x18\x02 \x01(\x04R\vuntilHeight\x12\x1d\n" +
+	"\aaccount\x18\x03 \x01(\x04H\x01R\aaccount\x88\x01\x01\x12\x1b\n" +
+	"\x06market\x18\x04 \x01(\rH\x02R\x06market\x88\x01\x01B\x0f\n" +
+	"\r_after_heightB\n" +
+	"\n" +
+	"\b_accountB\t\n" +
+	"\a_market\"\xd6\x03\n" +
+	"\x13WatchBlocksResponse\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x124\n" +
+	"\tfreshness\x18\x03 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12\x17\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x12\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\x12\x16\n" +
+	"\x06events\x18\x06 \x01(\fR\x06events\x12\x1f\n" +
+	"\vcatching_up\x18\a \x01(\bR\n" +
+	"catchingUp\x12\x1a\n" +
+	"\bsnapshot\x18\b \x01(\bR\bsnapshot\x12.\n" +
+	"\x05books\x18\t \x03(\v2\x18.quayside.v1.BookChangesR\x05books\x12-\n" +
+	"\x05ended\x18\n" +
+	" \x03(\v2\x17.quayside.v1.OrderEventR\x05ended\x12-\n" +
+	"\atickers\x18\v \x03(\v2\x13.quayside.v1.TickerR\atickers\x123\n" +
+	"\acandles\x18\f \x03(\v2\x19.quayside.v1.MarketCandleR\acandles\x12\x18\n" +
+	"\apartial\x18\r \x01(\bR\apartial\"x\n" +
+	"\vBlockEvents\x12*\n" +
+	"\x06trades\x18\x01 \x03(\v2\x12.quayside.v1.TradeR\x06trades\x12=\n" +
+	"\baccounts\x18\x02 \x03(\v2!.quayside.v1.EncodedAccountEventsR\baccounts\"H\n" +
+	"\x14EncodedAccountEvents\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
+	"\x06events\x18\x02 \x01(\fR\x06events\"\x83\x01\n" +
+	"\rAccountEvents\x12:\n" +
+	"\forder_events\x18\x01 \x03(\v2\x17.quayside.v1.OrderEventR\vorderEvents\x126\n" +
+	"\bpayments\x18\x02 \x03(\v2\x1a.quayside.v1.StatementLineR\bpayments\"Y\n" +
+	"\vBookChanges\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\rR\x06market\x122\n" +
+	"\achanges\x18\x02 \x03(\v2\x18.quayside.v1.LevelChangeR\achanges\"o\n" +
+	"\fMarketCandle\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\rR\x06market\x12\x1a\n" +
+	"\binterval\x18\x02 \x01(\tR\binterval\x12+\n" +
+	"\x06candle\x18\x03 \x01(\v2\x13.quayside.v1.CandleR\x06candle\"\x19\n" +
 	"\x17DownloadSnapshotRequest\".\n" +
 	"\x18DownloadSnapshotResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data*v\n" +
@@ -10018,7 +11742,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\fDEFEAT_CLOCK\x10\x02\x12\x0f\n" +
 	"\vDEFEAT_RANK\x10\x03\x12\x12\n" +
 	"\x0eDEFEAT_DROPPED\x10\x04\x12\x11\n" +
-	"\rDEFEAT_PARENT\x10\x052\xfa\x13\n" +
+	"\rDEFEAT_PARENT\x10\x052\xa4\x17\n" +
 	"\x0fVerifierService\x12g\n" +
 	"\x11GetVerifierStatus\x12%.quayside.v1.GetVerifierStatusRequest\x1a&.quayside.v1.GetVerifierStatusResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\bGetChain\x12\x1c.quayside.v1.GetChainRequest\x1a\x1d.quayside.v1.GetChainResponse\"\x03\x90\x02\x01\x12R\n" +
@@ -10037,7 +11761,10 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x0eGetTransaction\x12\".quayside.v1.GetTransactionRequest\x1a#.quayside.v1.GetTransactionResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\fGetStatement\x12 .quayside.v1.GetStatementRequest\x1a!.quayside.v1.GetStatementResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\n" +
-	"ListTrades\x12\x1e.quayside.v1.ListTradesRequest\x1a\x1f.quayside.v1.ListTradesResponse\"\x03\x90\x02\x01\x12a\n" +
+	"ListTrades\x12\x1e.quayside.v1.ListTradesRequest\x1a\x1f.quayside.v1.ListTradesResponse\"\x03\x90\x02\x01\x12L\n" +
+	"\bGetOrder\x12\x1c.quayside.v1.GetOrderRequest\x1a\x1d.quayside.v1.GetOrderResponse\"\x03\x90\x02\x01\x12U\n" +
+	"\vListTickers\x12\x1f.quayside.v1.ListTickersRequest\x1a .quayside.v1.ListTickersResponse\"\x03\x90\x02\x01\x12U\n" +
+	"\vListCandles\x12\x1f.quayside.v1.ListCandlesRequest\x1a .quayside.v1.ListCandlesResponse\"\x03\x90\x02\x01\x12a\n" +
 	"\x0fQuoteWithdrawal\x12#.quayside.v1.QuoteWithdrawalRequest\x1a$.quayside.v1.QuoteWithdrawalResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\tOfferSale\x12\x1d.quayside.v1.OfferSaleRequest\x1a\x1e.quayside.v1.OfferSaleResponse\x12J\n" +
 	"\tPostTerms\x12\x1d.quayside.v1.PostTermsRequest\x1a\x1e.quayside.v1.PostTermsResponse\x12[\n" +
@@ -10052,7 +11779,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\rWatchOutcomes\x12!.quayside.v1.WatchOutcomesRequest\x1a\".quayside.v1.WatchOutcomesResponse0\x01\x12R\n" +
 	"\vWatchTrades\x12\x1f.quayside.v1.WatchTradesRequest\x1a .quayside.v1.WatchTradesResponse0\x01\x12R\n" +
 	"\vWatchOrders\x12\x1f.quayside.v1.WatchOrdersRequest\x1a .quayside.v1.WatchOrdersResponse0\x01\x12L\n" +
-	"\tWatchBook\x12\x1d.quayside.v1.WatchBookRequest\x1a\x1e.quayside.v1.WatchBookResponse0\x01\x12a\n" +
+	"\tWatchBook\x12\x1d.quayside.v1.WatchBookRequest\x1a\x1e.quayside.v1.WatchBookResponse0\x01\x12X\n" +
+	"\rWatchPayments\x12!.quayside.v1.WatchPaymentsRequest\x1a\".quayside.v1.WatchPaymentsResponse0\x01\x12R\n" +
+	"\vWatchBlocks\x12\x1f.quayside.v1.WatchBlocksRequest\x1a .quayside.v1.WatchBlocksResponse0\x01\x12a\n" +
 	"\x10DownloadSnapshot\x12$.quayside.v1.DownloadSnapshotRequest\x1a%.quayside.v1.DownloadSnapshotResponse0\x01B\x8f\x01\n" +
 	"\x0fcom.quayside.v1B\rVerifierProtoP\x01Z github.com/tidewell/quayside/api\xa2\x02\x03QXX\xaa\x02\vQuayside.V1\xca\x02\vQuayside\\V1\xe2\x02\x17Quayside\\V1\\GPBMetadata\xea\x02\fQuayside::V1b\x06proto3"
 
@@ -10069,7 +11798,7 @@ func file_quayside_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_quayside_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 97)
+var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 115)
 var file_quayside_v1_verifier_proto_goTypes = []any{
 	(PostedState)(0),                  // 0: quayside.v1.PostedState
 	(Verdict)(0),                      // 1: quayside.v1.Verdict
@@ -10144,38 +11873,56 @@ var file_quayside_v1_verifier_proto_goTypes = []any{
 	(*GetStatementResponse)(nil),      // 70: quayside.v1.GetStatementResponse
 	(*AssetAmount)(nil),               // 71: quayside.v1.AssetAmount
 	(*StatementLine)(nil),             // 72: quayside.v1.StatementLine
-	(*ListTradesRequest)(nil),         // 73: quayside.v1.ListTradesRequest
-	(*ListTradesResponse)(nil),        // 74: quayside.v1.ListTradesResponse
-	(*ListBlocksRequest)(nil),         // 75: quayside.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),        // 76: quayside.v1.ListBlocksResponse
-	(*BlockSummary)(nil),              // 77: quayside.v1.BlockSummary
-	(*ListBatchesRequest)(nil),        // 78: quayside.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),       // 79: quayside.v1.ListBatchesResponse
-	(*Batch)(nil),                     // 80: quayside.v1.Batch
-	(*RootClaim)(nil),                 // 81: quayside.v1.RootClaim
-	(*GetDisputeRequest)(nil),         // 82: quayside.v1.GetDisputeRequest
-	(*GetDisputeResponse)(nil),        // 83: quayside.v1.GetDisputeResponse
-	(*Round)(nil),                     // 84: quayside.v1.Round
-	(*Rival)(nil),                     // 85: quayside.v1.Rival
-	(*Duel)(nil),                      // 86: quayside.v1.Duel
-	(*Narrowing)(nil),                 // 87: quayside.v1.Narrowing
-	(*DecidingStep)(nil),              // 88: quayside.v1.DecidingStep
-	(*GetEscrowRequest)(nil),          // 89: quayside.v1.GetEscrowRequest
-	(*GetEscrowResponse)(nil),         // 90: quayside.v1.GetEscrowResponse
-	(*Escrow)(nil),                    // 91: quayside.v1.Escrow
-	(*WatchTransactionsRequest)(nil),  // 92: quayside.v1.WatchTransactionsRequest
-	(*WatchTransactionsResponse)(nil), // 93: quayside.v1.WatchTransactionsResponse
-	(*WatchOutcomesRequest)(nil),      // 94: quayside.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil),     // 95: quayside.v1.WatchOutcomesResponse
-	(*WatchTradesRequest)(nil),        // 96: quayside.v1.WatchTradesRequest
-	(*WatchTradesResponse)(nil),       // 97: quayside.v1.WatchTradesResponse
-	(*WatchOrdersRequest)(nil),        // 98: quayside.v1.WatchOrdersRequest
-	(*WatchOrdersResponse)(nil),       // 99: quayside.v1.WatchOrdersResponse
-	(*WatchBookRequest)(nil),          // 100: quayside.v1.WatchBookRequest
-	(*WatchBookResponse)(nil),         // 101: quayside.v1.WatchBookResponse
-	(*LevelChange)(nil),               // 102: quayside.v1.LevelChange
-	(*DownloadSnapshotRequest)(nil),   // 103: quayside.v1.DownloadSnapshotRequest
-	(*DownloadSnapshotResponse)(nil),  // 104: quayside.v1.DownloadSnapshotResponse
+	(*Fill)(nil),                      // 73: quayside.v1.Fill
+	(*ListTradesRequest)(nil),         // 74: quayside.v1.ListTradesRequest
+	(*ListTradesResponse)(nil),        // 75: quayside.v1.ListTradesResponse
+	(*GetOrderRequest)(nil),           // 76: quayside.v1.GetOrderRequest
+	(*GetOrderResponse)(nil),          // 77: quayside.v1.GetOrderResponse
+	(*Candle)(nil),                    // 78: quayside.v1.Candle
+	(*ListCandlesRequest)(nil),        // 79: quayside.v1.ListCandlesRequest
+	(*ListCandlesResponse)(nil),       // 80: quayside.v1.ListCandlesResponse
+	(*ListTickersRequest)(nil),        // 81: quayside.v1.ListTickersRequest
+	(*ListTickersResponse)(nil),       // 82: quayside.v1.ListTickersResponse
+	(*Ticker)(nil),                    // 83: quayside.v1.Ticker
+	(*ListBlocksRequest)(nil),         // 84: quayside.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),        // 85: quayside.v1.ListBlocksResponse
+	(*BlockSummary)(nil),              // 86: quayside.v1.BlockSummary
+	(*ListBatchesRequest)(nil),        // 87: quayside.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),       // 88: quayside.v1.ListBatchesResponse
+	(*Batch)(nil),                     // 89: quayside.v1.Batch
+	(*RootClaim)(nil),                 // 90: quayside.v1.RootClaim
+	(*GetDisputeRequest)(nil),         // 91: quayside.v1.GetDisputeRequest
+	(*GetDisputeResponse)(nil),        // 92: quayside.v1.GetDisputeResponse
+	(*Round)(nil),                     // 93: quayside.v1.Round
+	(*Rival)(nil),                     // 94: quayside.v1.Rival
+	(*Duel)(nil),                      // 95: quayside.v1.Duel
+	(*Narrowing)(nil),                 // 96: quayside.v1.Narrowing
+	(*DecidingStep)(nil),              // 97: quayside.v1.DecidingStep
+	(*GetEscrowRequest)(nil),          // 98: quayside.v1.GetEscrowRequest
+	(*GetEscrowResponse)(nil),         // 99: quayside.v1.GetEscrowResponse
+	(*Escrow)(nil),                    // 100: quayside.v1.Escrow
+	(*WatchTransactionsRequest)(nil),  // 101: quayside.v1.WatchTransactionsRequest
+	(*WatchTransactionsResponse)(nil), // 102: quayside.v1.WatchTransactionsResponse
+	(*WatchOutcomesRequest)(nil),      // 103: quayside.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),     // 104: quayside.v1.WatchOutcomesResponse
+	(*WatchTradesRequest)(nil),        // 105: quayside.v1.WatchTradesRequest
+	(*WatchTradesResponse)(nil),       // 106: quayside.v1.WatchTradesResponse
+	(*WatchOrdersRequest)(nil),        // 107: quayside.v1.WatchOrdersRequest
+	(*WatchOrdersResponse)(nil),       // 108: quayside.v1.WatchOrdersResponse
+	(*WatchBookRequest)(nil),          // 109: quayside.v1.WatchBookRequest
+	(*WatchBookResponse)(nil),         // 110: quayside.v1.WatchBookResponse
+	(*LevelChange)(nil),               // 111: quayside.v1.LevelChange
+	(*WatchPaymentsRequest)(nil),      // 112: quayside.v1.WatchPaymentsRequest
+	(*WatchPaymentsResponse)(nil),     // 113: quayside.v1.WatchPaymentsResponse
+	(*WatchBlocksRequest)(nil),        // 114: quayside.v1.WatchBlocksRequest
+	(*WatchBlocksResponse)(nil),       // 115: quayside.v1.WatchBlocksResponse
+	(*BlockEvents)(nil),               // 116: quayside.v1.BlockEvents
+	(*EncodedAccountEvents)(nil),      // 117: quayside.v1.EncodedAccountEvents
+	(*AccountEvents)(nil),             // 118: quayside.v1.AccountEvents
+	(*BookChanges)(nil),               // 119: quayside.v1.BookChanges
+	(*MarketCandle)(nil),              // 120: quayside.v1.MarketCandle
+	(*DownloadSnapshotRequest)(nil),   // 121: quayside.v1.DownloadSnapshotRequest
+	(*DownloadSnapshotResponse)(nil),  // 122: quayside.v1.DownloadSnapshotResponse
 }
 var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	8,   // 0: quayside.v1.HistoryRange.from:type_name -> quayside.v1.Position
@@ -10271,112 +12018,154 @@ var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	71,  // 90: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
 	71,  // 91: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
 	72,  // 92: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
-	8,   // 93: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 94: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
-	10,  // 95: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	68,  // 96: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
-	8,   // 97: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 98: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
-	10,  // 99: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
-	77,  // 100: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
-	8,   // 101: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 102: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
-	10,  // 103: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
-	80,  // 104: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
-	0,   // 105: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
-	81,  // 106: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
-	14,  // 107: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
-	1,   // 108: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
-	6,   // 109: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
-	8,   // 110: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 111: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
-	10,  // 112: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
-	80,  // 113: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
-	85,  // 114: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
-	86,  // 115: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
-	84,  // 116: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
-	1,   // 117: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
-	7,   // 118: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
-	87,  // 119: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
-	7,   // 120: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
-	88,  // 121: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
-	8,   // 122: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 123: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
-	10,  // 124: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
-	91,  // 125: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
-	10,  // 126: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
-	66,  // 127: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
-	10,  // 128: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
-	10,  // 129: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	68,  // 130: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
-	10,  // 131: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
-	37,  // 132: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
-	10,  // 133: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
-	102, // 134: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
-	2,   // 135: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
-	11,  // 136: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
-	15,  // 137: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
-	19,  // 138: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
-	24,  // 139: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
-	26,  // 140: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
-	28,  // 141: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
-	31,  // 142: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
-	34,  // 143: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
-	41,  // 144: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
-	38,  // 145: quayside.v1.VerifierService.ListTradingFees:input_type -> quayside.v1.ListTradingFeesRequest
-	44,  // 146: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
-	60,  // 147: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
-	63,  // 148: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
-	69,  // 149: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
-	73,  // 150: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
-	48,  // 151: quayside.v1.VerifierService.QuoteWithdrawal:input_type -> quayside.v1.QuoteWithdrawalRequest
-	51,  // 152: quayside.v1.VerifierService.OfferSale:input_type -> quayside.v1.OfferSaleRequest
-	55,  // 153: quayside.v1.VerifierService.PostTerms:input_type -> quayside.v1.PostTermsRequest
-	57,  // 154: quayside.v1.VerifierService.CheckPurchase:input_type -> quayside.v1.CheckPurchaseRequest
-	75,  // 155: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
-	78,  // 156: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
-	82,  // 157: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
-	89,  // 158: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
-	92,  // 159: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
-	94,  // 160: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
-	96,  // 161: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
-	98,  // 162: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
-	100, // 163: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
-	103, // 164: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
-	12,  // 165: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
-	16,  // 166: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
-	20,  // 167: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
-	25,  // 168: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
-	27,  // 169: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
-	29,  // 170: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
-	32,  // 171: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
-	35,  // 172: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
-	42,  // 173: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
-	39,  // 174: quayside.v1.VerifierService.ListTradingFees:output_type -> quayside.v1.ListTradingFeesResponse
-	45,  // 175: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
-	61,  // 176: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
-	65,  // 177: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
-	70,  // 178: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
-	74,  // 179: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
-	49,  // 180: quayside.v1.VerifierService.QuoteWithdrawal:output_type -> quayside.v1.QuoteWithdrawalResponse
-	52,  // 181: quayside.v1.VerifierService.OfferSale:output_type -> quayside.v1.OfferSaleResponse
-	56,  // 182: quayside.v1.VerifierService.PostTerms:output_type -> quayside.v1.PostTermsResponse
-	58,  // 183: quayside.v1.VerifierService.CheckPurchase:output_type -> quayside.v1.CheckPurchaseResponse
-	76,  // 184: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
-	79,  // 185: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
-	83,  // 186: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
-	90,  // 187: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
-	93,  // 188: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
-	95,  // 189: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
-	97,  // 190: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
-	99,  // 191: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
-	101, // 192: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
-	104, // 193: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
-	165, // [165:194] is the sub-list for method output_type
-	136, // [136:165] is the sub-list for method input_type
-	136, // [136:136] is the sub-list for extension type_name
-	136, // [136:136] is the sub-list for extension extendee
-	0,   // [0:136] is the sub-list for field type_name
+	73,  // 93: quayside.v1.StatementLine.fill:type_name -> quayside.v1.Fill
+	2,   // 94: quayside.v1.Fill.side:type_name -> quayside.v1.OrderSide
+	8,   // 95: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 96: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
+	10,  // 97: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	68,  // 98: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
+	8,   // 99: quayside.v1.GetOrderRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 100: quayside.v1.GetOrderResponse.position:type_name -> quayside.v1.Position
+	10,  // 101: quayside.v1.GetOrderResponse.freshness:type_name -> quayside.v1.Freshness
+	36,  // 102: quayside.v1.GetOrderResponse.order:type_name -> quayside.v1.Order
+	37,  // 103: quayside.v1.GetOrderResponse.events:type_name -> quayside.v1.OrderEvent
+	8,   // 104: quayside.v1.ListCandlesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 105: quayside.v1.ListCandlesResponse.position:type_name -> quayside.v1.Position
+	10,  // 106: quayside.v1.ListCandlesResponse.freshness:type_name -> quayside.v1.Freshness
+	78,  // 107: quayside.v1.ListCandlesResponse.candles:type_name -> quayside.v1.Candle
+	8,   // 108: quayside.v1.ListTickersRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 109: quayside.v1.ListTickersResponse.position:type_name -> quayside.v1.Position
+	10,  // 110: quayside.v1.ListTickersResponse.freshness:type_name -> quayside.v1.Freshness
+	83,  // 111: quayside.v1.ListTickersResponse.tickers:type_name -> quayside.v1.Ticker
+	3,   // 112: quayside.v1.Ticker.status:type_name -> quayside.v1.MarketStatus
+	43,  // 113: quayside.v1.Ticker.bid:type_name -> quayside.v1.Level
+	43,  // 114: quayside.v1.Ticker.ask:type_name -> quayside.v1.Level
+	78,  // 115: quayside.v1.Ticker.day:type_name -> quayside.v1.Candle
+	8,   // 116: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 117: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
+	10,  // 118: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
+	86,  // 119: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
+	8,   // 120: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 121: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
+	10,  // 122: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
+	89,  // 123: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
+	0,   // 124: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
+	90,  // 125: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
+	14,  // 126: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
+	1,   // 127: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
+	6,   // 128: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
+	8,   // 129: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 130: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
+	10,  // 131: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
+	89,  // 132: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
+	94,  // 133: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
+	95,  // 134: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
+	93,  // 135: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
+	1,   // 136: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
+	7,   // 137: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
+	96,  // 138: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
+	7,   // 139: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
+	97,  // 140: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
+	8,   // 141: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 142: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
+	10,  // 143: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
+	100, // 144: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
+	10,  // 145: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
+	66,  // 146: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
+	10,  // 147: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
+	10,  // 148: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	68,  // 149: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
+	10,  // 150: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
+	37,  // 151: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
+	10,  // 152: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
+	111, // 153: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
+	2,   // 154: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
+	10,  // 155: quayside.v1.WatchPaymentsResponse.freshness:type_name -> quayside.v1.Freshness
+	72,  // 156: quayside.v1.WatchPaymentsResponse.lines:type_name -> quayside.v1.StatementLine
+	10,  // 157: quayside.v1.WatchBlocksResponse.freshness:type_name -> quayside.v1.Freshness
+	119, // 158: quayside.v1.WatchBlocksResponse.books:type_name -> quayside.v1.BookChanges
+	37,  // 159: quayside.v1.WatchBlocksResponse.ended:type_name -> quayside.v1.OrderEvent
+	83,  // 160: quayside.v1.WatchBlocksResponse.tickers:type_name -> quayside.v1.Ticker
+	120, // 161: quayside.v1.WatchBlocksResponse.candles:type_name -> quayside.v1.MarketCandle
+	68,  // 162: quayside.v1.BlockEvents.trades:type_name -> quayside.v1.Trade
+	117, // 163: quayside.v1.BlockEvents.accounts:type_name -> quayside.v1.EncodedAccountEvents
+	37,  // 164: quayside.v1.AccountEvents.order_events:type_name -> quayside.v1.OrderEvent
+	72,  // 165: quayside.v1.AccountEvents.payments:type_name -> quayside.v1.StatementLine
+	111, // 166: quayside.v1.BookChanges.changes:type_name -> quayside.v1.LevelChange
+	78,  // 167: quayside.v1.MarketCandle.candle:type_name -> quayside.v1.Candle
+	11,  // 168: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
+	15,  // 169: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
+	19,  // 170: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
+	24,  // 171: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
+	26,  // 172: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
+	28,  // 173: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
+	31,  // 174: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
+	34,  // 175: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
+	41,  // 176: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
+	38,  // 177: quayside.v1.VerifierService.ListTradingFees:input_type -> quayside.v1.ListTradingFeesRequest
+	44,  // 178: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
+	60,  // 179: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
+	63,  // 180: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
+	69,  // 181: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
+	74,  // 182: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
+	76,  // 183: quayside.v1.VerifierService.GetOrder:input_type -> quayside.v1.GetOrderRequest
+	81,  // 184: quayside.v1.VerifierService.ListTickers:input_type -> quayside.v1.ListTickersRequest
+	79,  // 185: quayside.v1.VerifierService.ListCandles:input_type -> quayside.v1.ListCandlesRequest
+	48,  // 186: quayside.v1.VerifierService.QuoteWithdrawal:input_type -> quayside.v1.QuoteWithdrawalRequest
+	51,  // 187: quayside.v1.VerifierService.OfferSale:input_type -> quayside.v1.OfferSaleRequest
+	55,  // 188: quayside.v1.VerifierService.PostTerms:input_type -> quayside.v1.PostTermsRequest
+	57,  // 189: quayside.v1.VerifierService.CheckPurchase:input_type -> quayside.v1.CheckPurchaseRequest
+	84,  // 190: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
+	87,  // 191: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
+	91,  // 192: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
+	98,  // 193: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
+	101, // 194: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
+	103, // 195: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
+	105, // 196: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
+	107, // 197: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
+	109, // 198: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
+	112, // 199: quayside.v1.VerifierService.WatchPayments:input_type -> quayside.v1.WatchPaymentsRequest
+	114, // 200: quayside.v1.VerifierService.WatchBlocks:input_type -> quayside.v1.WatchBlocksRequest
+	121, // 201: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
+	12,  // 202: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
+	16,  // 203: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
+	20,  // 204: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
+	25,  // 205: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
+	27,  // 206: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
+	29,  // 207: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
+	32,  // 208: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
+	35,  // 209: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
+	42,  // 210: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
+	39,  // 211: quayside.v1.VerifierService.ListTradingFees:output_type -> quayside.v1.ListTradingFeesResponse
+	45,  // 212: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
+	61,  // 213: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
+	65,  // 214: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
+	70,  // 215: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
+	75,  // 216: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
+	77,  // 217: quayside.v1.VerifierService.GetOrder:output_type -> quayside.v1.GetOrderResponse
+	82,  // 218: quayside.v1.VerifierService.ListTickers:output_type -> quayside.v1.ListTickersResponse
+	80,  // 219: quayside.v1.VerifierService.ListCandles:output_type -> quayside.v1.ListCandlesResponse
+	49,  // 220: quayside.v1.VerifierService.QuoteWithdrawal:output_type -> quayside.v1.QuoteWithdrawalResponse
+	52,  // 221: quayside.v1.VerifierService.OfferSale:output_type -> quayside.v1.OfferSaleResponse
+	56,  // 222: quayside.v1.VerifierService.PostTerms:output_type -> quayside.v1.PostTermsResponse
+	58,  // 223: quayside.v1.VerifierService.CheckPurchase:output_type -> quayside.v1.CheckPurchaseResponse
+	85,  // 224: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
+	88,  // 225: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
+	92,  // 226: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
+	99,  // 227: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
+	102, // 228: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
+	104, // 229: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
+	106, // 230: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
+	108, // 231: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
+	110, // 232: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
+	113, // 233: quayside.v1.VerifierService.WatchPayments:output_type -> quayside.v1.WatchPaymentsResponse
+	115, // 234: quayside.v1.VerifierService.WatchBlocks:output_type -> quayside.v1.WatchBlocksResponse
+	122, // 235: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
+	202, // [202:236] is the sub-list for method output_type
+	168, // [168:202] is the sub-list for method input_type
+	168, // [168:168] is the sub-list for extension type_name
+	168, // [168:168] is the sub-list for extension extendee
+	0,   // [0:168] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_verifier_proto_init() }
@@ -10395,20 +12184,26 @@ func file_quayside_v1_verifier_proto_init() {
 	file_quayside_v1_verifier_proto_msgTypes[59].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[61].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[64].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[74].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[80].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[84].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[86].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[88].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[90].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[92].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[66].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[68].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[71].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[73].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[83].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[89].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[93].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[95].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[97].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[99].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[101].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[104].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[106].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quayside_v1_verifier_proto_rawDesc), len(file_quayside_v1_verifier_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   97,
+			NumMessages:   115,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

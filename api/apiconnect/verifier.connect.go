@@ -76,6 +76,15 @@ const (
 	// VerifierServiceListTradesProcedure is the fully-qualified name of the VerifierService's
 	// ListTrades RPC.
 	VerifierServiceListTradesProcedure = "/quayside.v1.VerifierService/ListTrades"
+	// VerifierServiceGetOrderProcedure is the fully-qualified name of the VerifierService's GetOrder
+	// RPC.
+	VerifierServiceGetOrderProcedure = "/quayside.v1.VerifierService/GetOrder"
+	// VerifierServiceListTickersProcedure is the fully-qualified name of the VerifierService's
+	// ListTickers RPC.
+	VerifierServiceListTickersProcedure = "/quayside.v1.VerifierService/ListTickers"
+	// VerifierServiceListCandlesProcedure is the fully-qualified name of the VerifierService's
+	// ListCandles RPC.
+	VerifierServiceListCandlesProcedure = "/quayside.v1.VerifierService/ListCandles"
 	// VerifierServiceQuoteWithdrawalProcedure is the fully-qualified name of the VerifierService's
 	// QuoteWithdrawal RPC.
 	VerifierServiceQuoteWithdrawalProcedure = "/quayside.v1.VerifierService/QuoteWithdrawal"
@@ -115,6 +124,12 @@ const (
 	// VerifierServiceWatchBookProcedure is the fully-qualified name of the VerifierService's WatchBook
 	// RPC.
 	VerifierServiceWatchBookProcedure = "/quayside.v1.VerifierService/WatchBook"
+	// VerifierServiceWatchPaymentsProcedure is the fully-qualified name of the VerifierService's
+	// WatchPayments RPC.
+	VerifierServiceWatchPaymentsProcedure = "/quayside.v1.VerifierService/WatchPayments"
+	// VerifierServiceWatchBlocksProcedure is the fully-qualified name of the VerifierService's
+	// WatchBlocks RPC.
+	VerifierServiceWatchBlocksProcedure = "/quayside.v1.VerifierService/WatchBlocks"
 	// VerifierServiceDownloadSnapshotProcedure is the fully-qualified name of the VerifierService's
 	// DownloadSnapshot RPC.
 	VerifierServiceDownloadSnapshotProcedure = "/quayside.v1.VerifierService/DownloadSnapshot"
@@ -153,8 +168,14 @@ type VerifierServiceClient interface {
 	GetTransaction(context.Context, *api.GetTransactionRequest) (*api.GetTransactionResponse, error)
 	// One page of an account's statement.
 	GetStatement(context.Context, *api.GetStatementRequest) (*api.GetStatementResponse, error)
-	// A market's latest trades.
+	// One page of a market's trades, or of an account's.
 	ListTrades(context.Context, *api.ListTradesRequest) (*api.ListTradesResponse, error)
+	// What became of an order, open or not, with its events.
+	GetOrder(context.Context, *api.GetOrderRequest) (*api.GetOrderResponse, error)
+	// Each market's best prices, last price and last 24 hours.
+	ListTickers(context.Context, *api.ListTickersRequest) (*api.ListTickersResponse, error)
+	// A market's candles.
+	ListCandles(context.Context, *api.ListCandlesRequest) (*api.ListCandlesResponse, error)
 	// What providers would pay for a withdrawal now. It need not exist yet.
 	QuoteWithdrawal(context.Context, *api.QuoteWithdrawalRequest) (*api.QuoteWithdrawalResponse, error)
 	// Shows a signed sale to the providers whose terms it meets, and answers after the next block.
@@ -184,6 +205,10 @@ type VerifierServiceClient interface {
 	// Changes to a market's price levels. Call GetBook, then watch from its
 	// position: its `transactions` as `from`, and its `height`.
 	WatchBook(context.Context, *api.WatchBookRequest) (*connect.ServerStreamForClient[api.WatchBookResponse], error)
+	// An account's statement lines, other than those of trades. It has nothing of a payer's other payments.
+	WatchPayments(context.Context, *api.WatchPaymentsRequest) (*connect.ServerStreamForClient[api.WatchPaymentsResponse], error)
+	// For relays: all that each block did, for every market and account. It resumes by height.
+	WatchBlocks(context.Context, *api.WatchBlocksRequest) (*connect.ServerStreamForClient[api.WatchBlocksResponse], error)
 	// The state at the last final root, for a new verifier to start from. The
 	// receiver checks all of it against the ledger, and need not trust the sender.
 	DownloadSnapshot(context.Context, *api.DownloadSnapshotRequest) (*connect.ServerStreamForClient[api.DownloadSnapshotResponse], error)
@@ -305,6 +330,27 @@ func NewVerifierServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getOrder: connect.NewClient[api.GetOrderRequest, api.GetOrderResponse](
+			httpClient,
+			baseURL+VerifierServiceGetOrderProcedure,
+			connect.WithSchema(verifierServiceMethods.ByName("GetOrder")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listTickers: connect.NewClient[api.ListTickersRequest, api.ListTickersResponse](
+			httpClient,
+			baseURL+VerifierServiceListTickersProcedure,
+			connect.WithSchema(verifierServiceMethods.ByName("ListTickers")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listCandles: connect.NewClient[api.ListCandlesRequest, api.ListCandlesResponse](
+			httpClient,
+			baseURL+VerifierServiceListCandlesProcedure,
+			connect.WithSchema(verifierServiceMethods.ByName("ListCandles")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		quoteWithdrawal: connect.NewClient[api.QuoteWithdrawalRequest, api.QuoteWithdrawalResponse](
 			httpClient,
 			baseURL+VerifierServiceQuoteWithdrawalProcedure,
@@ -389,6 +435,18 @@ func NewVerifierServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(verifierServiceMethods.ByName("WatchBook")),
 			connect.WithClientOptions(opts...),
 		),
+		watchPayments: connect.NewClient[api.WatchPaymentsRequest, api.WatchPaymentsResponse](
+			httpClient,
+			baseURL+VerifierServiceWatchPaymentsProcedure,
+			connect.WithSchema(verifierServiceMethods.ByName("WatchPayments")),
+			connect.WithClientOptions(opts...),
+		),
+		watchBlocks: connect.NewClient[api.WatchBlocksRequest, api.WatchBlocksResponse](
+			httpClient,
+			baseURL+VerifierServiceWatchBlocksProcedure,
+			connect.WithSchema(verifierServiceMethods.ByName("WatchBlocks")),
+			connect.WithClientOptions(opts...),
+		),
 		downloadSnapshot: connect.NewClient[api.DownloadSnapshotRequest, api.DownloadSnapshotResponse](
 			httpClient,
 			baseURL+VerifierServiceDownloadSnapshotProcedure,
@@ -415,6 +473,9 @@ type verifierServiceClient struct {
 	getTransaction    *connect.Client[api.GetTransactionRequest, api.GetTransactionResponse]
 	getStatement      *connect.Client[api.GetStatementRequest, api.GetStatementResponse]
 	listTrades        *connect.Client[api.ListTradesRequest, api.ListTradesResponse]
+	getOrder          *connect.Client[api.GetOrderRequest, api.GetOrderResponse]
+	listTickers       *connect.Client[api.ListTickersRequest, api.ListTickersResponse]
+	listCandles       *connect.Client[api.ListCandlesRequest, api.ListCandlesResponse]
 	quoteWithdrawal   *connect.Client[api.QuoteWithdrawalRequest, api.QuoteWithdrawalResponse]
 	offerSale         *connect.Client[api.OfferSaleRequest, api.OfferSaleResponse]
 	postTerms         *connect.Client[api.PostTermsRequest, api.PostTermsResponse]
@@ -428,6 +489,8 @@ type verifierServiceClient struct {
 	watchTrades       *connect.Client[api.WatchTradesRequest, api.WatchTradesResponse]
 	watchOrders       *connect.Client[api.WatchOrdersRequest, api.WatchOrdersResponse]
 	watchBook         *connect.Client[api.WatchBookRequest, api.WatchBookResponse]
+	watchPayments     *connect.Client[api.WatchPaymentsRequest, api.WatchPaymentsResponse]
+	watchBlocks       *connect.Client[api.WatchBlocksRequest, api.WatchBlocksResponse]
 	downloadSnapshot  *connect.Client[api.DownloadSnapshotRequest, api.DownloadSnapshotResponse]
 }
 
@@ -566,6 +629,33 @@ func (c *verifierServiceClient) ListTrades(ctx context.Context, req *api.ListTra
 	return nil, err
 }
 
+// GetOrder calls quayside.v1.VerifierService.GetOrder.
+func (c *verifierServiceClient) GetOrder(ctx context.Context, req *api.GetOrderRequest) (*api.GetOrderResponse, error) {
+	response, err := c.getOrder.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListTickers calls quayside.v1.VerifierService.ListTickers.
+func (c *verifierServiceClient) ListTickers(ctx context.Context, req *api.ListTickersRequest) (*api.ListTickersResponse, error) {
+	response, err := c.listTickers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListCandles calls quayside.v1.VerifierService.ListCandles.
+func (c *verifierServiceClient) ListCandles(ctx context.Context, req *api.ListCandlesRequest) (*api.ListCandlesResponse, error) {
+	response, err := c.listCandles.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // QuoteWithdrawal calls quayside.v1.VerifierService.QuoteWithdrawal.
 func (c *verifierServiceClient) QuoteWithdrawal(ctx context.Context, req *api.QuoteWithdrawalRequest) (*api.QuoteWithdrawalResponse, error) {
 	response, err := c.quoteWithdrawal.CallUnary(ctx, connect.NewRequest(req))
@@ -663,6 +753,16 @@ func (c *verifierServiceClient) WatchBook(ctx context.Context, req *api.WatchBoo
 	return c.watchBook.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// WatchPayments calls quayside.v1.VerifierService.WatchPayments.
+func (c *verifierServiceClient) WatchPayments(ctx context.Context, req *api.WatchPaymentsRequest) (*connect.ServerStreamForClient[api.WatchPaymentsResponse], error) {
+	return c.watchPayments.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// WatchBlocks calls quayside.v1.VerifierService.WatchBlocks.
+func (c *verifierServiceClient) WatchBlocks(ctx context.Context, req *api.WatchBlocksRequest) (*connect.ServerStreamForClient[api.WatchBlocksResponse], error) {
+	return c.watchBlocks.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // DownloadSnapshot calls quayside.v1.VerifierService.DownloadSnapshot.
 func (c *verifierServiceClient) DownloadSnapshot(ctx context.Context, req *api.DownloadSnapshotRequest) (*connect.ServerStreamForClient[api.DownloadSnapshotResponse], error) {
 	return c.downloadSnapshot.CallServerStream(ctx, connect.NewRequest(req))
@@ -701,8 +801,14 @@ type VerifierServiceHandler interface {
 	GetTransaction(context.Context, *api.GetTransactionRequest) (*api.GetTransactionResponse, error)
 	// One page of an account's statement.
 	GetStatement(context.Context, *api.GetStatementRequest) (*api.GetStatementResponse, error)
-	// A market's latest trades.
+	// One page of a market's trades, or of an account's.
 	ListTrades(context.Context, *api.ListTradesRequest) (*api.ListTradesResponse, error)
+	// What became of an order, open or not, with its events.
+	GetOrder(context.Context, *api.GetOrderRequest) (*api.GetOrderResponse, error)
+	// Each market's best prices, last price and last 24 hours.
+	ListTickers(context.Context, *api.ListTickersRequest) (*api.ListTickersResponse, error)
+	// A market's candles.
+	ListCandles(context.Context, *api.ListCandlesRequest) (*api.ListCandlesResponse, error)
 	// What providers would pay for a withdrawal now. It need not exist yet.
 	QuoteWithdrawal(context.Context, *api.QuoteWithdrawalRequest) (*api.QuoteWithdrawalResponse, error)
 	// Shows a signed sale to the providers whose terms it meets, and answers after the next block.
@@ -732,6 +838,10 @@ type VerifierServiceHandler interface {
 	// Changes to a market's price levels. Call GetBook, then watch from its
 	// position: its `transactions` as `from`, and its `height`.
 	WatchBook(context.Context, *api.WatchBookRequest, *connect.ServerStream[api.WatchBookResponse]) error
+	// An account's statement lines, other than those of trades. It has nothing of a payer's other payments.
+	WatchPayments(context.Context, *api.WatchPaymentsRequest, *connect.ServerStream[api.WatchPaymentsResponse]) error
+	// For relays: all that each block did, for every market and account. It resumes by height.
+	WatchBlocks(context.Context, *api.WatchBlocksRequest, *connect.ServerStream[api.WatchBlocksResponse]) error
 	// The state at the last final root, for a new verifier to start from. The
 	// receiver checks all of it against the ledger, and need not trust the sender.
 	DownloadSnapshot(context.Context, *api.DownloadSnapshotRequest, *connect.ServerStream[api.DownloadSnapshotResponse]) error
@@ -849,6 +959,27 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	verifierServiceGetOrderHandler := connect.NewUnaryHandlerSimple(
+		VerifierServiceGetOrderProcedure,
+		svc.GetOrder,
+		connect.WithSchema(verifierServiceMethods.ByName("GetOrder")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	verifierServiceListTickersHandler := connect.NewUnaryHandlerSimple(
+		VerifierServiceListTickersProcedure,
+		svc.ListTickers,
+		connect.WithSchema(verifierServiceMethods.ByName("ListTickers")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	verifierServiceListCandlesHandler := connect.NewUnaryHandlerSimple(
+		VerifierServiceListCandlesProcedure,
+		svc.ListCandles,
+		connect.WithSchema(verifierServiceMethods.ByName("ListCandles")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	verifierServiceQuoteWithdrawalHandler := connect.NewUnaryHandlerSimple(
 		VerifierServiceQuoteWithdrawalProcedure,
 		svc.QuoteWithdrawal,
@@ -933,6 +1064,18 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 		connect.WithSchema(verifierServiceMethods.ByName("WatchBook")),
 		connect.WithHandlerOptions(opts...),
 	)
+	verifierServiceWatchPaymentsHandler := connect.NewServerStreamHandlerSimple(
+		VerifierServiceWatchPaymentsProcedure,
+		svc.WatchPayments,
+		connect.WithSchema(verifierServiceMethods.ByName("WatchPayments")),
+		connect.WithHandlerOptions(opts...),
+	)
+	verifierServiceWatchBlocksHandler := connect.NewServerStreamHandlerSimple(
+		VerifierServiceWatchBlocksProcedure,
+		svc.WatchBlocks,
+		connect.WithSchema(verifierServiceMethods.ByName("WatchBlocks")),
+		connect.WithHandlerOptions(opts...),
+	)
 	verifierServiceDownloadSnapshotHandler := connect.NewServerStreamHandlerSimple(
 		VerifierServiceDownloadSnapshotProcedure,
 		svc.DownloadSnapshot,
@@ -971,6 +1114,12 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 			verifierServiceGetStatementHandler.ServeHTTP(w, r)
 		case VerifierServiceListTradesProcedure:
 			verifierServiceListTradesHandler.ServeHTTP(w, r)
+		case VerifierServiceGetOrderProcedure:
+			verifierServiceGetOrderHandler.ServeHTTP(w, r)
+		case VerifierServiceListTickersProcedure:
+			verifierServiceListTickersHandler.ServeHTTP(w, r)
+		case VerifierServiceListCandlesProcedure:
+			verifierServiceListCandlesHandler.ServeHTTP(w, r)
 		case VerifierServiceQuoteWithdrawalProcedure:
 			verifierServiceQuoteWithdrawalHandler.ServeHTTP(w, r)
 		case VerifierServiceOfferSaleProcedure:
@@ -997,6 +1146,10 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 			verifierServiceWatchOrdersHandler.ServeHTTP(w, r)
 		case VerifierServiceWatchBookProcedure:
 			verifierServiceWatchBookHandler.ServeHTTP(w, r)
+		case VerifierServiceWatchPaymentsProcedure:
+			verifierServiceWatchPaymentsHandler.ServeHTTP(w, r)
+		case VerifierServiceWatchBlocksProcedure:
+			verifierServiceWatchBlocksHandler.ServeHTTP(w, r)
 		case VerifierServiceDownloadSnapshotProcedure:
 			verifierServiceDownloadSnapshotHandler.ServeHTTP(w, r)
 		default:
@@ -1068,6 +1221,18 @@ func (UnimplementedVerifierServiceHandler) ListTrades(context.Context, *api.List
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.ListTrades is not implemented"))
 }
 
+func (UnimplementedVerifierServiceHandler) GetOrder(context.Context, *api.GetOrderRequest) (*api.GetOrderResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.GetOrder is not implemented"))
+}
+
+func (UnimplementedVerifierServiceHandler) ListTickers(context.Context, *api.ListTickersRequest) (*api.ListTickersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.ListTickers is not implemented"))
+}
+
+func (UnimplementedVerifierServiceHandler) ListCandles(context.Context, *api.ListCandlesRequest) (*api.ListCandlesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.ListCandles is not implemented"))
+}
+
 func (UnimplementedVerifierServiceHandler) QuoteWithdrawal(context.Context, *api.QuoteWithdrawalRequest) (*api.QuoteWithdrawalResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.QuoteWithdrawal is not implemented"))
 }
@@ -1118,6 +1283,14 @@ func (UnimplementedVerifierServiceHandler) WatchOrders(context.Context, *api.Wat
 
 func (UnimplementedVerifierServiceHandler) WatchBook(context.Context, *api.WatchBookRequest, *connect.ServerStream[api.WatchBookResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.WatchBook is not implemented"))
+}
+
+func (UnimplementedVerifierServiceHandler) WatchPayments(context.Context, *api.WatchPaymentsRequest, *connect.ServerStream[api.WatchPaymentsResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.WatchPayments is not implemented"))
+}
+
+func (UnimplementedVerifierServiceHandler) WatchBlocks(context.Context, *api.WatchBlocksRequest, *connect.ServerStream[api.WatchBlocksResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.WatchBlocks is not implemented"))
 }
 
 func (UnimplementedVerifierServiceHandler) DownloadSnapshot(context.Context, *api.DownloadSnapshotRequest, *connect.ServerStream[api.DownloadSnapshotResponse]) error {

@@ -35,6 +35,7 @@ const (
 // service is the public API.
 type service struct {
 	*node
+	apiconnect.UnimplementedVerifierServiceHandler
 	chain *api.GetChainResponse
 	keys  keyindex.Index
 	board *saleboard.Board
