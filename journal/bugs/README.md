@@ -338,7 +338,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [VE31](VE31-an-answer-outlived-its-batch.md) | a saved split answered for another batch of the same number | fixed |
 | [VE32](VE32-images-that-were-damaged-or-half-written.md) | a damaged image stopped a duel, and half-written ones stayed | fixed |
 | [VE33](VE33-history-left-no-room-for-an-image.md) | history left no room for an image of a grown state | fixed |
-| [READ-8](READ-8-a-book-feed-showed-ended-orders.md) | a book feed that was behind showed ended orders | fixed, within a stated limit |
+| [READ-8](READ-8-a-book-feed-showed-ended-orders.md) | a book feed that was behind showed ended orders | fixed |
 | [DK90](DK90-a-damaged-version-stopped-a-node.md) | a file damaged in its version and elsewhere stopped a node | fixed |
 | [EX90](EX90-a-search-left-a-rejection-unhandled.md) | a search left a rejection unhandled | fixed |
 | [VE40](VE40-a-new-signing-id-with-a-lost-catalog.md) | `GetChain` paired a new signing id with data from before the restore | fixed |

@@ -38,36 +38,44 @@ func (s *story) playUntilItFails(e *Engine, last uint64) (saved uint64) {
 // The first failure is a kill, which keeps all that was written but syncs nothing. The power goes during the next life.
 func TestAKillAndAPowerLossAtAnyWriteLoseNothingAndDamageNothing(t *testing.T) { // faults R1 and R2
 	t.Parallel()
-	const last = 6
-	s := shared()
-	for changes, saved := 0, uint64(0); saved < last; changes++ {
-		t.Run(strconv.Itoa(changes), func(t *testing.T) {
-			cfg, luck := small(t.TempDir()), rand.New(rand.NewPCG(uint64(changes), 0))
-			d, log := disktest.Mount(t, cfg.Dir), logTo(&cfg)
-			e := s.create(t, cfg)
-			d.PowerOffAfter(changes)
-			saved = s.playUntilItFails(e, last)
-			_ = e.Close()
-			confirmed := saved
-			d.PowerOffAfter(luck.IntN(2) * luck.IntN(40))
-			if e, err := Open(cfg); err == nil {
-				confirmed = s.playUntilItFails(e, last)
-				_ = e.Close()
+	const last, lanes = 6, 8
+	for lane := range lanes {
+		t.Run(strconv.Itoa(lane), func(t *testing.T) {
+			t.Parallel()
+			for changes, saved := lane, uint64(0); saved < last && !t.Failed(); changes += lanes {
+				t.Run(strconv.Itoa(changes), func(t *testing.T) { saved = shared().killAfter(t, changes, last) })
 			}
-			d.PowerOff()
-			d.PowerOn(luck)
-
-			e = must(Open(cfg))
-			defer e.Close()
-			at := e.Resumed()
-			require.GreaterOrEqual(t, at.Batch, confirmed)
-			require.Equal(t, Checkpoint{at.Batch, at.Batch * batchBlocks, s.root(at.Batch), blobOf(at.Batch)}, at)
-			s.play(t, e, at.Batch+1, at.Batch+1, true)
-			for batch := e.catalog.marks().decided + 1; batch <= at.Batch; batch++ {
-				require.Equal(t, s.batches[batch].roots, must(e.allRoots(batch)))
-			}
-			s.finalize(t, e, at.Batch+1)
-			require.Empty(t, log())
 		})
 	}
+}
+
+// killAfter returns the last batch that was saved before the kill.
+func (s *story) killAfter(t *testing.T, changes int, last uint64) (saved uint64) {
+	cfg, luck := small(t.TempDir()), rand.New(rand.NewPCG(uint64(changes), 0))
+	d, log := disktest.Mount(t, cfg.Dir), logTo(&cfg)
+	e := s.create(t, cfg)
+	d.PowerOffAfter(changes)
+	saved = s.playUntilItFails(e, last)
+	_ = e.Close()
+	confirmed := saved
+	d.PowerOffAfter(luck.IntN(2) * luck.IntN(40))
+	if e, err := Open(cfg); err == nil {
+		confirmed = s.playUntilItFails(e, last)
+		_ = e.Close()
+	}
+	d.PowerOff()
+	d.PowerOn(luck)
+
+	e = must(Open(cfg))
+	defer e.Close()
+	at := e.Resumed()
+	require.GreaterOrEqual(t, at.Batch, confirmed)
+	require.Equal(t, Checkpoint{at.Batch, at.Batch * batchBlocks, s.root(at.Batch), blobOf(at.Batch)}, at)
+	s.play(t, e, at.Batch+1, at.Batch+1, true)
+	for batch := e.catalog.marks().decided + 1; batch <= at.Batch; batch++ {
+		require.Equal(t, s.batches[batch].roots, must(e.allRoots(batch)))
+	}
+	s.finalize(t, e, at.Batch+1)
+	require.Empty(t, log())
+	return saved
 }
