@@ -1,0 +1,211 @@
+// Package archive keeps large files that never change, in a folder or an S3-compatible store that nobody need trust.
+//
+//	file, err := a.PutFile(ctx, "history/7", path) // it has been read back: save file, and then remove path
+//	...
+//	_, err = a.Reader(ctx, file).ReadAt(page, offset) // these very bytes, or an error
+//
+// A [File] holds the hash that every read is checked against. The hash is also part of the stored name, so nodes
+// can share an archive, and a chain can go back and reuse a name, with no file ever replacing another. Nothing here deletes.
+//
+// Every call returns once its context ends, or the store has made no progress for [Archive.Patience], even if a folder's disk hangs.
+// No error of the store's matches one of package os or disk, so a node cannot take it for a failure of its own disk.
+package archive
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+)
+
+const (
+	defaultPatience = 10 * time.Second
+	// maxCalls bounds the open files or connections, and the threads that a hung disk can hold.
+	maxCalls = 64
+	// cachedPages of hashes take 4 MiB, and cover 2 GiB of files.
+	cachedPages = 256
+	// checkBytes of a file are read at a time to check it, and pieceBytes count as progress.
+	checkBytes, pieceBytes = 4 << 20, 256 << 10
+)
+
+// What can be wrong with an archive. After the last two, putting the file again mends it.
+var (
+	ErrSlow    = errors.New("the archive is too slow")
+	ErrDown    = errors.New("the archive cannot be used")
+	ErrMissing = errors.New("the archive lacks a file")
+	ErrDamaged = errors.New("the archive has a damaged file")
+)
+
+// Lost reports whether err says that a file is missing or damaged, which waiting will not mend.
+func Lost(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) }
+
+// Failed reports whether err is the archive's fault.
+func Failed(err error) bool { return Lost(err) || errors.Is(err, ErrSlow) || errors.Is(err, ErrDown) }
+
+// store holds bytes by key. A missing key gives [fs.ErrNotExist], and a range past the end too few bytes.
+type store interface {
+	put(ctx context.Context, key string, content io.Reader, size int64) error
+	get(ctx context.Context, key string, offset, size int64) (io.ReadCloser, error)
+	// list returns the last elements of the keys that lie directly in dir.
+	list(ctx context.Context, dir string, progress func()) ([]string, error)
+}
+
+// Archive is safe for concurrent use.
+type Archive struct {
+	// Patience is how long the store may make no progress. Change it only before the first call.
+	Patience time.Duration
+
+	store    store
+	location string
+	calls    chan struct{}
+	pages    *lru.Cache[Hash, []byte]
+}
+
+func newArchive(s store, location string) *Archive {
+	pages, _ := lru.New[Hash, []byte](cachedPages) // it fails only for no size
+	return &Archive{Patience: defaultPatience, store: s, location: location, calls: make(chan struct{}, maxCalls), pages: pages}
+}
+
+// String returns the folder or the URL.
+func (a *Archive) String() string { return a.location }
+
+// Put stores what write produces, under a name such as "blocks/3/7", and returns once it has read all of it back.
+// It calls write up to twice, for the same bytes. If the archive has that file whole already, it stores nothing.
+func (a *Archive) Put(ctx context.Context, name string, write func(io.Writer) error) (File, error) {
+	if !fs.ValidPath(name) {
+		return File{}, fmt.Errorf("%q cannot name a file of an archive", name)
+	}
+	var tree hasher
+	if err := write(&tree); err != nil {
+		return File{}, err
+	}
+	hashes, root := tree.finish()
+	f := File{Name: name, Size: tree.size, Hash: root}
+	if err := a.Check(ctx, f); !Lost(err) {
+		return f, err
+	}
+	if err := a.upload(ctx, f, write, hashes); err != nil {
+		return f, err
+	}
+	if err := a.Check(ctx, f); err != nil {
+		return f, fmt.Errorf("reading back what was just stored: %w", err)
+	}
+	return f, nil
+}
+
+// PutFile is [Archive.Put] for the file at a path.
+func (a *Archive) PutFile(ctx context.Context, name, path string) (File, error) {
+	return a.Put(ctx, name, func(w io.Writer) error {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		_, err = io.Copy(w, file)
+		return err
+	})
+}
+
+func (a *Archive) upload(ctx context.Context, f File, write func(io.Writer) error, hashes []byte) error {
+	content, pipe := io.Pipe()
+	written := make(chan error, 1)
+	go func() {
+		w := bufio.NewWriterSize(pipe, pieceBytes)
+		err := write(w)
+		if err == nil {
+			_, _ = w.Write(hashes) // the flush reports a failure
+			err = w.Flush()
+		}
+		_ = pipe.CloseWithError(err)
+		written <- err
+	}()
+	_, err := call(ctx, a, f.Key(), func(ctx context.Context, progress func()) (struct{}, error) {
+		return struct{}{}, a.store.put(ctx, f.Key(), watchedReader{content, progress}, f.Size+int64(len(hashes)))
+	})
+	_ = content.Close()
+	if own := <-written; own != nil && !errors.Is(own, io.ErrClosedPipe) {
+		return own
+	}
+	return err
+}
+
+// Check reads all of a file, past any cache.
+func (a *Archive) Check(ctx context.Context, f File) error {
+	var tree hasher
+	for tree.size < f.Size {
+		piece, err := a.get(ctx, f, tree.size, min(checkBytes, f.Size-tree.size))
+		if err != nil {
+			return err
+		}
+		_, _ = tree.Write(piece) // a hash cannot fail
+	}
+	hashes, root := tree.finish()
+	stored, err := a.get(ctx, f, f.Size, int64(len(hashes)))
+	if err == nil && (root != f.Hash || !bytes.Equal(stored, hashes)) {
+		return fault(ErrDamaged, f.Key(), "it does not have the hash in its name")
+	}
+	return err
+}
+
+// List returns the files whose names lie directly in dir, by name. That is the archive's word: reads
+// will match the hashes that it gives, but only the caller can judge whether the content is true.
+func (a *Archive) List(ctx context.Context, dir string) ([]File, error) {
+	names, err := call(ctx, a, dir, func(ctx context.Context, progress func()) ([]string, error) {
+		return a.store.list(ctx, dir, progress)
+	})
+	slices.Sort(names)
+	var files []File
+	for _, name := range names {
+		if f, ok := ParseKey(path.Join(dir, name)); ok {
+			files = append(files, f)
+		}
+	}
+	return files, err
+}
+
+// Probe reads only a file's last bytes, which finds one that is missing or cut short.
+func (a *Archive) Probe(ctx context.Context, f File) error {
+	root, err := a.get(ctx, f, rootOffset(f.Size), sha256.Size)
+	if err == nil && Hash(root) != f.Hash {
+		return fault(ErrDamaged, f.Key(), "it does not end with the hash in its name")
+	}
+	return err
+}
+
+// ReadPiece reads bytes whose SHA-256 the caller knows. That takes one request, even for a file's first read.
+func (a *Archive) ReadPiece(ctx context.Context, f File, offset, size int64, want Hash) ([]byte, error) {
+	piece, err := a.get(ctx, f, offset, size)
+	if err == nil && sha256.Sum256(piece) != want {
+		return nil, fault(ErrDamaged, f.Key(), fmt.Sprintf("the bytes from %d are not what was stored", offset))
+	}
+	return piece, err
+}
+
+// get returns stored bytes, unchecked.
+func (a *Archive) get(ctx context.Context, f File, offset, size int64) ([]byte, error) {
+	return call(ctx, a, f.Key(), func(ctx context.Context, progress func()) ([]byte, error) {
+		body, err := a.store.get(ctx, f.Key(), offset, size)
+		if err != nil {
+			return nil, err
+		}
+		defer body.Close()
+		got := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
+		if _, err := got.ReadFrom(watchedReader{io.LimitReader(body, size), progress}); err != nil {
+			return nil, err
+		}
+		if int64(got.Len()) < size {
+			return nil, errShort
+		}
+		return got.Bytes(), nil
+	})
+}

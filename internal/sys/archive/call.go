@@ -1,0 +1,66 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"time"
+)
+
+var errShort = errors.New("it is cut short")
+
+// call uses the store on a goroutine that it can leave behind, since nothing interrupts a hung disk.
+func call[T any](outer context.Context, a *Archive, key string, use func(ctx context.Context, progress func()) (T, error)) (none T, _ error) {
+	ctx, cancel := context.WithCancel(outer)
+	defer cancel()
+	watchdog := time.AfterFunc(a.Patience, cancel)
+	defer watchdog.Stop()
+	var result T
+	done := make(chan error, 1)
+	select {
+	case a.calls <- struct{}{}:
+		go func() {
+			defer func() { <-a.calls }()
+			var err error
+			result, err = use(ctx, func() { watchdog.Reset(a.Patience) })
+			done <- err
+		}()
+	case <-ctx.Done():
+	}
+	var err error
+	select {
+	case err = <-done:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	switch {
+	case err == nil:
+		return result, nil
+	case outer.Err() != nil:
+		return none, outer.Err()
+	case ctx.Err() != nil:
+		return none, fault(ErrSlow, key, fmt.Sprint("no progress for ", a.Patience))
+	case errors.Is(err, fs.ErrNotExist):
+		return none, fmt.Errorf("%w: %s", ErrMissing, key)
+	case errors.Is(err, errShort):
+		return none, fault(ErrDamaged, key, err.Error())
+	}
+	return none, fault(ErrDown, key, err.Error())
+}
+
+func fault(kind error, key, cause string) error {
+	return fmt.Errorf("%w: %s: %s", kind, key, cause)
+}
+
+// watchedReader reports progress as it is read.
+type watchedReader struct {
+	r        io.Reader
+	progress func()
+}
+
+func (w watchedReader) Read(p []byte) (int, error) {
+	defer w.progress()
+	return w.r.Read(p[:min(len(p), pieceBytes)])
+}
