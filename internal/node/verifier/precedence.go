@@ -42,8 +42,11 @@ func (n *node) replayAfterMoves(ctx context.Context, height uint64) {
 // replayMayWait is false when waiting could itself lose a duel or a window: if a
 // move needs replay, if a root that came after the block could be halfway to
 // final, or if a full queue would soon keep the first stage from seeing turns.
+//
+// Liars who come one by one can keep some move late for ever, though no clock runs low. A window
+// is about two clocks, so replay gives up only two blocks for each that the fullest clock has lost.
 func (n *node) replayMayWait(height uint64) bool {
-	if p := n.pressed(); !p.Late || p.AwaitsReplay || height+n.ledger.get().params.PaceWindow()/2 <= n.up.Tip().Height {
+	if p := n.pressed(); !p.Late || p.AwaitsReplay || height+min(2*p.Clock, n.ledger.get().params.PaceWindow()/2) <= n.up.Tip().Height {
 		return false
 	}
 	return n.hasRoomToFollow()

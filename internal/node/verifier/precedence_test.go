@@ -72,6 +72,25 @@ func TestReplayWaitsNoLongerThanHalfAWindow(t *testing.T) {
 	}
 }
 
+func TestReplayFallsBehindOnlyAsFarAsAClockHasRun(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{})
+	p := w.challenger()
+	n := must(newNode(p.home, p.config, nil))
+	defer n.up.Close()
+	n.ledger.set(&ledgerView{params: n.genesis.Game})
+	w.until("the ledger has some blocks", func() bool {
+		n.up.Statuses(t.Context())
+		return n.up.Tip().Height > 8
+	})
+	for clock, waits := range map[uint64]bool{4: false, 5: true} {
+		n.pressure.set(&pressure{Late: true, Clock: clock})
+		if got := n.replayMayWait(n.up.Tip().Height - 8); got != waits {
+			t.Errorf("8 blocks behind, with %d of a clock used, replay may wait: %v", clock, got)
+		}
+	}
+}
+
 // The rest of what may keep replay from waiting.
 func TestReplayNeverWaitsAtTheCostOfAMove(t *testing.T) {
 	t.Parallel()

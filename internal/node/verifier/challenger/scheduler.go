@@ -216,12 +216,18 @@ func (s *Scheduler) sign(tx game.Tx) []byte {
 
 // Pressure says why the node's other work should give way, if it should.
 type Pressure struct {
-	Late         bool // a move is still being worked out in the last of its [game.Reaction] blocks, or after it
-	AwaitsReplay bool // a move cannot be started, since replay has not got back to its batch
+	Late         bool   // a move is still being worked out in the last of its [game.Reaction] blocks, or after it
+	Clock        uint64 // the most blocks that any such move's duel has used of its clock
+	AwaitsReplay bool   // a move cannot be started, since replay has not got back to its batch
 }
 
 // Pressure returns the pressure as of a tip.
 func (s *Scheduler) Pressure(tip uint64) Pressure {
-	late := slices.ContainsFunc(s.due, func(m *move) bool { return m.signed == nil && m.Duel.Since+game.Reaction <= tip+1 })
-	return Pressure{Late: late, AwaitsReplay: s.awaitsReplay}
+	p := Pressure{AwaitsReplay: s.awaitsReplay}
+	for _, m := range s.due {
+		if m.signed == nil && m.Duel.Since+game.Reaction <= tip+1 {
+			p.Late, p.Clock = true, max(p.Clock, m.Duel.Mover().Used+tip+1-m.Duel.Since)
+		}
+	}
+	return p
 }
