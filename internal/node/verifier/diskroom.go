@@ -18,7 +18,7 @@ func DisputeDiskBytes(t genesis.Terms) int64 {
 	if t.Game.Ranked() {
 		blocks = t.Game.Bound()
 	}
-	return int64(blocks) * (int64(caps.Bytes) + journalBytesPerWork*int64(caps.Work))
+	return int64(blocks) * (int64(caps.Bytes) + journalBytesPerWork*int64(caps.Work)*int64(max(t.Limits.Width, 1)))
 }
 
 // checkDiskForDisputes says at a challenger's start if a long dispute could fill its disk.

@@ -7,7 +7,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/genesis"
 )
+
+func TestTheDiskForADisputeCountsAllTheWorkOfTurns(t *testing.T) {
+	serial, wide := genesis.Default().Terms(), genesis.Default().Terms()
+	wide.Limits.BlockWork, wide.Limits.Width = serial.Limits.BlockWork/2, 2
+	require.Equal(t, DisputeDiskBytes(serial), DisputeDiskBytes(wide))
+}
 
 func TestHistoryLeavesRoomForAnImageOfTheStateAsItGrows(t *testing.T) {
 	t.Parallel()
