@@ -82,15 +82,10 @@ func (a *Archive) String() string { return a.location }
 // Put stores what write produces, under a name such as "blocks/3/7", and returns once it has read all of it back.
 // It calls write up to twice, for the same bytes. If the archive has that file whole already, it stores nothing.
 func (a *Archive) Put(ctx context.Context, name string, write func(io.Writer) error) (File, error) {
-	if !fs.ValidPath(name) {
-		return File{}, fmt.Errorf("%q cannot name a file of an archive", name)
+	f, hashes, err := seal(name, write)
+	if err != nil {
+		return f, err
 	}
-	var tree hasher
-	if err := write(&tree); err != nil {
-		return File{}, err
-	}
-	hashes, root := tree.finish()
-	f := File{Name: name, Size: tree.size, Hash: root}
 	if err := a.Check(ctx, f); !Lost(err) {
 		return f, err
 	}
@@ -101,6 +96,24 @@ func (a *Archive) Put(ctx context.Context, name string, write func(io.Writer) er
 		return f, fmt.Errorf("reading back what was just stored: %w", err)
 	}
 	return f, nil
+}
+
+// Describe returns the file that [Archive.Put] would store.
+func Describe(name string, write func(io.Writer) error) (File, error) {
+	f, _, err := seal(name, write)
+	return f, err
+}
+
+func seal(name string, write func(io.Writer) error) (_ File, hashes []byte, _ error) {
+	if !fs.ValidPath(name) {
+		return File{}, nil, fmt.Errorf("%q cannot name a file of an archive", name)
+	}
+	var tree hasher
+	if err := write(&tree); err != nil {
+		return File{}, nil, err
+	}
+	hashes, root := tree.finish()
+	return File{Name: name, Size: tree.size, Hash: root}, hashes, nil
 }
 
 // PutFile is [Archive.Put] for the file at a path.

@@ -91,7 +91,12 @@ func givesBackWhatItTook(t *testing.T, a *archive.Archive) {
 	require.Equal(t, errOwn, err)
 }
 
-func TestAFolderGivesBackWhatItTook(t *testing.T) { givesBackWhatItTook(t, open(t, archive.Config{})) }
+func TestAFolderGivesBackWhatItTook(t *testing.T) {
+	a := open(t, archive.Config{})
+	require.True(t, a.SharesDiskWith(t.Context(), t.TempDir()))
+	require.False(t, a.SharesDiskWith(t.Context(), os.DevNull))
+	givesBackWhatItTook(t, a)
+}
 
 func TestDamageIsFoundAndPuttingAgainMendsIt(t *testing.T) {
 	content := noise(3*page + 5)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
@@ -55,4 +56,28 @@ func (f folder) list(_ context.Context, dir string, _ func()) (names []string, _
 		names = append(names, entry.Name())
 	}
 	return names, err
+}
+
+// SharesDiskWith reports whether the archive is a folder on dir's file system. One that does not answer is not.
+func (a *Archive) SharesDiskWith(ctx context.Context, dir string) bool {
+	f, isFolder := a.store.(folder)
+	if !isFolder {
+		return false
+	}
+	same, _ := call(ctx, a, "", func(context.Context, func()) (bool, error) {
+		ours, err := deviceOf(string(f))
+		theirs, otherErr := deviceOf(dir)
+		return ours == theirs, errors.Join(err, otherErr)
+	})
+	return same
+}
+
+// deviceOf returns the device that holds a path, or would.
+func deviceOf(path string) (any, error) {
+	var stat syscall.Stat_t
+	err := syscall.Stat(path, &stat)
+	if parent := filepath.Dir(path); errors.Is(err, os.ErrNotExist) && parent != path {
+		return deviceOf(parent)
+	}
+	return stat.Dev, err
 }
