@@ -499,8 +499,10 @@ func (x *LedgerGetAccountRequest) GetAddress() []byte {
 type LedgerGetAccountResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// What the address can spend, by asset number, in the asset's smallest unit.
+	// What the address can spend, by asset number, in the asset's smallest unit. These are the assets of the genesis.
 	Balances []uint64 `protobuf:"varint,2,rep,packed,name=balances,proto3" json:"balances,omitempty"`
+	// The same list goes on here, for assets that were listed later. The Go client joins the two.
+	ListedBalances []uint64 `protobuf:"varint,5,rep,packed,name=listed_balances,json=listedBalances,proto3" json:"listed_balances,omitempty"`
 	// The number that its next transaction must carry.
 	NextSequence uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
 	// The stakes that hold money for it, oldest first. That money is not in `balances`.
@@ -549,6 +551,13 @@ func (x *LedgerGetAccountResponse) GetHeight() uint64 {
 func (x *LedgerGetAccountResponse) GetBalances() []uint64 {
 	if x != nil {
 		return x.Balances
+	}
+	return nil
+}
+
+func (x *LedgerGetAccountResponse) GetListedBalances() []uint64 {
+	if x != nil {
+		return x.ListedBalances
 	}
 	return nil
 }
@@ -1931,10 +1940,11 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x03gap\x18\x0e \x01(\bR\x03gap\x12\x10\n" +
 	"\x03era\x18\x0f \x01(\x04R\x03era\"3\n" +
 	"\x17LedgerGetAccountRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\fR\aaddress\"\xa5\x01\n" +
+	"\aaddress\x18\x01 \x01(\fR\aaddress\"\xce\x01\n" +
 	"\x18LedgerGetAccountResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
-	"\bbalances\x18\x02 \x03(\x04R\bbalances\x12#\n" +
+	"\bbalances\x18\x02 \x03(\x04R\bbalances\x12'\n" +
+	"\x0flisted_balances\x18\x05 \x03(\x04R\x0elistedBalances\x12#\n" +
 	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\x120\n" +
 	"\x06stakes\x18\x04 \x03(\v2\x18.quayside.v1.LedgerStakeR\x06stakes\"\x8b\x02\n" +
 	"\vLedgerStake\x12\x16\n" +

@@ -1733,8 +1733,10 @@ type GetAccountResponse struct {
 	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	Freshness *Freshness             `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	Account   uint64                 `protobuf:"varint,3,opt,name=account,proto3" json:"account,omitempty"`
-	// By asset. An asset of which the account has nothing is left out.
+	// By asset, for the assets of the genesis. An asset of which the account has nothing is left out.
 	Balances []*Balance `protobuf:"bytes,4,rep,name=balances,proto3" json:"balances,omitempty"`
+	// The same for assets that were listed later. The Go and TypeScript clients move these into `balances`.
+	ListedBalances []*Balance `protobuf:"bytes,22,rep,name=listed_balances,json=listedBalances,proto3" json:"listed_balances,omitempty"`
 	// Its keys, oldest first. Past 64 only the newest are listed, and `more_keys` is set.
 	// Older ones may still work: ask for them with `keys_before`.
 	Keys     []*Key `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -1803,6 +1805,13 @@ func (x *GetAccountResponse) GetAccount() uint64 {
 func (x *GetAccountResponse) GetBalances() []*Balance {
 	if x != nil {
 		return x.Balances
+	}
+	return nil
+}
+
+func (x *GetAccountResponse) GetListedBalances() []*Balance {
+	if x != nil {
+		return x.ListedBalances
 	}
 	return nil
 }
@@ -10868,12 +10877,13 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12$\n" +
 	"\vkeys_before\x18\x03 \x01(\x04H\x00R\n" +
 	"keysBefore\x88\x01\x01B\x0e\n" +
-	"\f_keys_before\"\xf3\x02\n" +
+	"\f_keys_before\"\xb2\x03\n" +
 	"\x12GetAccountResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12\x18\n" +
 	"\aaccount\x18\x03 \x01(\x04R\aaccount\x120\n" +
-	"\bbalances\x18\x04 \x03(\v2\x14.quayside.v1.BalanceR\bbalances\x12$\n" +
+	"\bbalances\x18\x04 \x03(\v2\x14.quayside.v1.BalanceR\bbalances\x12=\n" +
+	"\x0flisted_balances\x18\x16 \x03(\v2\x14.quayside.v1.BalanceR\x0elistedBalances\x12$\n" +
 	"\x04keys\x18\x05 \x03(\v2\x10.quayside.v1.KeyR\x04keys\x12\x1b\n" +
 	"\tmore_keys\x18\x06 \x01(\bR\bmoreKeys\x12\x1f\n" +
 	"\vopen_orders\x18\a \x01(\x04R\n" +
@@ -11940,232 +11950,233 @@ var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	8,   // 12: quayside.v1.GetAccountResponse.position:type_name -> quayside.v1.Position
 	10,  // 13: quayside.v1.GetAccountResponse.freshness:type_name -> quayside.v1.Freshness
 	21,  // 14: quayside.v1.GetAccountResponse.balances:type_name -> quayside.v1.Balance
-	22,  // 15: quayside.v1.GetAccountResponse.keys:type_name -> quayside.v1.Key
-	8,   // 16: quayside.v1.GetKeyRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 17: quayside.v1.GetKeyResponse.position:type_name -> quayside.v1.Position
-	10,  // 18: quayside.v1.GetKeyResponse.freshness:type_name -> quayside.v1.Freshness
-	22,  // 19: quayside.v1.GetKeyResponse.key:type_name -> quayside.v1.Key
-	23,  // 20: quayside.v1.GetKeyResponse.grants:type_name -> quayside.v1.Grant
-	8,   // 21: quayside.v1.FindKeysRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 22: quayside.v1.FindKeysResponse.position:type_name -> quayside.v1.Position
-	10,  // 23: quayside.v1.FindKeysResponse.freshness:type_name -> quayside.v1.Freshness
-	22,  // 24: quayside.v1.FindKeysResponse.keys:type_name -> quayside.v1.Key
-	8,   // 25: quayside.v1.FindReferencesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 26: quayside.v1.FindReferencesResponse.position:type_name -> quayside.v1.Position
-	10,  // 27: quayside.v1.FindReferencesResponse.freshness:type_name -> quayside.v1.Freshness
-	30,  // 28: quayside.v1.FindReferencesResponse.used:type_name -> quayside.v1.UsedReference
-	8,   // 29: quayside.v1.ListReferencesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 30: quayside.v1.ListReferencesResponse.position:type_name -> quayside.v1.Position
-	10,  // 31: quayside.v1.ListReferencesResponse.freshness:type_name -> quayside.v1.Freshness
-	33,  // 32: quayside.v1.ListReferencesResponse.references:type_name -> quayside.v1.RememberedReference
-	8,   // 33: quayside.v1.ListOrdersRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 34: quayside.v1.ListOrdersResponse.position:type_name -> quayside.v1.Position
-	10,  // 35: quayside.v1.ListOrdersResponse.freshness:type_name -> quayside.v1.Freshness
-	36,  // 36: quayside.v1.ListOrdersResponse.orders:type_name -> quayside.v1.Order
-	2,   // 37: quayside.v1.Order.side:type_name -> quayside.v1.OrderSide
-	2,   // 38: quayside.v1.OrderEvent.side:type_name -> quayside.v1.OrderSide
-	8,   // 39: quayside.v1.ListTradingFeesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 40: quayside.v1.ListTradingFeesResponse.position:type_name -> quayside.v1.Position
-	10,  // 41: quayside.v1.ListTradingFeesResponse.freshness:type_name -> quayside.v1.Freshness
-	40,  // 42: quayside.v1.ListTradingFeesResponse.markets:type_name -> quayside.v1.TradingFees
-	8,   // 43: quayside.v1.GetBookRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 44: quayside.v1.GetBookResponse.position:type_name -> quayside.v1.Position
-	10,  // 45: quayside.v1.GetBookResponse.freshness:type_name -> quayside.v1.Freshness
-	43,  // 46: quayside.v1.GetBookResponse.bids:type_name -> quayside.v1.Level
-	43,  // 47: quayside.v1.GetBookResponse.asks:type_name -> quayside.v1.Level
-	3,   // 48: quayside.v1.GetBookResponse.status:type_name -> quayside.v1.MarketStatus
-	8,   // 49: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 50: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
-	10,  // 51: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
-	46,  // 52: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
-	0,   // 53: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
-	14,  // 54: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
-	47,  // 55: quayside.v1.GetWithdrawalResponse.sale:type_name -> quayside.v1.Sale
-	8,   // 56: quayside.v1.QuoteWithdrawalRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 57: quayside.v1.QuoteWithdrawalResponse.position:type_name -> quayside.v1.Position
-	10,  // 58: quayside.v1.QuoteWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
-	50,  // 59: quayside.v1.QuoteWithdrawalResponse.quotes:type_name -> quayside.v1.WithdrawalQuote
-	8,   // 60: quayside.v1.OfferSaleRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 61: quayside.v1.OfferSaleResponse.position:type_name -> quayside.v1.Position
-	10,  // 62: quayside.v1.OfferSaleResponse.freshness:type_name -> quayside.v1.Freshness
-	47,  // 63: quayside.v1.OfferSaleResponse.sale:type_name -> quayside.v1.Sale
-	54,  // 64: quayside.v1.ProviderTerms.assets:type_name -> quayside.v1.ProviderAsset
-	46,  // 65: quayside.v1.CheckPurchaseResponse.withdrawals:type_name -> quayside.v1.Payout
-	59,  // 66: quayside.v1.CheckPurchaseResponse.funds:type_name -> quayside.v1.ProviderFunds
-	8,   // 67: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 68: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
-	10,  // 69: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
-	21,  // 70: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
-	62,  // 71: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
-	62,  // 72: quayside.v1.ProveBalanceResponse.listed_cells:type_name -> quayside.v1.CellProof
-	64,  // 73: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
-	8,   // 74: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 75: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
-	10,  // 76: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
-	66,  // 77: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
-	0,   // 78: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
-	4,   // 79: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
-	5,   // 80: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
-	67,  // 81: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
-	2,   // 82: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
-	68,  // 83: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
-	37,  // 84: quayside.v1.Operation.order_events:type_name -> quayside.v1.OrderEvent
-	46,  // 85: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
-	2,   // 86: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
-	8,   // 87: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 88: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
-	10,  // 89: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
-	71,  // 90: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
-	71,  // 91: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
-	72,  // 92: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
-	73,  // 93: quayside.v1.StatementLine.fill:type_name -> quayside.v1.Fill
-	2,   // 94: quayside.v1.Fill.side:type_name -> quayside.v1.OrderSide
-	8,   // 95: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 96: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
-	10,  // 97: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	68,  // 98: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
-	8,   // 99: quayside.v1.GetOrderRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 100: quayside.v1.GetOrderResponse.position:type_name -> quayside.v1.Position
-	10,  // 101: quayside.v1.GetOrderResponse.freshness:type_name -> quayside.v1.Freshness
-	36,  // 102: quayside.v1.GetOrderResponse.order:type_name -> quayside.v1.Order
-	37,  // 103: quayside.v1.GetOrderResponse.events:type_name -> quayside.v1.OrderEvent
-	8,   // 104: quayside.v1.ListCandlesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 105: quayside.v1.ListCandlesResponse.position:type_name -> quayside.v1.Position
-	10,  // 106: quayside.v1.ListCandlesResponse.freshness:type_name -> quayside.v1.Freshness
-	78,  // 107: quayside.v1.ListCandlesResponse.candles:type_name -> quayside.v1.Candle
-	8,   // 108: quayside.v1.ListTickersRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 109: quayside.v1.ListTickersResponse.position:type_name -> quayside.v1.Position
-	10,  // 110: quayside.v1.ListTickersResponse.freshness:type_name -> quayside.v1.Freshness
-	83,  // 111: quayside.v1.ListTickersResponse.tickers:type_name -> quayside.v1.Ticker
-	3,   // 112: quayside.v1.Ticker.status:type_name -> quayside.v1.MarketStatus
-	43,  // 113: quayside.v1.Ticker.bid:type_name -> quayside.v1.Level
-	43,  // 114: quayside.v1.Ticker.ask:type_name -> quayside.v1.Level
-	78,  // 115: quayside.v1.Ticker.day:type_name -> quayside.v1.Candle
-	8,   // 116: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 117: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
-	10,  // 118: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
-	86,  // 119: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
-	8,   // 120: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 121: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
-	10,  // 122: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
-	89,  // 123: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
-	0,   // 124: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
-	90,  // 125: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
-	14,  // 126: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
-	1,   // 127: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
-	6,   // 128: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
-	8,   // 129: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 130: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
-	10,  // 131: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
-	89,  // 132: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
-	94,  // 133: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
-	95,  // 134: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
-	93,  // 135: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
-	1,   // 136: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
-	7,   // 137: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
-	96,  // 138: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
-	7,   // 139: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
-	97,  // 140: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
-	8,   // 141: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 142: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
-	10,  // 143: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
-	100, // 144: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
-	10,  // 145: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
-	66,  // 146: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
-	10,  // 147: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
-	10,  // 148: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	68,  // 149: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
-	10,  // 150: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
-	37,  // 151: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
-	10,  // 152: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
-	111, // 153: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
-	2,   // 154: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
-	10,  // 155: quayside.v1.WatchPaymentsResponse.freshness:type_name -> quayside.v1.Freshness
-	72,  // 156: quayside.v1.WatchPaymentsResponse.lines:type_name -> quayside.v1.StatementLine
-	10,  // 157: quayside.v1.WatchBlocksResponse.freshness:type_name -> quayside.v1.Freshness
-	119, // 158: quayside.v1.WatchBlocksResponse.books:type_name -> quayside.v1.BookChanges
-	37,  // 159: quayside.v1.WatchBlocksResponse.ended:type_name -> quayside.v1.OrderEvent
-	83,  // 160: quayside.v1.WatchBlocksResponse.tickers:type_name -> quayside.v1.Ticker
-	120, // 161: quayside.v1.WatchBlocksResponse.candles:type_name -> quayside.v1.MarketCandle
-	68,  // 162: quayside.v1.BlockEvents.trades:type_name -> quayside.v1.Trade
-	117, // 163: quayside.v1.BlockEvents.accounts:type_name -> quayside.v1.EncodedAccountEvents
-	37,  // 164: quayside.v1.AccountEvents.order_events:type_name -> quayside.v1.OrderEvent
-	72,  // 165: quayside.v1.AccountEvents.payments:type_name -> quayside.v1.StatementLine
-	111, // 166: quayside.v1.BookChanges.changes:type_name -> quayside.v1.LevelChange
-	78,  // 167: quayside.v1.MarketCandle.candle:type_name -> quayside.v1.Candle
-	11,  // 168: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
-	15,  // 169: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
-	19,  // 170: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
-	24,  // 171: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
-	26,  // 172: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
-	28,  // 173: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
-	31,  // 174: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
-	34,  // 175: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
-	41,  // 176: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
-	38,  // 177: quayside.v1.VerifierService.ListTradingFees:input_type -> quayside.v1.ListTradingFeesRequest
-	44,  // 178: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
-	60,  // 179: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
-	63,  // 180: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
-	69,  // 181: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
-	74,  // 182: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
-	76,  // 183: quayside.v1.VerifierService.GetOrder:input_type -> quayside.v1.GetOrderRequest
-	81,  // 184: quayside.v1.VerifierService.ListTickers:input_type -> quayside.v1.ListTickersRequest
-	79,  // 185: quayside.v1.VerifierService.ListCandles:input_type -> quayside.v1.ListCandlesRequest
-	48,  // 186: quayside.v1.VerifierService.QuoteWithdrawal:input_type -> quayside.v1.QuoteWithdrawalRequest
-	51,  // 187: quayside.v1.VerifierService.OfferSale:input_type -> quayside.v1.OfferSaleRequest
-	55,  // 188: quayside.v1.VerifierService.PostTerms:input_type -> quayside.v1.PostTermsRequest
-	57,  // 189: quayside.v1.VerifierService.CheckPurchase:input_type -> quayside.v1.CheckPurchaseRequest
-	84,  // 190: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
-	87,  // 191: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
-	91,  // 192: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
-	98,  // 193: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
-	101, // 194: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
-	103, // 195: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
-	105, // 196: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
-	107, // 197: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
-	109, // 198: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
-	112, // 199: quayside.v1.VerifierService.WatchPayments:input_type -> quayside.v1.WatchPaymentsRequest
-	114, // 200: quayside.v1.VerifierService.WatchBlocks:input_type -> quayside.v1.WatchBlocksRequest
-	121, // 201: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
-	12,  // 202: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
-	16,  // 203: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
-	20,  // 204: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
-	25,  // 205: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
-	27,  // 206: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
-	29,  // 207: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
-	32,  // 208: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
-	35,  // 209: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
-	42,  // 210: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
-	39,  // 211: quayside.v1.VerifierService.ListTradingFees:output_type -> quayside.v1.ListTradingFeesResponse
-	45,  // 212: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
-	61,  // 213: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
-	65,  // 214: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
-	70,  // 215: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
-	75,  // 216: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
-	77,  // 217: quayside.v1.VerifierService.GetOrder:output_type -> quayside.v1.GetOrderResponse
-	82,  // 218: quayside.v1.VerifierService.ListTickers:output_type -> quayside.v1.ListTickersResponse
-	80,  // 219: quayside.v1.VerifierService.ListCandles:output_type -> quayside.v1.ListCandlesResponse
-	49,  // 220: quayside.v1.VerifierService.QuoteWithdrawal:output_type -> quayside.v1.QuoteWithdrawalResponse
-	52,  // 221: quayside.v1.VerifierService.OfferSale:output_type -> quayside.v1.OfferSaleResponse
-	56,  // 222: quayside.v1.VerifierService.PostTerms:output_type -> quayside.v1.PostTermsResponse
-	58,  // 223: quayside.v1.VerifierService.CheckPurchase:output_type -> quayside.v1.CheckPurchaseResponse
-	85,  // 224: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
-	88,  // 225: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
-	92,  // 226: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
-	99,  // 227: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
-	102, // 228: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
-	104, // 229: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
-	106, // 230: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
-	108, // 231: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
-	110, // 232: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
-	113, // 233: quayside.v1.VerifierService.WatchPayments:output_type -> quayside.v1.WatchPaymentsResponse
-	115, // 234: quayside.v1.VerifierService.WatchBlocks:output_type -> quayside.v1.WatchBlocksResponse
-	122, // 235: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
-	202, // [202:236] is the sub-list for method output_type
-	168, // [168:202] is the sub-list for method input_type
-	168, // [168:168] is the sub-list for extension type_name
-	168, // [168:168] is the sub-list for extension extendee
-	0,   // [0:168] is the sub-list for field type_name
+	21,  // 15: quayside.v1.GetAccountResponse.listed_balances:type_name -> quayside.v1.Balance
+	22,  // 16: quayside.v1.GetAccountResponse.keys:type_name -> quayside.v1.Key
+	8,   // 17: quayside.v1.GetKeyRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 18: quayside.v1.GetKeyResponse.position:type_name -> quayside.v1.Position
+	10,  // 19: quayside.v1.GetKeyResponse.freshness:type_name -> quayside.v1.Freshness
+	22,  // 20: quayside.v1.GetKeyResponse.key:type_name -> quayside.v1.Key
+	23,  // 21: quayside.v1.GetKeyResponse.grants:type_name -> quayside.v1.Grant
+	8,   // 22: quayside.v1.FindKeysRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 23: quayside.v1.FindKeysResponse.position:type_name -> quayside.v1.Position
+	10,  // 24: quayside.v1.FindKeysResponse.freshness:type_name -> quayside.v1.Freshness
+	22,  // 25: quayside.v1.FindKeysResponse.keys:type_name -> quayside.v1.Key
+	8,   // 26: quayside.v1.FindReferencesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 27: quayside.v1.FindReferencesResponse.position:type_name -> quayside.v1.Position
+	10,  // 28: quayside.v1.FindReferencesResponse.freshness:type_name -> quayside.v1.Freshness
+	30,  // 29: quayside.v1.FindReferencesResponse.used:type_name -> quayside.v1.UsedReference
+	8,   // 30: quayside.v1.ListReferencesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 31: quayside.v1.ListReferencesResponse.position:type_name -> quayside.v1.Position
+	10,  // 32: quayside.v1.ListReferencesResponse.freshness:type_name -> quayside.v1.Freshness
+	33,  // 33: quayside.v1.ListReferencesResponse.references:type_name -> quayside.v1.RememberedReference
+	8,   // 34: quayside.v1.ListOrdersRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 35: quayside.v1.ListOrdersResponse.position:type_name -> quayside.v1.Position
+	10,  // 36: quayside.v1.ListOrdersResponse.freshness:type_name -> quayside.v1.Freshness
+	36,  // 37: quayside.v1.ListOrdersResponse.orders:type_name -> quayside.v1.Order
+	2,   // 38: quayside.v1.Order.side:type_name -> quayside.v1.OrderSide
+	2,   // 39: quayside.v1.OrderEvent.side:type_name -> quayside.v1.OrderSide
+	8,   // 40: quayside.v1.ListTradingFeesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 41: quayside.v1.ListTradingFeesResponse.position:type_name -> quayside.v1.Position
+	10,  // 42: quayside.v1.ListTradingFeesResponse.freshness:type_name -> quayside.v1.Freshness
+	40,  // 43: quayside.v1.ListTradingFeesResponse.markets:type_name -> quayside.v1.TradingFees
+	8,   // 44: quayside.v1.GetBookRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 45: quayside.v1.GetBookResponse.position:type_name -> quayside.v1.Position
+	10,  // 46: quayside.v1.GetBookResponse.freshness:type_name -> quayside.v1.Freshness
+	43,  // 47: quayside.v1.GetBookResponse.bids:type_name -> quayside.v1.Level
+	43,  // 48: quayside.v1.GetBookResponse.asks:type_name -> quayside.v1.Level
+	3,   // 49: quayside.v1.GetBookResponse.status:type_name -> quayside.v1.MarketStatus
+	8,   // 50: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 51: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
+	10,  // 52: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
+	46,  // 53: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
+	0,   // 54: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
+	14,  // 55: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
+	47,  // 56: quayside.v1.GetWithdrawalResponse.sale:type_name -> quayside.v1.Sale
+	8,   // 57: quayside.v1.QuoteWithdrawalRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 58: quayside.v1.QuoteWithdrawalResponse.position:type_name -> quayside.v1.Position
+	10,  // 59: quayside.v1.QuoteWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
+	50,  // 60: quayside.v1.QuoteWithdrawalResponse.quotes:type_name -> quayside.v1.WithdrawalQuote
+	8,   // 61: quayside.v1.OfferSaleRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 62: quayside.v1.OfferSaleResponse.position:type_name -> quayside.v1.Position
+	10,  // 63: quayside.v1.OfferSaleResponse.freshness:type_name -> quayside.v1.Freshness
+	47,  // 64: quayside.v1.OfferSaleResponse.sale:type_name -> quayside.v1.Sale
+	54,  // 65: quayside.v1.ProviderTerms.assets:type_name -> quayside.v1.ProviderAsset
+	46,  // 66: quayside.v1.CheckPurchaseResponse.withdrawals:type_name -> quayside.v1.Payout
+	59,  // 67: quayside.v1.CheckPurchaseResponse.funds:type_name -> quayside.v1.ProviderFunds
+	8,   // 68: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 69: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
+	10,  // 70: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
+	21,  // 71: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
+	62,  // 72: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
+	62,  // 73: quayside.v1.ProveBalanceResponse.listed_cells:type_name -> quayside.v1.CellProof
+	64,  // 74: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
+	8,   // 75: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 76: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
+	10,  // 77: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
+	66,  // 78: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
+	0,   // 79: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
+	4,   // 80: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
+	5,   // 81: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
+	67,  // 82: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
+	2,   // 83: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
+	68,  // 84: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
+	37,  // 85: quayside.v1.Operation.order_events:type_name -> quayside.v1.OrderEvent
+	46,  // 86: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
+	2,   // 87: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
+	8,   // 88: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 89: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
+	10,  // 90: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
+	71,  // 91: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
+	71,  // 92: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
+	72,  // 93: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
+	73,  // 94: quayside.v1.StatementLine.fill:type_name -> quayside.v1.Fill
+	2,   // 95: quayside.v1.Fill.side:type_name -> quayside.v1.OrderSide
+	8,   // 96: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 97: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
+	10,  // 98: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	68,  // 99: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
+	8,   // 100: quayside.v1.GetOrderRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 101: quayside.v1.GetOrderResponse.position:type_name -> quayside.v1.Position
+	10,  // 102: quayside.v1.GetOrderResponse.freshness:type_name -> quayside.v1.Freshness
+	36,  // 103: quayside.v1.GetOrderResponse.order:type_name -> quayside.v1.Order
+	37,  // 104: quayside.v1.GetOrderResponse.events:type_name -> quayside.v1.OrderEvent
+	8,   // 105: quayside.v1.ListCandlesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 106: quayside.v1.ListCandlesResponse.position:type_name -> quayside.v1.Position
+	10,  // 107: quayside.v1.ListCandlesResponse.freshness:type_name -> quayside.v1.Freshness
+	78,  // 108: quayside.v1.ListCandlesResponse.candles:type_name -> quayside.v1.Candle
+	8,   // 109: quayside.v1.ListTickersRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 110: quayside.v1.ListTickersResponse.position:type_name -> quayside.v1.Position
+	10,  // 111: quayside.v1.ListTickersResponse.freshness:type_name -> quayside.v1.Freshness
+	83,  // 112: quayside.v1.ListTickersResponse.tickers:type_name -> quayside.v1.Ticker
+	3,   // 113: quayside.v1.Ticker.status:type_name -> quayside.v1.MarketStatus
+	43,  // 114: quayside.v1.Ticker.bid:type_name -> quayside.v1.Level
+	43,  // 115: quayside.v1.Ticker.ask:type_name -> quayside.v1.Level
+	78,  // 116: quayside.v1.Ticker.day:type_name -> quayside.v1.Candle
+	8,   // 117: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 118: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
+	10,  // 119: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
+	86,  // 120: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
+	8,   // 121: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 122: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
+	10,  // 123: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
+	89,  // 124: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
+	0,   // 125: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
+	90,  // 126: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
+	14,  // 127: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
+	1,   // 128: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
+	6,   // 129: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
+	8,   // 130: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 131: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
+	10,  // 132: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
+	89,  // 133: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
+	94,  // 134: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
+	95,  // 135: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
+	93,  // 136: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
+	1,   // 137: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
+	7,   // 138: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
+	96,  // 139: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
+	7,   // 140: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
+	97,  // 141: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
+	8,   // 142: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 143: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
+	10,  // 144: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
+	100, // 145: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
+	10,  // 146: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
+	66,  // 147: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
+	10,  // 148: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
+	10,  // 149: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	68,  // 150: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
+	10,  // 151: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
+	37,  // 152: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
+	10,  // 153: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
+	111, // 154: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
+	2,   // 155: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
+	10,  // 156: quayside.v1.WatchPaymentsResponse.freshness:type_name -> quayside.v1.Freshness
+	72,  // 157: quayside.v1.WatchPaymentsResponse.lines:type_name -> quayside.v1.StatementLine
+	10,  // 158: quayside.v1.WatchBlocksResponse.freshness:type_name -> quayside.v1.Freshness
+	119, // 159: quayside.v1.WatchBlocksResponse.books:type_name -> quayside.v1.BookChanges
+	37,  // 160: quayside.v1.WatchBlocksResponse.ended:type_name -> quayside.v1.OrderEvent
+	83,  // 161: quayside.v1.WatchBlocksResponse.tickers:type_name -> quayside.v1.Ticker
+	120, // 162: quayside.v1.WatchBlocksResponse.candles:type_name -> quayside.v1.MarketCandle
+	68,  // 163: quayside.v1.BlockEvents.trades:type_name -> quayside.v1.Trade
+	117, // 164: quayside.v1.BlockEvents.accounts:type_name -> quayside.v1.EncodedAccountEvents
+	37,  // 165: quayside.v1.AccountEvents.order_events:type_name -> quayside.v1.OrderEvent
+	72,  // 166: quayside.v1.AccountEvents.payments:type_name -> quayside.v1.StatementLine
+	111, // 167: quayside.v1.BookChanges.changes:type_name -> quayside.v1.LevelChange
+	78,  // 168: quayside.v1.MarketCandle.candle:type_name -> quayside.v1.Candle
+	11,  // 169: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
+	15,  // 170: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
+	19,  // 171: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
+	24,  // 172: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
+	26,  // 173: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
+	28,  // 174: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
+	31,  // 175: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
+	34,  // 176: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
+	41,  // 177: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
+	38,  // 178: quayside.v1.VerifierService.ListTradingFees:input_type -> quayside.v1.ListTradingFeesRequest
+	44,  // 179: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
+	60,  // 180: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
+	63,  // 181: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
+	69,  // 182: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
+	74,  // 183: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
+	76,  // 184: quayside.v1.VerifierService.GetOrder:input_type -> quayside.v1.GetOrderRequest
+	81,  // 185: quayside.v1.VerifierService.ListTickers:input_type -> quayside.v1.ListTickersRequest
+	79,  // 186: quayside.v1.VerifierService.ListCandles:input_type -> quayside.v1.ListCandlesRequest
+	48,  // 187: quayside.v1.VerifierService.QuoteWithdrawal:input_type -> quayside.v1.QuoteWithdrawalRequest
+	51,  // 188: quayside.v1.VerifierService.OfferSale:input_type -> quayside.v1.OfferSaleRequest
+	55,  // 189: quayside.v1.VerifierService.PostTerms:input_type -> quayside.v1.PostTermsRequest
+	57,  // 190: quayside.v1.VerifierService.CheckPurchase:input_type -> quayside.v1.CheckPurchaseRequest
+	84,  // 191: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
+	87,  // 192: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
+	91,  // 193: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
+	98,  // 194: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
+	101, // 195: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
+	103, // 196: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
+	105, // 197: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
+	107, // 198: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
+	109, // 199: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
+	112, // 200: quayside.v1.VerifierService.WatchPayments:input_type -> quayside.v1.WatchPaymentsRequest
+	114, // 201: quayside.v1.VerifierService.WatchBlocks:input_type -> quayside.v1.WatchBlocksRequest
+	121, // 202: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
+	12,  // 203: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
+	16,  // 204: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
+	20,  // 205: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
+	25,  // 206: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
+	27,  // 207: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
+	29,  // 208: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
+	32,  // 209: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
+	35,  // 210: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
+	42,  // 211: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
+	39,  // 212: quayside.v1.VerifierService.ListTradingFees:output_type -> quayside.v1.ListTradingFeesResponse
+	45,  // 213: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
+	61,  // 214: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
+	65,  // 215: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
+	70,  // 216: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
+	75,  // 217: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
+	77,  // 218: quayside.v1.VerifierService.GetOrder:output_type -> quayside.v1.GetOrderResponse
+	82,  // 219: quayside.v1.VerifierService.ListTickers:output_type -> quayside.v1.ListTickersResponse
+	80,  // 220: quayside.v1.VerifierService.ListCandles:output_type -> quayside.v1.ListCandlesResponse
+	49,  // 221: quayside.v1.VerifierService.QuoteWithdrawal:output_type -> quayside.v1.QuoteWithdrawalResponse
+	52,  // 222: quayside.v1.VerifierService.OfferSale:output_type -> quayside.v1.OfferSaleResponse
+	56,  // 223: quayside.v1.VerifierService.PostTerms:output_type -> quayside.v1.PostTermsResponse
+	58,  // 224: quayside.v1.VerifierService.CheckPurchase:output_type -> quayside.v1.CheckPurchaseResponse
+	85,  // 225: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
+	88,  // 226: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
+	92,  // 227: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
+	99,  // 228: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
+	102, // 229: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
+	104, // 230: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
+	106, // 231: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
+	108, // 232: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
+	110, // 233: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
+	113, // 234: quayside.v1.VerifierService.WatchPayments:output_type -> quayside.v1.WatchPaymentsResponse
+	115, // 235: quayside.v1.VerifierService.WatchBlocks:output_type -> quayside.v1.WatchBlocksResponse
+	122, // 236: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
+	203, // [203:237] is the sub-list for method output_type
+	169, // [169:203] is the sub-list for method input_type
+	169, // [169:169] is the sub-list for extension type_name
+	169, // [169:169] is the sub-list for extension extendee
+	0,   // [0:169] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_verifier_proto_init() }

@@ -71,9 +71,14 @@ func (c *Client) Window(ctx context.Context) (uint64, error) {
 // IsDropped reports whether a read failed because no verifier's history reaches back far enough to know.
 func IsDropped(err error) bool { return connect.CodeOf(err) == connect.CodeOutOfRange }
 
-// Account returns an account's balances and its newest keys.
+// Account returns an account's balances, with those of listed assets among them, and its newest keys.
 func (c *Client) Account(ctx context.Context, account uint64) (*api.GetAccountResponse, error) {
-	return read(ctx, c, verifier.GetAccount, &api.GetAccountRequest{Account: account, AtLeast: c.atLeast()})
+	out, err := read(ctx, c, verifier.GetAccount, &api.GetAccountRequest{Account: account, AtLeast: c.atLeast()})
+	if err != nil {
+		return nil, err
+	}
+	out.Balances, out.ListedBalances = append(out.Balances, out.ListedBalances...), nil
+	return out, nil
 }
 
 // AccountWithAllKeys is [Client.Account] with the older keys too, which may still work.

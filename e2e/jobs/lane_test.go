@@ -7,7 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/sys/net/call"
 )
 
 // lane is Tidewell's job for a month's contracts. The Go client was opened before any was listed.
@@ -54,9 +57,21 @@ func (w *world) lane(t *testing.T) {
 	w.syncVerifiers(t)
 	require.Empty(t, must(w.Book(w.ctx, market, 1))(t).Asks)
 	require.True(t, strings.HasSuffix(w.run(t, 0, "balance --key 1.key"), "3,960.0 MAR27"))
+	w.run(t, 0, "balance --key 1.key --ledger", "1,000.0 MAR27")
+	w.requireOnlyFirstAssets(t, maker)
 	w.run(t, 0, "statement --key 2.key", "closing balance,,MAR27,,,40.0")
 
 	w.run(t, 0, "withdraw 40 MAR27 --key 2.key --to "+issuer)
 	w.run(t, 3, "asset redeem 1001 MAR27 --key 1.key", "insufficient funds")
 	w.run(t, 0, "asset redeem 1000 MAR27 --key 1.key", "Outstanding: 4,000.0 MAR27")
+}
+
+// requireOnlyFirstAssets reads balances as release 0.2 does, which crashes on an asset that its genesis lacks (CL91).
+func (w *world) requireOnlyFirstAssets(t *testing.T, account int) {
+	known, address := len(w.Genesis().Assets), client.AddressOf(keyOf(account))
+	for _, balance := range must(w.verifier().GetAccount(w.ctx, &api.GetAccountRequest{Account: uint64(account)}))(t).Balances {
+		require.Less(t, int(balance.Asset), known)
+	}
+	ledger := apiconnect.NewLedgerServiceClient(call.NewClient(), call.URL(w.cluster.Ledger[0]))
+	require.Len(t, must(ledger.GetAccount(w.ctx, &api.LedgerGetAccountRequest{Address: address[:]}))(t).Balances, known)
 }

@@ -113,7 +113,7 @@ func (j *judge) faultInAccount(account uint64, got *api.GetAccountResponse) stri
 			return fmt.Sprintf("another account's key, {%v}", key)
 		}
 	}
-	return cmp.Or(differ(got.GetBalances(), j.balances(account)), differ(got.GetKeys(), keys))
+	return cmp.Or(differ(slices.Concat(got.GetBalances(), got.GetListedBalances()), j.balances(account)), differ(got.GetKeys(), keys))
 }
 
 func (j *judge) faultInOrders(request *api.ListOrdersRequest, got *api.ListOrdersResponse) string {

@@ -21,9 +21,14 @@ import (
 // give them than may lie (or all, if the client knows fewer). The answer may be
 // a block or two old.
 func (c *Client) Account(ctx context.Context, address genesis.Address) (*api.LedgerGetAccountResponse, error) {
-	return present(ctx, c, func(ctx context.Context, n node) (*api.LedgerGetAccountResponse, error) {
+	out, err := present(ctx, c, func(ctx context.Context, n node) (*api.LedgerGetAccountResponse, error) {
 		return n.pinned.GetAccount(ctx, &api.LedgerGetAccountRequest{Address: address[:]})
 	})
+	if err != nil {
+		return nil, err
+	}
+	out.Balances, out.ListedBalances = append(out.Balances, out.ListedBalances...), nil
+	return out, nil
 }
 
 // Cursors says how far chunks, the inbox, batches and payouts have come. Nodes

@@ -104,9 +104,11 @@ func (s *service) GetAccount(ctx context.Context, r *api.LedgerGetAccountRequest
 	defer s.app.mu.RUnlock()
 	state, owner := s.app.state, ledger.Address(r.Address)
 	response := &api.LedgerGetAccountResponse{Height: state.Height(), NextSequence: state.Sequence(owner)}
+	var balances []uint64
 	for asset := range state.Catalog().Assets {
-		response.Balances = append(response.Balances, state.Balance(owner, uint16(asset)))
+		balances = append(balances, state.Balance(owner, uint16(asset)))
 	}
+	response.Balances, response.ListedBalances = balances[:len(s.genesis.Assets)], balances[len(s.genesis.Assets):]
 	for _, owed := range state.OwedTo(owner) {
 		response.Stakes = append(response.Stakes, &api.LedgerStake{
 			Number: uint64(owed.Stake), Tag: owed.Tag, Amount: owed.Amount, Out: owed.Out,

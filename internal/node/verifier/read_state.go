@@ -74,7 +74,11 @@ func (s *service) GetAccount(ctx context.Context, r *api.GetAccountRequest) (*ap
 	out.OpenOrders, out.MoreKeys = uint64(account.OpenOrders)-out.EndedOrders, len(keys) > limit
 	out.Position, out.Freshness = s.stamp(h.Position)
 	for _, balance := range account.Balances {
-		out.Balances = append(out.Balances, describeBalance(balance))
+		if int(balance.Asset) < len(s.genesis.Assets) {
+			out.Balances = append(out.Balances, describeBalance(balance))
+		} else {
+			out.ListedBalances = append(out.ListedBalances, describeBalance(balance))
+		}
 	}
 	for _, key := range keys[max(0, len(keys)-limit):] {
 		out.Keys = append(out.Keys, keyindex.Describe(key))

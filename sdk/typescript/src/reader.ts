@@ -206,7 +206,9 @@ export class Reader {
     checkCall(options, "keysBefore");
     const before = options?.keysBefore === undefined ? {} : { keysBefore: whole("keysBefore", options.keysBefore) };
     const request = { account: whole("account", account), ...before };
-    return this.#read(options, (node, atLeast, call) => node.getAccount({ ...request, atLeast }, call));
+    const answer = await this.#read(options, (node, atLeast, call) => node.getAccount({ ...request, atLeast }, call));
+    answer.balances.push(...answer.listedBalances.splice(0));
+    return answer;
   }
 
   /** One entry of the key table. */
