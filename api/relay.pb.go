@@ -344,12 +344,12 @@ func (x *RelayRequest) GetSigningId() string {
 
 type RelayMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// hello, heartbeat, subscribed, unsubscribed, snapshot, update or error. Pass over any other.
+	// hello, heartbeat, subscribed, unsubscribed, snapshot, update, ended or error. Pass over any other.
 	Type string `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
 	// Empty if the message is about the whole connection.
 	Channel string `protobuf:"bytes,2,opt,name=channel,proto3" json:"channel,omitempty"`
 	// Of a posted snapshot or update: its block. Of `subscribed` and `heartbeat`: the channel,
-	// or every channel that is subscribed, has told all of this block and those before it.
+	// or every channel of events that is subscribed, has told all of this block and those before it.
 	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	// The channel's next message continues this block.
 	More bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
@@ -375,10 +375,15 @@ type RelayMessage struct {
 	Bids []*Level `protobuf:"bytes,15,rep,name=bids,proto3" json:"bids,omitempty"`
 	Asks []*Level `protobuf:"bytes,16,rep,name=asks,proto3" json:"asks,omitempty"`
 	// The CRC-32 of the book after this message.
-	Checksum      uint32           `protobuf:"varint,17,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Trades        []*Trade         `protobuf:"bytes,18,rep,name=trades,proto3" json:"trades,omitempty"`
-	Events        []*OrderEvent    `protobuf:"bytes,19,rep,name=events,proto3" json:"events,omitempty"`
-	Payments      []*StatementLine `protobuf:"bytes,20,rep,name=payments,proto3" json:"payments,omitempty"`
+	Checksum uint32           `protobuf:"varint,17,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Trades   []*Trade         `protobuf:"bytes,18,rep,name=trades,proto3" json:"trades,omitempty"`
+	Events   []*OrderEvent    `protobuf:"bytes,19,rep,name=events,proto3" json:"events,omitempty"`
+	Payments []*StatementLine `protobuf:"bytes,20,rep,name=payments,proto3" json:"payments,omitempty"`
+	Ticker   *Ticker          `protobuf:"bytes,21,opt,name=ticker,proto3" json:"ticker,omitempty"`
+	// The latest. It may be absent if the present interval has had no trade.
+	Candle *Candle `protobuf:"bytes,22,opt,name=candle,proto3" json:"candle,omitempty"`
+	// The relay's verifier lacks history that the ticker or the candle would have drawn on.
+	Partial       bool `protobuf:"varint,23,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +558,27 @@ func (x *RelayMessage) GetPayments() []*StatementLine {
 	return nil
 }
 
+func (x *RelayMessage) GetTicker() *Ticker {
+	if x != nil {
+		return x.Ticker
+	}
+	return nil
+}
+
+func (x *RelayMessage) GetCandle() *Candle {
+	if x != nil {
+		return x.Candle
+	}
+	return nil
+}
+
+func (x *RelayMessage) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 var File_quayside_v1_relay_proto protoreflect.FileDescriptor
 
 const file_quayside_v1_relay_proto_rawDesc = "" +
@@ -581,7 +607,7 @@ const file_quayside_v1_relay_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\x04H\x00R\x05after\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"signing_id\x18\x04 \x01(\tR\tsigningIdB\b\n" +
-	"\x06_after\"\xa1\x05\n" +
+	"\x06_after\"\x95\x06\n" +
 	"\fRelayMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x16\n" +
@@ -604,7 +630,10 @@ const file_quayside_v1_relay_proto_rawDesc = "" +
 	"\bchecksum\x18\x11 \x01(\rR\bchecksum\x12*\n" +
 	"\x06trades\x18\x12 \x03(\v2\x12.quayside.v1.TradeR\x06trades\x12/\n" +
 	"\x06events\x18\x13 \x03(\v2\x17.quayside.v1.OrderEventR\x06events\x126\n" +
-	"\bpayments\x18\x14 \x03(\v2\x1a.quayside.v1.StatementLineR\bpayments2n\n" +
+	"\bpayments\x18\x14 \x03(\v2\x1a.quayside.v1.StatementLineR\bpayments\x12+\n" +
+	"\x06ticker\x18\x15 \x01(\v2\x13.quayside.v1.TickerR\x06ticker\x12+\n" +
+	"\x06candle\x18\x16 \x01(\v2\x13.quayside.v1.CandleR\x06candle\x12\x18\n" +
+	"\apartial\x18\x17 \x01(\bR\apartial2n\n" +
 	"\fRelayService\x12^\n" +
 	"\x0eGetRelayStatus\x12\".quayside.v1.GetRelayStatusRequest\x1a#.quayside.v1.GetRelayStatusResponse\"\x03\x90\x02\x012g\n" +
 	"\fLevelService\x12W\n" +
@@ -636,22 +665,26 @@ var file_quayside_v1_relay_proto_goTypes = []any{
 	(*Trade)(nil),                  // 7: quayside.v1.Trade
 	(*OrderEvent)(nil),             // 8: quayside.v1.OrderEvent
 	(*StatementLine)(nil),          // 9: quayside.v1.StatementLine
+	(*Ticker)(nil),                 // 10: quayside.v1.Ticker
+	(*Candle)(nil),                 // 11: quayside.v1.Candle
 }
 var file_quayside_v1_relay_proto_depIdxs = []int32{
-	6, // 0: quayside.v1.RelayMessage.bids:type_name -> quayside.v1.Level
-	6, // 1: quayside.v1.RelayMessage.asks:type_name -> quayside.v1.Level
-	7, // 2: quayside.v1.RelayMessage.trades:type_name -> quayside.v1.Trade
-	8, // 3: quayside.v1.RelayMessage.events:type_name -> quayside.v1.OrderEvent
-	9, // 4: quayside.v1.RelayMessage.payments:type_name -> quayside.v1.StatementLine
-	0, // 5: quayside.v1.RelayService.GetRelayStatus:input_type -> quayside.v1.GetRelayStatusRequest
-	2, // 6: quayside.v1.LevelService.WatchLevels:input_type -> quayside.v1.WatchLevelsRequest
-	1, // 7: quayside.v1.RelayService.GetRelayStatus:output_type -> quayside.v1.GetRelayStatusResponse
-	3, // 8: quayside.v1.LevelService.WatchLevels:output_type -> quayside.v1.WatchLevelsResponse
-	7, // [7:9] is the sub-list for method output_type
-	5, // [5:7] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6,  // 0: quayside.v1.RelayMessage.bids:type_name -> quayside.v1.Level
+	6,  // 1: quayside.v1.RelayMessage.asks:type_name -> quayside.v1.Level
+	7,  // 2: quayside.v1.RelayMessage.trades:type_name -> quayside.v1.Trade
+	8,  // 3: quayside.v1.RelayMessage.events:type_name -> quayside.v1.OrderEvent
+	9,  // 4: quayside.v1.RelayMessage.payments:type_name -> quayside.v1.StatementLine
+	10, // 5: quayside.v1.RelayMessage.ticker:type_name -> quayside.v1.Ticker
+	11, // 6: quayside.v1.RelayMessage.candle:type_name -> quayside.v1.Candle
+	0,  // 7: quayside.v1.RelayService.GetRelayStatus:input_type -> quayside.v1.GetRelayStatusRequest
+	2,  // 8: quayside.v1.LevelService.WatchLevels:input_type -> quayside.v1.WatchLevelsRequest
+	1,  // 9: quayside.v1.RelayService.GetRelayStatus:output_type -> quayside.v1.GetRelayStatusResponse
+	3,  // 10: quayside.v1.LevelService.WatchLevels:output_type -> quayside.v1.WatchLevelsResponse
+	9,  // [9:11] is the sub-list for method output_type
+	7,  // [7:9] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_relay_proto_init() }

@@ -1,29 +1,28 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"iter"
 	"math"
-	"slices"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/sys/ladder"
 )
 
 // deepest is the most levels of one side that a verifier gives.
 const deepest = 100_000
 
-// Level is what is open at one price.
-type Level struct{ Price, Lots uint64 }
+// Level is the Lots that are open at one Price.
+type Level = ladder.Level
 
-// Book is a market's posted price levels, best first.
+// Book is a market's price levels, best first.
 type Book struct {
 	Bids, Asks []Level
 	Height     uint64 // the last ledger block that it covers in full
 	Next       uint64 // it is the book before the transaction with this number
-	Stale      bool   // no verifier is current
+	Stale      bool   // no source is current
 }
 
 // FollowBook keeps a whole copy of a market's book, and yields it after each
@@ -47,9 +46,7 @@ func (c *Client) FollowBook(ctx context.Context, market uint16) iter.Seq2[*Book,
 			if update.Reset_ {
 				book.Bids, book.Asks = nil, nil
 			}
-			for _, change := range update.Changes {
-				book.apply(change)
-			}
+			book.apply(update.Changes)
 			book.Height, book.Next, book.Stale = max(update.Height, first.Position.Height), update.Next, update.Freshness.GetStale()
 			if !yield(book, nil) {
 				return
@@ -81,23 +78,17 @@ func (c *Client) WorstPrice(ctx context.Context, market uint16, side Side, slipp
 
 func levels(told []*api.Level) (side []Level) {
 	for _, level := range told {
-		side = append(side, Level{level.Price, level.Lots})
+		side = append(side, Level{Price: level.Price, Lots: level.Lots})
 	}
 	return side
 }
 
-func (b *Book) apply(change *api.LevelChange) {
-	side, order := &b.Asks, 1
-	if change.Side == api.OrderSide_ORDER_SIDE_BUY {
-		side, order = &b.Bids, -1
+func (b *Book) apply(told []*api.LevelChange) {
+	var changes ladder.Book
+	for _, change := range told {
+		changes.Add(change.Side == api.OrderSide_ORDER_SIDE_BUY, Level{Price: change.Price, Lots: change.Lots})
 	}
-	at, found := slices.BinarySearchFunc(*side, change.Price, func(l Level, price uint64) int { return order * cmp.Compare(l.Price, price) })
-	switch {
-	case found && change.Lots == 0:
-		*side = slices.Delete(*side, at, at+1)
-	case found:
-		(*side)[at].Lots = change.Lots
-	case change.Lots != 0:
-		*side = slices.Insert(*side, at, Level{change.Price, change.Lots})
-	}
+	book := ladder.Book{Bids: b.Bids, Asks: b.Asks}
+	book.Apply(changes)
+	b.Bids, b.Asks = book.Bids, book.Asks
 }

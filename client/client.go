@@ -18,6 +18,7 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
 	"errors"
 	"math/rand/v2"
 	"net/http"
@@ -84,6 +85,8 @@ type Client struct {
 	sequencers ring[apiconnect.SequencerServiceClient] // any gateways come first
 	previews   ring[apiconnect.SequencerServiceClient] // only with gateways: see WatchProvisional
 	verifiers  ring[apiconnect.VerifierServiceClient]
+	relays     []string
+	relayTLS   *tls.Config
 
 	// The sequencers have a pin of their own, so that their word cannot stop a call that goes past them.
 	readPin, sequencersPin call.SigningPin
@@ -117,6 +120,7 @@ func Open(path string) (*Client, error) {
 // New returns a client for a cluster. It dials nothing yet.
 func New(n *Network) (*Client, error) {
 	c := &Client{genesis: n.Genesis, chain: n.Genesis.ID(), http: call.NewUserClient(n.Roots)}
+	c.relays, c.relayTLS = n.Relays, &tls.Config{RootCAs: n.Roots, MinVersion: tls.VersionTLS12}
 	c.known.keep(n.Genesis.Catalog())
 	var err error
 	if c.ledger, err = light.New(n.Genesis, c.http, n.Ledger); err != nil {

@@ -69,7 +69,7 @@ func TestAFollowedBookNamesItsBlockAndTakesAReset(t *testing.T) { // READ-8
 	c := among(t, handler(apiconnect.NewVerifierServiceHandler(lagging{})))
 	for book, err := range c.FollowBook(t.Context(), 0) {
 		require.NoError(t, err)
-		require.Equal(t, []Level{{99, 1}}, book.Bids)
+		require.Equal(t, []Level{{Price: 99, Lots: 1}}, book.Bids)
 		break
 	}
 }

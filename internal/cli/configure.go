@@ -15,6 +15,7 @@ type configureCmd struct {
 	Move            map[string]string `mapsep:"," placeholder:"NODE=HOST" help:"Give a node a new HOST or HOST:PORT."`
 	AddLedger       []string          `placeholder:"HOST" help:"Make homes for more ledger nodes. Each only follows until a decree makes it a validator."`
 	AddGateways     []string          `placeholder:"HOST" help:"Make homes for more gateways. The sequencers admit them once they are restarted."`
+	AddRelays       []string          `placeholder:"HOST" help:"Make homes for more relays. No other node needs a restart."`
 	AddVerifiers    []string          `placeholder:"HOST" help:"Make homes for more verifiers. Each challenges once its key has been sent a bond."`
 	CloseSequencers bool              `xor:"group" help:"Have the sequencers accept nothing more once they are restarted, and post the rest."`
 	Sequencers      []string          `xor:"group" placeholder:"HOST" help:"Replace the closed sequencers with a new group, of any size."`
@@ -54,7 +55,7 @@ func (c configureCmd) Run(ctx context.Context, out *Output) error {
 	up.Statuses(asking)
 	nodes, err := deploy.Configure(c.Dir, n, deploy.Changes{
 		Moves: c.Move, Remove: c.Remove, CloseSequencers: c.CloseSequencers, Eras: up.Eras.List(),
-		Add: deploy.Hosts{Ledger: c.AddLedger, Sequencers: c.Sequencers, Verifiers: c.AddVerifiers, Gateways: c.AddGateways},
+		Add: deploy.Hosts{Ledger: c.AddLedger, Sequencers: c.Sequencers, Verifiers: c.AddVerifiers, Gateways: c.AddGateways, Relays: c.AddRelays},
 	})
 	if err != nil {
 		return err

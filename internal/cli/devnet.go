@@ -21,6 +21,7 @@ type devnetCmd struct {
 	Verifiers int    `default:"2" help:"Verifiers."`
 	// Off by default: see sequencer.Config.GatewayKeys for what they gain and when, and journal/gateways.md.
 	Gateways  int           `help:"Gateways, which take clients for the sequencers."`
+	Relays    int           `help:"Relays, which serve feeds over WebSocket."`
 	BlockTime time.Duration `default:"200ms" help:"Time between ledger blocks. A withdrawal takes about 320 blocks, unless --window is given."`
 	foundingFlags
 }
@@ -31,7 +32,7 @@ func (devnetCmd) Help() string {
 
 func (c devnetCmd) Run(ctx context.Context, out *Output) error {
 	file, faucet := filepath.Join(c.Dir, network.FileName), filepath.Join(c.Dir, devnet.FaucetFile)
-	options := devnet.Options{Dir: c.Dir, Ledgers: c.Ledger, Verifiers: c.Verifiers, Gateways: c.Gateways, Provider: true, Genesis: devnet.Sample(c.BlockTime)}
+	options := devnet.Options{Dir: c.Dir, Ledgers: c.Ledger, Verifiers: c.Verifiers, Gateways: c.Gateways, Relays: c.Relays, Provider: true, Genesis: devnet.Sample(c.BlockTime)}
 	if _, err := os.Stat(file); err != nil {
 		if err := c.use(options.Genesis, c.Ledger); err != nil {
 			return err
@@ -55,6 +56,9 @@ func (c devnetCmd) Run(ctx context.Context, out *Output) error {
 	var others string
 	if len(cluster.Gateways) > 0 {
 		others = "\n  gateways    " + strings.Join(cluster.Gateways, " ")
+	}
+	if len(cluster.Relays) > 0 {
+		others += "\n  relays      " + strings.Join(cluster.Relays, " ")
 	}
 	for _, provider := range cluster.Of(devnet.Provider) {
 		others += "\n  provider    " + provider.Address

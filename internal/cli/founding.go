@@ -85,5 +85,6 @@ func bondAmount(g *genesis.Genesis, flag, text string) (uint64, error) {
 func describeNetwork(n *network.Network, fields map[string]any) map[string]any {
 	fields["chain_id"], fields["ledger"], fields["sequencers"], fields["verifiers"] = n.Genesis.ID(), n.Ledger, n.Sequencers, n.Verifiers
 	fields["gateways"] = append([]string{}, n.Gateways...) // a list, even of none
+	fields["relays"] = append([]string{}, n.Relays...)
 	return fields
 }

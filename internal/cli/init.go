@@ -30,6 +30,7 @@ type initCmd struct {
 	Verifiers  []string `required:"" placeholder:"HOST" help:"The verifiers' machines. Port 7400 by default."`
 	// Off by default: see sequencer.Config.GatewayKeys for what they gain and when, and journal/gateways.md.
 	Gateways []string `placeholder:"HOST" help:"Machines that take clients and check signatures for the sequencers. Port 7300 by default."`
+	Relays   []string `placeholder:"HOST" help:"Machines that serve feeds over WebSocket. Port 7500 by default."`
 	TLS      bool     `default:"true" negatable:"" help:"Make a certificate authority, and turn on TLS at every client port."`
 
 	foundingFlags
@@ -96,10 +97,10 @@ func listHomes(nodes []*deploy.Node) string {
 
 func (c *initCmd) plan(out *Output) (plan deploy.Plan, err error) {
 	plan.Services = true
-	if err := deploy.CheckPorts(slices.Concat(c.Ledger, c.Sequencers, c.Verifiers, c.Gateways)...); err != nil {
+	if err := deploy.CheckPorts(slices.Concat(c.Ledger, c.Sequencers, c.Verifiers, c.Gateways, c.Relays)...); err != nil {
 		return plan, err
 	}
-	hosts := deploy.Hosts{Ledger: c.Ledger, Sequencers: c.Sequencers, Verifiers: c.Verifiers, Gateways: c.Gateways}
+	hosts := deploy.Hosts{Ledger: c.Ledger, Sequencers: c.Sequencers, Verifiers: c.Verifiers, Gateways: c.Gateways, Relays: c.Relays}
 	if plan.Nodes, err = hosts.Nodes(c.TLS); err != nil {
 		return plan, err
 	}

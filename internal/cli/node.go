@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/node/feedrelay"
 	"github.com/tidewell/quayside/internal/node/gateway"
 	"github.com/tidewell/quayside/internal/node/sequencer"
 	"github.com/tidewell/quayside/internal/node/validator"
@@ -131,6 +132,16 @@ func (gatewayCmd) Help() string {
 func (c gatewayCmd) Run(ctx context.Context, out *Output) error {
 	// It has no large state, so the collector is left at its default.
 	return runNode(ctx, out, c.nodeFlags, gateway.Run)
+}
+
+type relayCmd struct{ nodeFlags }
+
+func (relayCmd) Help() string {
+	return "Example:\n\n  quayside relay --home /var/lib/quayside/relay0"
+}
+
+func (c relayCmd) Run(ctx context.Context, out *Output) error {
+	return runNode(ctx, out, c.nodeFlags, feedrelay.Run)
 }
 
 type verifierCmd struct{ nodeFlags }

@@ -32,6 +32,7 @@ type root struct {
 	Ledger    ledgerCmd    `cmd:"" group:"Run" help:"Run a base-ledger node."`
 	Sequencer sequencerCmd `cmd:"" group:"Run" help:"Run a sequencer."`
 	Gateway   gatewayCmd   `cmd:"" group:"Run" help:"Run a gateway, which takes clients for the sequencers."`
+	Relay     relayCmd     `cmd:"" group:"Run" help:"Run a relay, which serves feeds over WebSocket."`
 	Provide   provideCmd   `cmd:"" group:"Run" help:"Buy withdrawals for a fee, so that their payees need not wait."`
 	Verifier  verifierCmd  `cmd:"" group:"Run" help:"Run a verifier."`
 

@@ -174,7 +174,7 @@ func (c *watchCmd) describe(n *network.Network) error {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	own := &network.Network{Genesis: n.Genesis, Ledger: c.Ledger, Sequencers: n.Sequencers, Gateways: n.Gateways, Verifiers: []string{c.Listen}}
+	own := &network.Network{Genesis: n.Genesis, Ledger: c.Ledger, Sequencers: n.Sequencers, Gateways: n.Gateways, Relays: n.Relays, Verifiers: []string{c.Listen}}
 	return errors.Join(own.Save(c.Dir), n.SaveHandovers(c.Dir))
 }
 

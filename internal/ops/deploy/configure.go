@@ -40,7 +40,7 @@ func Configure(dir string, n *network.Network, c Changes) ([]*Node, error) {
 	if _, err := os.Stat(filepath.Join(dir, scrapeFile)); err != nil {
 		return nil, fmt.Errorf("%s is not a folder that init wrote: %w", dir, err)
 	}
-	if err := CheckPorts(slices.Concat(slices.Collect(maps.Values(c.Moves)), c.Add.Ledger, c.Add.Sequencers, c.Add.Verifiers, c.Add.Gateways)...); err != nil {
+	if err := CheckPorts(slices.Concat(slices.Collect(maps.Values(c.Moves)), c.Add.Ledger, c.Add.Sequencers, c.Add.Verifiers, c.Add.Gateways, c.Add.Relays)...); err != nil {
 		return nil, err
 	}
 	secure := len(n.Ledger) > 0 && strings.HasPrefix(n.Ledger[0], httpsPrefix)
@@ -168,13 +168,13 @@ func (c Changes) open(dir string, n *network.Network, node *Node) (err error) {
 	if _, err := os.Stat(homeDir); errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%s lists %s, which has no home: take it out, and add it with a flag of configure", network.FileName, node.Name)
 	}
-	if node.Role != Verifier {
+	if node.Role != Verifier && node.Role != Relay {
 		node.public, err = publicKey(dir, n, node.Name)
 	}
 	if err == nil && node.Role == Sequencer && c.CloseSequencers {
 		err = amend(homeDir, node, func(_ *Node, config *sequencer.Config) { config.Closed = true })
 	}
-	if err != nil || node.Role == Gateway {
+	if err != nil || node.Role == Gateway || node.Role == Relay {
 		return err
 	}
 	return home.SaveHandovers(homeDir, c.Eras)
@@ -213,6 +213,8 @@ func (p Plan) addHome(dir string, node *Node, operator ed25519.PrivateKey) error
 	if _, err := os.Stat(filepath.Join(homeDir, home.KeyFile)); err == nil {
 		return nil
 	}
-	node.key = newKey()
+	if node.Role != Relay {
+		node.key = newKey()
+	}
 	return p.furnish(homeDir, node, operator, filepath.Join(dir, p.Nodes[0].Name, home.OpeningFile))
 }

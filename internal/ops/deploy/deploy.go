@@ -6,6 +6,7 @@
 //	sequencer0/ ...               node.toml, node.key, genesis.json, operator.key
 //	gateway0/ ...                 node.toml, node.key, genesis.json
 //	verifier0/ ...                node.toml, node.key, genesis.json
+//	relay0/ ...                   node.toml, genesis.json
 //
 // With TLS there are also ca.pem and ca.key, and each home has ca.pem, tls.pem and tls.key.
 // A home is all that its machine needs. The node writes only under its data/.
@@ -49,6 +50,7 @@ const (
 	Sequencer Role = "sequencer"
 	Verifier  Role = "verifier"
 	Gateway   Role = "gateway"
+	Relay     Role = "relay"
 )
 
 // hasPeerPort reports whether nodes of this role are dialled by their own kind.
@@ -65,7 +67,7 @@ type Node struct {
 	Name   string
 	Role   Role
 	Client Port
-	Peer   Port // verifiers and gateways have none
+	Peer   Port // only ledger nodes and sequencers have one
 	// TLSHost, if set, turns on TLS at the client port, with a certificate for this name.
 	TLSHost string
 
@@ -147,7 +149,7 @@ func newKey() ed25519.PrivateKey {
 
 // enrol gives a node its key, and its place in the genesis.
 func enrol(g *genesis.Genesis, node *Node) {
-	if node.Role == Verifier && node.Bonds == 0 {
+	if node.Role == Relay || node.Role == Verifier && node.Bonds == 0 {
 		return
 	}
 	node.key = newKey()

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/tidewell/quayside/internal/node/feedrelay"
 	"github.com/tidewell/quayside/internal/node/gateway"
 	"github.com/tidewell/quayside/internal/node/sequencer"
 	"github.com/tidewell/quayside/internal/node/validator"
@@ -50,6 +51,8 @@ func (p Plan) configure(dir string, ca *authority) (*network.Network, error) {
 			err = amend(home, node, p.addressSequencer)
 		case Gateway:
 			err = amend(home, node, p.addressGateway)
+		case Relay:
+			err = amend(home, node, p.addressRelay)
 		case Verifier:
 			err = amend(home, node, p.addressVerifier)
 		}
@@ -131,6 +134,11 @@ func (p Plan) addressGateway(node *Node, config *gateway.Config) {
 			})
 		}
 	}
+}
+
+func (p Plan) addressRelay(node *Node, config *feedrelay.Config) {
+	addressClientPort(node, &config.Config)
+	config.Verifiers, config.Sequencers = p.reach(node, Verifier), p.reach(node, Sequencer)
 }
 
 func (p Plan) addressVerifier(node *Node, config *verifier.Config) {

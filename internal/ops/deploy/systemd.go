@@ -35,7 +35,7 @@ WantedBy=multi-user.target
 
 func writeUnit(home string, node *Node) error {
 	files := 1 << 16
-	if node.Role == Gateway {
+	if node.Role == Gateway || node.Role == Relay {
 		files = 1 << 18
 	}
 	unit := fmt.Appendf(nil, unitText, node.Name, node.Role, files)

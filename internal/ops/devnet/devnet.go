@@ -42,7 +42,7 @@ type Options struct {
 
 	Ledgers, Sequencers, Verifiers int // 7, 3 and 3 by default
 	Watchers                       int // verifiers with no key, numbered after the others
-	Gateways                       int
+	Gateways, Relays               int
 	VerifierBonds                  int // of each; 10 by default
 	FaucetBonds                    int // on top of its share of the supply
 	Grants                         []deploy.Grant
@@ -162,7 +162,7 @@ func (c *Cluster) newNode(name string, role deploy.Role, address string) *Node {
 
 // Adopt takes a newer description of the cluster, and returns the nodes that are new in it, which are not started. Their homes must be in Dir.
 func (c *Cluster) Adopt(described *network.Network) (added []*Node) {
-	for _, role := range []deploy.Role{deploy.Ledger, deploy.Sequencer, deploy.Verifier, deploy.Gateway} {
+	for _, role := range []deploy.Role{deploy.Ledger, deploy.Sequencer, deploy.Verifier, deploy.Gateway, deploy.Relay} {
 		for name, address := range deploy.Listed(described, role) {
 			if !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.Name == name }) {
 				added = append(added, c.newNode(name, role, address))
@@ -236,6 +236,9 @@ func (o Options) nodes() (nodes []*deploy.Node, err error) {
 	}
 	for i := range o.Gateways {
 		nodes = append(nodes, &deploy.Node{Name: deploy.Gateway.Name(i), Role: deploy.Gateway, Client: port()})
+	}
+	for i := range o.Relays {
+		nodes = append(nodes, &deploy.Node{Name: deploy.Relay.Name(i), Role: deploy.Relay, Client: port()})
 	}
 	if o.TLS {
 		for _, node := range nodes {

@@ -160,6 +160,8 @@ func (a *Answer) waiting() string {
 		return "it has just started, and does not vote yet"
 	case a.Sequencer != nil && !a.Sequencer.Ready:
 		return cmp.Or(strings.Join(a.Sequencer.Problems, "; "), "it is starting")
+	case a.Relay != nil && !a.Relay.Ready:
+		return cmp.Or(strings.Join(a.Relay.Problems, "; "), "it is starting")
 	}
 	return a.Ledger.GetProblem() + a.Verifier.GetNotReady()
 }
@@ -184,14 +186,14 @@ func (a *Answer) problems(upgrade string) (problems []string) {
 	case a.onlyFollows():
 		problems = []string{a.Ledger.Problem}
 	default:
-		problems = slices.Clone(a.Sequencer.GetProblems())
+		problems = slices.Concat(a.Sequencer.GetProblems(), a.Relay.GetProblems())
 	}
 	for _, alert := range append([]string{a.Vitals.Log, a.Vitals.Files}, a.Verifier.GetAlerts()...) {
 		if alert != "" && !slices.Contains(problems, alert) {
 			problems = append(problems, alert)
 		}
 	}
-	if upgrade != "" && a.Role != deploy.Gateway && !slices.ContainsFunc(a.Build.Images, func(h merkle.Hash) bool { return h.String() == upgrade }) {
+	if upgrade != "" && a.Role != deploy.Gateway && a.Role != deploy.Relay && !slices.ContainsFunc(a.Build.Images, func(h merkle.Hash) bool { return h.String() == upgrade }) {
 		problems = append(problems, fmt.Sprintf("its release lacks image %.8s, so it will stop at the upgrade; install one that has it", upgrade))
 	}
 	return problems
@@ -216,6 +218,8 @@ func (a *Answer) row(blockTime time.Duration) Row {
 		row.Height, row.Detail = s.LedgerHeight, fmt.Sprintf("%s, %d unposted", s.Role, s.AcceptedTicket-min(s.AcceptedTicket, s.Posted.GetTicket()))
 	case deploy.Gateway:
 		row.Height, row.Detail = a.Sequencer.LedgerHeight, fmt.Sprintf("passes to %s", cmp.Or(a.Sequencer.Leader, "nobody"))
+	case deploy.Relay:
+		row.Height, row.Detail = a.Relay.Height, fmt.Sprintf("%d of %d readers", a.Relay.Connections, a.Relay.MaxConnections)
 	case deploy.Verifier:
 		v, kind := a.Verifier, "watcher"
 		if v.Challenger != nil {

@@ -54,6 +54,7 @@ type Answer struct {
 	Cursors   *api.LedgerGetCursorsResponse // nil from a ledger node that is not current
 	Sequencer *api.SequencerStatus
 	Verifier  *api.GetVerifierStatusResponse
+	Relay     *api.GetRelayStatusResponse
 }
 
 // maxAnswerBytes bounds what a node says of itself.
@@ -67,7 +68,7 @@ func Take(ctx context.Context, n *network.Network) Survey {
 	defer client.CloseIdleConnections()
 	s, chain := Survey{Genesis: n.Genesis}, n.Genesis.ID().String()
 	var calls sync.WaitGroup
-	for _, role := range []deploy.Role{deploy.Ledger, deploy.Sequencer, deploy.Gateway, deploy.Verifier} {
+	for _, role := range []deploy.Role{deploy.Ledger, deploy.Sequencer, deploy.Gateway, deploy.Verifier, deploy.Relay} {
 		for name, address := range deploy.Listed(n, role) {
 			a := &Answer{Name: name, Address: address, Role: role}
 			s.Nodes = append(s.Nodes, a)
@@ -100,6 +101,9 @@ func (a *Answer) fill(ctx context.Context, client *http.Client, chain string) (e
 	case deploy.Verifier:
 		a.Verifier, err = apiconnect.NewVerifierServiceClient(client, base, call.Bounded(maxAnswerBytes)).GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{})
 		serves = a.Verifier.GetChainId()
+	case deploy.Relay:
+		a.Relay, err = apiconnect.NewRelayServiceClient(client, base, call.Bounded(maxAnswerBytes)).GetRelayStatus(ctx, &api.GetRelayStatusRequest{})
+		serves = a.Relay.GetChainId()
 	}
 	if err == nil && serves != chain {
 		return fmt.Errorf("it serves another chain, %.40s", serves)

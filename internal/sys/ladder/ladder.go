@@ -23,6 +23,15 @@ func askOrder(a, b Level) int { return cmp.Compare(a.Price, b.Price) }
 // Empty reports whether b has no level.
 func (b Book) Empty() bool { return len(b.Bids)+len(b.Asks) == 0 }
 
+// Add puts a level at the end of one side.
+func (b *Book) Add(bid bool, level Level) {
+	if bid {
+		b.Bids = append(b.Bids, level)
+	} else {
+		b.Asks = append(b.Asks, level)
+	}
+}
+
 // Apply makes some changes, of which the last to each level counts. It reorders them.
 func (b *Book) Apply(changes Book) {
 	b.Bids = apply(b.Bids, changes.Bids, bidOrder)

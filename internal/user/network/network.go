@@ -38,6 +38,7 @@ type Network struct {
 	Sequencers []string         `toml:"sequencers"`
 	Verifiers  []string         `toml:"verifiers"`
 	Gateways   []string         `toml:"gateways,omitempty" comment:"They serve the sequencers' API, and clients try them first."`
+	Relays     []string         `toml:"relays,omitempty" comment:"They serve feeds over WebSocket, at the path /ws."`
 	// Names has, by address, the nodes whose names are not their places in the lists. See [NamesFile].
 	Names map[string]string `toml:"-"`
 	// Handovers are the changes of validators that are known from the start. Later ones are learnt from the nodes.
@@ -115,7 +116,7 @@ func (n *Network) saveNames(path string) error {
 	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	for _, address := range slices.Concat(n.Ledger, n.Sequencers, n.Verifiers, n.Gateways) {
+	for _, address := range slices.Concat(n.Ledger, n.Sequencers, n.Verifiers, n.Gateways, n.Relays) {
 		delete(names, address)
 	}
 	maps.Copy(names, n.Names)

@@ -1,0 +1,149 @@
+package feedrelay
+
+import (
+	"errors"
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/tidewell/quayside/api"
+)
+
+// itemsPerMessage keeps a message well under the 1 MiB that some WebSocket libraries accept.
+const itemsPerMessage = 500
+
+var (
+	blockTrades   = fieldOf(new(api.BlockEvents), "trades")
+	blockAccounts = fieldOf(new(api.BlockEvents), "accounts")
+	tradeMarket   = fieldOf(new(api.Trade), "market")
+	accountNumber = fieldOf(new(api.EncodedAccountEvents), "account")
+	accountEvents = fieldOf(new(api.EncodedAccountEvents), "events")
+	orderEvents   = fieldOf(new(api.AccountEvents), "order_events")
+	paymentLines  = fieldOf(new(api.AccountEvents), "payments")
+	eventKind     = fieldOf(new(api.OrderEvent), "kind")
+
+	// lists has, for each kind that tells events, their field in a message and their encoding.
+	lists = [...]struct {
+		field string
+		transcoder
+	}{
+		trades:   {"trades", transcoderOf(new(api.Trade))},
+		orders:   {"events", transcoderOf(new(api.OrderEvent))},
+		fills:    {"events", transcoderOf(new(api.OrderEvent))},
+		payments: {"payments", transcoderOf(new(api.StatementLine))},
+	}
+)
+
+func fieldOf(m proto.Message, name protoreflect.Name) protowire.Number {
+	return m.ProtoReflect().Descriptor().Fields().ByName(name).Number()
+}
+
+func transcoderOf(m proto.Message) transcoder { return newTranscoder(m.ProtoReflect().Descriptor()) }
+
+// block is one's events, as they came. Most are of accounts that nobody reads, so none is decoded until it is wanted. It never changes once whole.
+type block struct {
+	height uint64
+	parts  []part
+	bytes  int
+}
+
+// part is an encoded [api.BlockEvents]. An entry of an index is a market or an account in its top half, and a place in events.
+type part struct {
+	events            []byte
+	markets, accounts []uint64
+}
+
+var errBadEvents = errors.New("it sent events that are malformed")
+
+func (b *block) add(events []byte) error {
+	p := part{events: events}
+	for f := range wireFields(events) {
+		switch f.number {
+		case 0:
+			return errBadEvents
+		case blockTrades:
+			p.markets = append(p.markets, find(f.bytes, tradeMarket).varint<<32|uint64(f.at))
+		case blockAccounts:
+			p.accounts = append(p.accounts, find(f.bytes, accountNumber).varint<<32|uint64(f.at))
+		}
+	}
+	slices.Sort(p.markets)
+	slices.Sort(p.accounts)
+	b.parts = append(b.parts, p)
+	b.bytes += len(events) + 8*(cap(p.markets)+cap(p.accounts))
+	return nil
+}
+
+// find returns a field of a message, or the zero that its absence means.
+func find(message []byte, number protowire.Number) wireField {
+	for f := range wireFields(message) {
+		if f.number == number {
+			return f
+		}
+	}
+	return wireField{}
+}
+
+// channels yields each that the block may have events for, some more than once.
+func (b *block) channels(yield func(channel) bool) {
+	for _, p := range b.parts {
+		for k, index := range [...][]uint64{trades: p.markets, orders: p.accounts, fills: p.accounts, payments: p.accounts} {
+			for i, entry := range index {
+				if (i == 0 || index[i-1]>>32 != entry>>32) && !yield(channel{kind: kind(k), number: uint32(entry >> 32)}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (p *part) lookUp(index []uint64, number uint32) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		first, _ := slices.BinarySearch(index, uint64(number)<<32)
+		for i := first; i < len(index) && index[i]>>32 == uint64(number); i++ {
+			if value, _ := protowire.ConsumeBytes(p.events[index[i]&math.MaxUint32:]); !yield(value) {
+				return
+			}
+		}
+	}
+}
+
+// items returns the block's encoded events on a channel.
+func (b *block) items(c channel) (items [][]byte) {
+	for _, p := range b.parts {
+		if c.kind == trades {
+			items = slices.AppendSeq(items, p.lookUp(p.markets, c.number))
+			continue
+		}
+		for account := range p.lookUp(p.accounts, c.number) {
+			for f := range wireFields(find(account, accountEvents).bytes) {
+				if c.kind.wants(f) {
+					items = append(items, f.bytes)
+				}
+			}
+		}
+	}
+	return items
+}
+
+// wants is asked of each field of an [api.AccountEvents].
+func (k kind) wants(f wireField) bool {
+	if k == payments {
+		return f.number == paymentLines
+	}
+	return f.number == orderEvents && (k == orders || string(find(f.bytes, eventKind).bytes) == "filled")
+}
+
+// update returns the message for the first of a block's items on a channel, and the items that are left.
+func (b *block) update(k kind, name string, items [][]byte, at time.Time) (message []byte, rest [][]byte) {
+	const expansion = 8 // from the binary form to JSON, or a little over
+	n := min(len(items), itemsPerMessage)
+	d := newDraft("update", name).stamp(at).long("height", b.height).flag("more", n < len(items))
+	d = slices.Grow(d, n*expansion*len(items[0]))
+	return d.list(lists[k].field, n, func(to []byte, i int) []byte { return lists[k].append(to, items[i]) }).done(), items[n:]
+}

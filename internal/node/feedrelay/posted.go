@@ -1,0 +1,240 @@
+package feedrelay
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/parallel"
+	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/ladder"
+)
+
+// A relay keeps the events of this many blocks, in this much memory.
+const keptBlocks, keptBytes = 1024, 512 << 20
+
+var tickerJSON, candleJSON = transcoderOf(new(api.Ticker)), transcoderOf(new(api.Candle))
+
+// posted serves what a verifier tells of the ledger's blocks. The board's lock guards it all.
+type posted struct {
+	board
+	advanced clock.Signal
+
+	started bool
+	height  uint64
+	kept    []*block // through height
+	bytes   int
+
+	// These come from a verifier's state, and are all of the block at books.position.
+	books   books
+	states  map[channel]proto.Message // tickers and open candles
+	partial bool                      // the verifier lacks history that those draw on
+	ended   endedOrders
+
+	told   stalls // by the last heartbeat
+	toldAt time.Time
+}
+
+// news is all the messages of one block.
+type news struct {
+	block
+	messages []*api.WatchBlocksResponse
+	arrived  time.Time
+}
+
+func (n *news) add(m *api.WatchBlocksResponse) error {
+	if len(n.messages) == 0 {
+		n.height, n.arrived = m.Height, time.Now()
+	}
+	if m.Height != n.height {
+		return errBadEvents
+	}
+	n.messages = append(n.messages, m)
+	return n.block.add(m.Events)
+}
+
+func (n *news) last() *api.WatchBlocksResponse { return n.messages[len(n.messages)-1] }
+
+func (n *news) isSnapshot() bool {
+	return slices.ContainsFunc(n.messages, (*api.WatchBlocksResponse).GetSnapshot)
+}
+
+func (p *posted) head() uint64 {
+	height, _ := p.position()
+	return height
+}
+
+func (p *posted) position() (height uint64, started bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.height, p.started
+}
+
+// await reports whether the relay got as far as a block before ctx ended.
+func (p *posted) await(ctx context.Context, height uint64) bool {
+	for ctx.Err() == nil {
+		advanced := p.advanced.Next()
+		if reached, started := p.position(); started && reached >= height {
+			return true
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+func (p *posted) hasMarket(market uint32) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.states[channel{kind: ticker, number: market}] != nil
+}
+
+// publish passes on the next block, or a snapshot of the last.
+func (h *hub) publish(n *news) {
+	p := &h.posted
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.started && n.height > p.height {
+		b := new(n.block)
+		p.keep(b)
+		queue(p.eventPosts(b, n.arrived))
+	}
+	p.started, p.height = true, n.height
+	if n.last().CatchingUp {
+		p.ended = nil // the block may have removed them, and the next with a state tells them again
+	} else {
+		queue(slices.Concat(p.statePosts(n), p.bookPosts(n), p.endedPosts(n)))
+	}
+	h.heartbeat()
+	p.advanced.Notify()
+}
+
+func (p *posted) keep(b *block) {
+	p.kept = append(p.kept, b)
+	p.bytes += b.bytes
+	for len(p.kept) > keptBlocks || p.bytes > keptBytes {
+		p.bytes -= p.kept[0].bytes
+		p.kept = slices.Delete(p.kept, 0, 1)
+	}
+}
+
+func (p *posted) eventPosts(b *block, at time.Time) []post {
+	var topics []*topic
+	for c := range b.channels {
+		if t := p.topics[c]; t != nil && t.touched != b.height {
+			t.touched = b.height
+			topics = append(topics, t)
+		}
+	}
+	posts := make([]post, len(topics))
+	parallel.For(len(topics), func(i int) {
+		t := topics[i]
+		posts[i] = t.post()
+		for items := b.items(t.channel); len(items) > 0; {
+			var message []byte
+			message, items = b.update(t.kind, t.name, items, at)
+			posts[i].messages = append(posts[i].messages, message)
+		}
+	})
+	return posts
+}
+
+// bookPosts never resets a reader's book, since every verifier has the same.
+func (p *posted) bookPosts(n *news) (posts []post) {
+	var changes books
+	if n.isSnapshot() {
+		for market := range p.books.markets {
+			changes.of(market)
+		}
+		clear(p.books.markets)
+	}
+	for _, m := range n.messages {
+		for _, market := range m.Books {
+			for _, c := range market.Changes {
+				changes.of(market.Market).Add(c.Side == api.OrderSide_ORDER_SIDE_BUY, ladder.Level{Price: c.Price, Lots: c.Lots})
+			}
+		}
+	}
+	p.books.position = n.height
+	for market, changed := range changes.markets {
+		p.books.of(market).Apply(*changed)
+		posts = p.books.appendUpdates(posts, &p.board, market, eachBlock, n.arrived)
+	}
+	return posts
+}
+
+// statePosts tells of tickers and candles. It must come before bookPosts. If a block's state has
+// been missed, so may a candle's close have been: then each candle is sent as a snapshot.
+func (p *posted) statePosts(n *news) (posts []post) {
+	before, partial := p.states, slices.ContainsFunc(n.messages, (*api.WatchBlocksResponse).GetPartial)
+	missed := n.height > p.books.position+1 || partial != p.partial
+	p.partial = partial
+	if n.isSnapshot() {
+		p.states = map[channel]proto.Message{}
+	}
+	set := func(c channel, state proto.Message) {
+		t := p.topics[c]
+		changed := t != nil && !missed && !proto.Equal(state, before[c])
+		p.states[c] = state
+		if changed {
+			posts = append(posts, t.post(p.stateMessage(t, c.kind == candles && n.height > p.books.position, n.height, n.arrived)))
+		}
+	}
+	for _, m := range n.messages {
+		for _, t := range m.Tickers {
+			set(channel{kind: ticker, number: t.Market}, t)
+		}
+		for _, c := range m.Candles {
+			set(channel{kind: candles, number: c.Market, seconds: intervals[c.Interval]}, c.Candle)
+		}
+	}
+	if !missed {
+		return posts
+	}
+	for _, t := range p.topics {
+		if t.kind == ticker || t.kind == candles {
+			posts = append(posts, t.post(p.stateMessage(t, false, n.height, n.arrived)))
+		}
+	}
+	return posts
+}
+
+func (p *posted) stateMessage(t *topic, follows bool, height uint64, at time.Time) []byte {
+	kind, field, json := "snapshot", "ticker", tickerJSON
+	if t.kind == candles {
+		field, json = "candle", candleJSON
+	}
+	if follows {
+		kind = "update"
+	}
+	d := newDraft(kind, t.name).stamp(at).long("height", height).flag("partial", p.partial)
+	if state := p.states[t.channel]; state != nil {
+		d = json.appendMessage(d.field(field), state)
+	}
+	return d.done()
+}
+
+func (p *posted) subscribeToState(r *reader, c channel, name string, after *uint64) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if after != nil && *after > p.books.position {
+		return behind(p.books.position, *after)
+	}
+	t, now := p.join(r, c, name), time.Now()
+	if c.kind == book {
+		r.add(p.books.greet(t), now)
+	} else {
+		r.add(p.stateMessage(t, false, p.books.position, now), now)
+	}
+	r.send(newDraft("subscribed", name).long("height", p.books.position).done())
+	return nil
+}
+
+func behind(has, wanted uint64) error {
+	return refusal(unavailable, "this relay is at block %d, which is before %d; try another", has, wanted)
+}

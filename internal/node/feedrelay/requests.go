@@ -1,0 +1,148 @@
+package feedrelay
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+const (
+	maxRequestBytes  = 16 << 10
+	maxSubscriptions = 1024
+	// A relay holds at most meanSubscriptions times its readers' limit, beyond as many for each reader.
+	meanSubscriptions = 16
+	// channelsPerSecond is how fast a connection's requests are served, after the first few thousand.
+	channelsPerSecond = 200
+	// behindPatience is how long a request waits for a block that its sender has had from another node.
+	behindPatience = 3 * time.Second
+)
+
+// answer serves a reader's requests, in their order, until its connection ends. Once it has been dropped they
+// are passed over, but still read: closing a socket with unread bytes can destroy the farewell on its way.
+func (h *hub) answer(r *reader) {
+	allowance := rate.NewLimiter(channelsPerSecond, maxRequestBytes/3) // the most that a request can name
+	for {
+		_, message, err := r.ws.NextReader()
+		if err != nil {
+			return
+		}
+		text, err := io.ReadAll(io.LimitReader(message, maxRequestBytes+1))
+		if err != nil || r.life.Err() != nil {
+			continue
+		}
+		request, why := h.parse(text)
+		if why != nil {
+			r.drop(why)
+			continue
+		}
+		if allowance.WaitN(r.life, len(request.Subscribe)+len(request.Unsubscribe)) == nil {
+			h.serveRequest(r, request)
+		}
+	}
+}
+
+func (h *hub) parse(text []byte) (*api.RelayRequest, *refused) {
+	request := new(api.RelayRequest)
+	if len(text) > maxRequestBytes {
+		return nil, refusal(badRequest, "a request has at most %d bytes; send several", maxRequestBytes)
+	}
+	if err := protojson.Unmarshal(text, request); err != nil {
+		return nil, refusal(badRequest, `a request is JSON, such as {"subscribe": ["trades/0"]}: %.200v`, err)
+	}
+	if len(request.Subscribe)+len(request.Unsubscribe) == 0 || slices.Contains(request.Subscribe, "") {
+		return nil, refusal(badRequest, "a request must have a channel under subscribe or unsubscribe, and no empty name")
+	}
+	if request.After == nil && request.SigningId == "" {
+		return request, nil
+	}
+	return request, h.checkHistory(request.SigningId)
+}
+
+func (h *hub) checkHistory(signingID string) *refused {
+	told, badHex := hex.DecodeString(signingID)
+	theirs, err := frame.ReadSigningID(told, h.chain)
+	switch ours := h.pin.Seen(); {
+	case signingID == "":
+		return refusal(badRequest, "after needs signingId, which says what history that block is of; hello gave it")
+	case badHex != nil || err != nil:
+		return refusal(badRequest, "%.48q is no signing id of chain %s", signingID, h.chain)
+	case theirs == ours:
+		return nil
+	case theirs.Follows(ours, h.chain):
+		return refusal(unavailable, "this relay has not yet seen the restore that began %s; try another", theirs)
+	default:
+		return errRestored
+	}
+}
+
+var errRestored = refusal(restored, "the ledger was restored and has lost its last blocks, so what you were told may be undone; "+
+	"read what still holds from a verifier, and subscribe anew")
+
+func (h *hub) serveRequest(r *reader, request *api.RelayRequest) {
+	for _, name := range request.Unsubscribe {
+		if c, err := parseChannel(name); err == nil {
+			h.unsubscribe(r, c)
+		}
+		if r.awaitRoom() == nil {
+			r.send(newDraft("unsubscribed", name).done())
+		}
+	}
+	waiting, cancel := context.WithTimeout(r.life, behindPatience)
+	h.posted.await(waiting, request.GetAfter())
+	cancel()
+	for _, name := range request.Subscribe {
+		if r.awaitRoom() != nil {
+			return
+		}
+		if why, ok := errors.AsType[*refused](h.subscribe(r, name, request.After)); ok {
+			r.send(why.message(name))
+		}
+	}
+}
+
+func (h *hub) subscribe(r *reader, name string, after *uint64) error {
+	c, err := parseChannel(name)
+	switch {
+	case err != nil:
+		return err
+	case r.topics[c] != nil:
+		return refusal(badRequest, "this connection has %s already, and that subscription goes on", name)
+	case len(r.topics) >= maxSubscriptions:
+		return refusal(tooMany, "a connection has at most %d subscriptions; open another", maxSubscriptions)
+	case len(r.topics) >= meanSubscriptions && h.metrics.subscriptions.Load() >= int64(max(maxSubscriptions, meanSubscriptions*h.maxReaders)):
+		return refusal(full, "this relay has so many subscriptions that a connection gets only %d; try another", meanSubscriptions)
+	case !c.kind.ofAccount() && !h.posted.hasMarket(c.number):
+		return refusal(noSuchChannel, "there is no market %d, as of this relay's last block", c.number)
+	case c.kind.tellsEvents():
+		return h.resume(r, c, name, after)
+	}
+	done, err := h.working.Take(r.life)
+	if err != nil {
+		return err
+	}
+	defer done()
+	if c.provisional() {
+		h.provisional.subscribe(r, c, name)
+		return nil
+	}
+	return h.posted.subscribeToState(r, c, name, after)
+}
+
+func (h *hub) unsubscribe(r *reader, c channel) {
+	switch t := r.topics[c]; {
+	case t == nil:
+	case c.provisional():
+		h.provisional.leave(r, t)
+	default:
+		h.posted.leave(r, t)
+	}
+}

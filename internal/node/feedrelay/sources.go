@@ -1,0 +1,154 @@
+package feedrelay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/net/call"
+)
+
+const (
+	// sourceSilence is when a source, which speaks every second while it is current, is given up.
+	sourceSilence = 3 * time.Second
+	// stuckAfter is how long a stale verifier may bring no block.
+	stuckAfter     = 500 * time.Millisecond
+	redialAfter    = 100 * time.Millisecond
+	maxSourceBytes = 32 << 20
+)
+
+var (
+	errSilent = fmt.Errorf("it has been silent for %s", sourceSilence)
+	errEnded  = errors.New("it ended its feed")
+)
+
+// receive passes a stream's messages to take, until either fails.
+func receive[Request, T any](ctx context.Context, open func(context.Context, Request) (*connect.ServerStreamForClient[T], error),
+	request Request, take func(*T) error,
+) error {
+	ctx, hangUp := context.WithCancelCause(ctx)
+	defer hangUp(nil)
+	silence := time.AfterFunc(sourceSilence, func() { hangUp(errSilent) })
+	defer silence.Stop()
+	stream, err := open(ctx, request)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	defer stream.Close()
+	defer hangUp(nil) // first, since Close reads what is left
+	for ; stream.Receive(); silence.Reset(sourceSilence) {
+		silence.Stop() // the relay's time is not the source's
+		if err := take(stream.Msg()); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(context.Cause(ctx), stream.Err(), errEnded)
+}
+
+// receiveBlocks passes on only whole blocks, and heartbeats.
+func (h *hub) receiveBlocks(ctx context.Context, address string, request *api.WatchBlocksRequest, take func(*news) error) error {
+	verifier := apiconnect.NewVerifierServiceClient(h.pin.Hold(h.http), call.URL(address), connect.WithReadMaxBytes(maxSourceBytes))
+	n := new(news)
+	return receive(ctx, verifier.WatchBlocks, request, func(m *api.WatchBlocksResponse) error {
+		if err := n.add(m); err != nil || m.More {
+			return err
+		}
+		whole := n
+		n = new(news)
+		return take(whole)
+	})
+}
+
+// followVerifiers keeps the posted feeds going, and returns what to tell the readers when it no longer can.
+func (h *hub) followVerifiers(ctx context.Context) *refused {
+	verifiers := h.cfg.Verifiers
+	for turn, lacking := rand.N(len(verifiers)), 0; ctx.Err() == nil; turn++ {
+		address, before := verifiers[turn%len(verifiers)], h.posted.head()
+		err := h.followVerifier(ctx, address)
+		if h.posted.head() > before {
+			lacking = 0
+		} else if connect.CodeOf(err) == connect.CodeOutOfRange {
+			lacking++
+		}
+		if ctx.Err() == nil {
+			h.note(&h.health.posted, fmt.Sprintf("verifier %s: %v", address, err))
+		}
+		switch {
+		case errors.Is(err, call.ErrRestored):
+			return errRestored
+		case lacking > len(verifiers):
+			return refusal(unavailable, "this relay is starting again, since no verifier has the blocks after %d; try another", before)
+		}
+		clock.Sleep(ctx, redialAfter)
+	}
+	return refusal(unavailable, "this relay is stopping; try another")
+}
+
+func (h *hub) followVerifier(ctx context.Context, address string) error {
+	request := new(api.WatchBlocksRequest)
+	if height, started := h.posted.position(); started {
+		request.AfterHeight = &height
+	}
+	moved, hasState := time.Now(), false
+	return h.receiveBlocks(ctx, address, request, func(n *news) error {
+		height, started := h.posted.position()
+		isNew := started && n.height > height || n.isSnapshot() && n.height >= height
+		hasState = hasState || isNew && n.isSnapshot()
+		var stall string
+		switch freshness := n.last().Freshness; {
+		case started && n.height > height+1:
+			return fmt.Errorf("it sent block %d after %d", n.height, height)
+		case isNew && !hasState && !n.last().CatchingUp:
+			return fmt.Errorf("it sent the changes of block %d with no snapshot", n.height)
+		case freshness.GetStale():
+			stall = cmp.Or(freshness.Reason, "it is stale")
+		case !started && !isNew:
+			stall = "it has sent no snapshot"
+		}
+		if isNew || stall == "" {
+			moved = time.Now()
+		} else if time.Since(moved) > stuckAfter {
+			return errors.New(stall)
+		}
+		if stall != "" {
+			stall = fmt.Sprintf("verifier %s: %s", address, stall)
+		}
+		h.note(&h.health.posted, stall)
+		if isNew {
+			h.pin.Keep()
+			h.publish(n)
+		}
+		return nil
+	})
+}
+
+// followSequencers keeps the provisional books going until ctx ends. The leader refuses, so it comes to rest on a follower.
+func (h *hub) followSequencers(ctx context.Context) {
+	sequencers := h.cfg.Sequencers
+	for turn := rand.N(len(sequencers)); ; turn++ {
+		address, first := sequencers[turn%len(sequencers)], true
+		source := apiconnect.NewLevelServiceClient(h.sequencersPin.Hold(h.http), call.URL(address), connect.WithReadMaxBytes(maxSourceBytes))
+		err := receive(ctx, source.WatchLevels, &api.WatchLevelsRequest{}, func(m *api.WatchLevelsResponse) error {
+			err := h.provisional.take(m, first)
+			first = false
+			if err == nil && !m.More {
+				h.note(&h.health.provisional, "")
+			}
+			return err
+		})
+		if ctx.Err() != nil {
+			return
+		}
+		h.provisional.forget()
+		h.note(&h.health.provisional, fmt.Sprintf("sequencer %s: %v", address, err))
+		clock.Sleep(ctx, redialAfter/time.Duration(len(sequencers)))
+	}
+}
