@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/node/verifier/reads"
 )
 
 const maker = 1
@@ -43,7 +44,7 @@ func TestABookFeedWithTooManyChangesResetsOrEnds(t *testing.T) { // READ-8
 	t.Parallel()
 	w := newWorld(t, setup{})
 	p := w.watcher()
-	p.adjust = func(n *node) { n.feedLevels = 2 }
+	p.adjust = func(n *node) { n.service.FeedLevels = 2 }
 	p.start()
 	p.reach(w.post(w.frameOf(2, bid(1, 100, 2, 0)), w.frameOf(maker, bid(1, 100, 5, 0), bid(2, 99, 1, 0), bid(3, 98, 1, 0), endAll)))
 
@@ -88,7 +89,7 @@ func TestAnOrderFeedThatIsBehindSaysSoUntilItHasToldOfEndedOrders(t *testing.T) 
 		churn = append(churn, frame.Op{Kind: frame.PlaceOrder, Market: 1, OrderID: 9, Price: 1, Lots: 1}, frame.Op{Kind: frame.Cancel, Market: 1, OrderID: 9})
 	}
 	var frames [][]byte
-	for range 2 * heldEvents / len(churn) {
+	for range 2 * reads.HeldEvents / len(churn) {
 		frames = append(frames, w.frameOf(maker, churn...))
 	}
 	p.reach(w.post(append(frames, w.frameOf(maker, bid(1, 100, 5, 0), endAll))...))
@@ -98,7 +99,7 @@ func TestAnOrderFeedThatIsBehindSaysSoUntilItHasToldOfEndedOrders(t *testing.T) 
 		behind += len(feed.Msg().Events)
 	}
 	require.NoError(t, feed.Err())
-	require.GreaterOrEqual(t, behind, heldEvents)
+	require.GreaterOrEqual(t, behind, reads.HeldEvents)
 	events := feed.Msg().Events
 	require.Equal(t, "ended", events[len(events)-1].Kind)
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
@@ -53,7 +52,7 @@ func TestAVerifierThatHasNeverStakedBrakesUntilItHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, setup{genesis: lowFloor})
 	honest := w.challenger()
-	honest.adjust = func(n *node) { n.pacePatience = time.Hour } // so that a busy machine loses no renewal
+	honest.adjust = func(n *node) { n.defender.PacePatience = time.Hour } // so that a busy machine loses no renewal
 	replay := honest.gateAt("replay")
 	honest.start()
 	replay.shut(t)
@@ -99,7 +98,7 @@ func TestAVerifierThatComesBackLeavesBrakingToAStandby(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, setup{genesis: lowFloor})
 	honest, key := w.challenger(), validatortest.Key("honest")
-	honest.adjust = func(n *node) { n.pacePatience = time.Hour } // a node that gets no answer in time brakes
+	honest.adjust = func(n *node) { n.defender.PacePatience = time.Hour } // a node that gets no answer in time brakes
 	replay := honest.gateAt("replay")
 	honest.start()
 	heard := func(beat ledgerclient.Heartbeat) uint64 {
@@ -135,7 +134,7 @@ func TestAVerifierWinsADuelWhileItsReplayIsFarBehind(t *testing.T) {
 	w := newWorld(t, setup{genesis: lowFloor})
 	honest := w.challenger()
 	honest.adjust = func(n *node) {
-		n.frameRoom, n.frameRoomBytes = semaphore.NewWeighted(frame.MaxFrameSize), frame.MaxFrameSize
+		n.FrameRoomBytes = frame.MaxFrameSize
 	}
 	replay := honest.gateAt("replay")
 	honest.start()

@@ -27,6 +27,9 @@ type Config struct {
 	// them: 16 GiB lasted 1.5 hours at 40,000 a second. Set it if the disk is shared with another node.
 	// See journal/bugs/H3-history-of-ninety-minutes.md.
 	HistoryMiB uint64 `toml:"history_mib,omitempty" comment:"Most disk for transaction history. The oldest is dropped past it. By default, all is kept while the disk has room."`
+	// It keeps every reader from a challenger, and spares it history. It is off unless init or devnet has set it,
+	// since the homes of earlier releases have a key and must serve reads. Set it once other verifiers do. See journal/split-verifier.md.
+	NoReads bool `toml:"no_reads,omitempty" comment:"Only challenge: keep no history, and answer no read but the status."`
 
 	// Key, if set, is used in place of node.key.
 	Key ed25519.PrivateKey `toml:"-"`

@@ -24,11 +24,11 @@ func DisputeDiskBytes(t genesis.Terms) int64 {
 // checkDiskForDisputes says at a challenger's start if a long dispute could fill its disk.
 // All that the node has written counts as room, since history gives way.
 func (n *node) checkDiskForDisputes(t genesis.Terms) {
-	room, err := disk.FreeBytes(n.data)
-	if err != nil || n.genesis.Devnet {
+	room, err := disk.FreeBytes(n.Data)
+	if err != nil || n.Genesis.Devnet {
 		return
 	}
-	_ = filepath.WalkDir(n.data, func(_ string, entry fs.DirEntry, err error) error { // a file that vanishes counts for nothing
+	_ = filepath.WalkDir(n.Data, func(_ string, entry fs.DirEntry, err error) error { // a file that vanishes counts for nothing
 		if err == nil {
 			if info, err := entry.Info(); err == nil {
 				room += info.Size()
@@ -36,8 +36,8 @@ func (n *node) checkDiskForDisputes(t genesis.Terms) {
 		}
 		return nil
 	})
-	if need := n.diskReserve() + DisputeDiskBytes(t); room < need {
-		n.log.Warn("this disk is too small for a long dispute under a hostile operator, and a challenger whose disk fills loses its duels",
+	if need := n.DiskReserve() + DisputeDiskBytes(t); room < need {
+		n.Log.Warn("this disk is too small for a long dispute under a hostile operator, and a challenger whose disk fills loses its duels",
 			"has_gb", room/1e9, "needs_gb", need/1e9+1)
 	}
 }

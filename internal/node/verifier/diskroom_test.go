@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/node/verifier/replica"
 )
 
 func TestTheDiskForADisputeCountsAllTheWorkOfTurns(t *testing.T) {
@@ -24,10 +25,10 @@ func TestHistoryLeavesRoomForAnImageOfTheStateAsItGrows(t *testing.T) {
 	p.adjust = running.Store
 	p.start()
 	n := running.Load()
-	opening := n.diskReserve()
-	image := must(os.Stat(filepath.Join(n.data, "replay", "images", "0000000000.image")))
-	require.GreaterOrEqual(t, opening, reserveBytes+image.Size())
+	opening := n.DiskReserve()
+	image := must(os.Stat(filepath.Join(n.Data, "replay", "images", "0000000000.image")))
+	require.GreaterOrEqual(t, opening, replica.ReserveBytes+image.Size())
 
 	p.reach(w.trade(3))
-	require.Greater(t, n.diskReserve(), opening, "the books have cells now")
+	require.Greater(t, n.DiskReserve(), opening, "the books have cells now")
 }

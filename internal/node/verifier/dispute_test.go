@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/genesis"
@@ -211,7 +210,7 @@ func TestStalledHistoryDoesNotStallTheDuel(t *testing.T) {
 	gated := honest.adjust
 	honest.adjust = func(n *node) {
 		gated(n)
-		n.historyRoomBytes, n.historyRoom = 1, semaphore.NewWeighted(1)
+		n.historian.QueueBytes = 1
 	}
 	honest.start()
 	disk.shut(t)

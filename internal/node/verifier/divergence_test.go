@@ -62,12 +62,12 @@ func newTheft(t *testing.T, paid bool) *theft {
 
 	n := running.Load()
 	w.until("its final state is at batch 2", func() (there bool) {
-		check(t, n.engine.ReadFinal(func(at replay.Checkpoint, _ *state.Store) { there = at.Batch == 2 }))
+		check(t, n.Engine.ReadFinal(func(at replay.Checkpoint, _ *state.Store) { there = at.Batch == 2 }))
 		return there
 	})
 	var snapshot bytes.Buffer
-	check(t, json.NewEncoder(&snapshot).Encode(n.ledger.get().vouchers))
-	check(t, n.engine.Export(&snapshot))
+	check(t, json.NewEncoder(&snapshot).Encode(n.Ledger.Get().Vouchers))
+	check(t, n.Engine.Export(&snapshot))
 	return &theft{world: w, witness: witness, snapshot: w.serveSnapshot(snapshot.Bytes())}
 }
 
@@ -132,7 +132,7 @@ func TestStoriesThatWereStoredBeforeTheAlarmNoLongerSayFinal(t *testing.T) {
 	w.caughtUp(p.launch())
 	w.post(w.traffic.Frame(1))
 	p.until("the next batch is final", func(s *status) bool { return s.AgreedBatch >= 3 })
-	w.until("only history has its story", func() bool { return running.Load().ledger.get().floor >= 3 })
+	w.until("only history has its story", func() bool { return running.Load().Ledger.Get().Floor >= 3 })
 	refill.open()
 	p.until("it has diverged", func(s *status) bool { return s.Diverged })
 	require.NotEqual(t, api.PostedState_POSTED_STATE_FINAL, p.dispute(3).Batch.State)

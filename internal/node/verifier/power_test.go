@@ -17,9 +17,9 @@ func TestAPowerLossAfterACheckpointLeavesHistoryWhole(t *testing.T) {
 	p := w.watcher()
 	d, lost := disktest.Mount(t, p.home), errors.New("the power is lost")
 	p.adjust = func(n *node) {
-		n.hold = func(stage string, batch uint64) {
+		n.Hold = func(stage string, batch uint64) {
 			if stage == "engine saved" && batch >= 2 {
-				n.stop(lost)
+				n.Stop(lost)
 				d.PowerOff()
 				runtime.Goexit()
 			}
@@ -32,9 +32,9 @@ func TestAPowerLossAfterACheckpointLeavesHistoryWhole(t *testing.T) {
 
 	gaps := make(chan int, 1)
 	p.adjust = func(n *node) {
-		n.hold = func(stage string, _ uint64) {
+		n.Hold = func(stage string, _ uint64) {
 			if stage == "follow" && len(gaps) == 0 {
-				gaps <- len(n.history.Gaps())
+				gaps <- len(n.historian.History.Gaps())
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/lab/liar"
 	"github.com/tidewell/quayside/internal/lab/liar/cast"
+	"github.com/tidewell/quayside/internal/node/verifier/reads"
 )
 
 // starved returns a challenger whose moves wait at a gate, as if for a core, and the block that its replay last held back.
@@ -18,8 +19,8 @@ func (w *world) starved() (*peer, *gate, *atomic.Uint64) {
 	gated := p.adjust
 	p.adjust = func(n *node) {
 		gated(n)
-		hold := n.hold
-		n.hold = func(stage string, height uint64) {
+		hold := n.Hold
+		n.Hold = func(stage string, height uint64) {
 			if hold(stage, height); stage == "giving way" {
 				heldBack.Store(height)
 			}
@@ -40,7 +41,7 @@ func TestReplayAndReadsWaitForALateMove(t *testing.T) {
 
 	asked := time.Now()
 	must(honest.GetAccount(t.Context(), &api.GetAccountRequest{Account: 5}))
-	if took := time.Since(asked); took < readPatience {
+	if took := time.Since(asked); took < reads.ReadPatience {
 		t.Errorf("a read went ahead of the move, after %v", took)
 	}
 	s := honest.until("the game is followed beyond replay", func(s *status) bool { return s.FollowedHeight > heldBack.Load()+5 })
@@ -69,54 +70,5 @@ func TestReplayWaitsNoLongerThanHalfAWindow(t *testing.T) {
 	s := honest.until("replay goes on", func(s *status) bool { return s.Position.Height >= later.Height })
 	if s.Challenger.MovesDue != 1 || s.LedgerHeight < later.Height+window/2 {
 		t.Errorf("block %d was replayed with the status %v", later.Height, s)
-	}
-}
-
-func TestReplayFallsBehindOnlyAsFarAsAClockHasRun(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, setup{})
-	p := w.challenger()
-	n := must(newNode(p.home, p.config, nil))
-	defer n.up.Close()
-	n.ledger.set(&ledgerView{params: n.genesis.Game})
-	w.until("the ledger has some blocks", func() bool {
-		n.up.Statuses(t.Context())
-		return n.up.Tip().Height > 8
-	})
-	for clock, waits := range map[uint64]bool{4: false, 5: true} {
-		n.pressure.set(&pressure{Late: true, Clock: clock})
-		if got := n.replayMayWait(n.up.Tip().Height - 8); got != waits {
-			t.Errorf("8 blocks behind, with %d of a clock used, replay may wait: %v", clock, got)
-		}
-	}
-}
-
-// The rest of what may keep replay from waiting.
-func TestReplayNeverWaitsAtTheCostOfAMove(t *testing.T) {
-	t.Parallel()
-	p := newWorld(t, setup{}).challenger()
-	for name, c := range map[string]struct {
-		pressure
-		queuedBytes  int64
-		queuedBlocks int
-		want         bool
-	}{
-		"a move is late":            {pressure: pressure{Late: true}, queuedBytes: replayQueueBytes / 2, want: true},
-		"none is":                   {},
-		"another needs replay":      {pressure: pressure{Late: true, AwaitsReplay: true}},
-		"large blocks fill a queue": {pressure: pressure{Late: true}, queuedBytes: replayQueueBytes - 1<<20},
-		"small blocks fill it":      {pressure: pressure{Late: true}, queuedBlocks: maxQueuedBlocks - 10},
-	} {
-		n := must(newNode(p.home, p.config, nil))
-		n.ledger.set(&ledgerView{params: n.genesis.Game})
-		n.pressure.set(&c.pressure)
-		n.replayRoom.TryAcquire(c.queuedBytes)
-		for range c.queuedBlocks {
-			n.toReplay <- nil
-		}
-		if got := n.replayMayWait(1 << 30); got != c.want {
-			t.Errorf("%s: replay may wait: %v", name, got)
-		}
-		n.up.Close()
 	}
 }

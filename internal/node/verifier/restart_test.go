@@ -25,6 +25,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/follow/replay"
+	"github.com/tidewell/quayside/internal/node/verifier/replica"
 	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
@@ -69,9 +70,9 @@ func TestCrashAtEachStageLosesNothing(t *testing.T) {
 	crash := errors.New("crash")
 	for _, stage := range []string{"follow", "replay", "record", "save", "checkpoint written", "engine saved"} {
 		p.adjust = func(n *node) {
-			n.hold = func(at string, _ uint64) {
-				if at == stage && n.head.get().truth.Last() > n.engine.Resumed().Batch {
-					n.stop(crash)
+			n.Hold = func(at string, _ uint64) {
+				if at == stage && n.Head.Get().Truth.Last() > n.Engine.Resumed().Batch {
+					n.Stop(crash)
 					runtime.Goexit()
 				}
 			}
@@ -116,7 +117,7 @@ func TestQuietChainRestartsFromARecentBlock(t *testing.T) {
 	p := w.challenger()
 	var saves atomic.Int32
 	p.adjust = func(n *node) {
-		n.hold = func(stage string, batch uint64) {
+		n.Hold = func(stage string, batch uint64) {
 			if stage == "save" && batch == 1 {
 				saves.Add(1)
 			}
@@ -127,11 +128,11 @@ func TestQuietChainRestartsFromARecentBlock(t *testing.T) {
 	// Checkpoints are saved in turn, so once the second renewal begins, the first is on disk.
 	w.until("the checkpoint has been renewed", func() bool { return saves.Load() >= 3 })
 	p.stop()
-	stopped := &node{data: filepath.Join(p.home, "data"), id: w.g.ID()}
-	engine := must(replay.Open(stopped.engineConfig(t.Context())))
-	saved := must(stopped.readCheckpoint(engine.Resumed()))
+	stopped := &replica.Replica{Data: filepath.Join(p.home, "data"), ID: w.g.ID()}
+	engine := must(replay.Open(stopped.EngineConfig(t.Context())))
+	saved := must(stopped.ReadCheckpoint(engine.Resumed()))
 	check(t, engine.Close())
-	if height := must(ledger.Unmarshal(w.g, saved.Chain)).Height(); height < at.Height+min(quietBlocks, w.g.Game.Window) {
+	if height := must(ledger.Unmarshal(w.g, saved.Chain)).Height(); height < at.Height+min(replica.QuietBlocks, w.g.Game.Window) {
 		t.Errorf("the checkpoint is of block %d", height)
 	}
 	p.start().settle(w.trade(1))

@@ -10,9 +10,9 @@ import (
 
 // serveRestores answers whatever state the ledger is in, since it is asked while that stands still.
 func (n *node) serveRestores(w http.ResponseWriter, _ *http.Request) {
-	told := ledgerclient.Restores{Eras: n.up.Eras.List().Encode()}
-	if h := n.head.get(); h != nil {
-		told.SigningID = h.signingID
+	told := ledgerclient.Restores{Eras: n.Up.Eras.List().Encode()}
+	if h := n.Head.Get(); h != nil {
+		told.SigningID = h.NextSigningID
 	}
 	body, _ := json.Marshal(told) // an id and bytes always encode
 	w.Header().Set("Content-Type", "application/json")

@@ -1,108 +1,37 @@
 package verifier
 
 import (
-	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
-	"time"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/follow"
-	"github.com/tidewell/quayside/internal/follow/replay"
 	"github.com/tidewell/quayside/internal/ledgerclient"
-	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
-	"github.com/tidewell/quayside/internal/node/verifier/history"
+	"github.com/tidewell/quayside/internal/node/verifier/defender"
+	"github.com/tidewell/quayside/internal/node/verifier/reads"
+	"github.com/tidewell/quayside/internal/node/verifier/replica"
 	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
-	"github.com/tidewell/quayside/internal/sys/memory"
 )
 
-// node is a running verifier.
+// node is a running verifier: a replica, and the parts that its configuration adds.
 type node struct {
-	cfg     Config
-	data    string // the directory that it writes
-	log     *slog.Logger
-	genesis *genesis.Genesis
-	id      frame.ChainID
-	key     ed25519.PrivateKey // nil for a watcher
-	up      *ledgerclient.Client
-	lookout *follow.Lookout // from the start of its run
-	contact *contact
-	metrics *metrics
-	// stop ends the node, which then returns the first cause given.
-	stop context.CancelCauseFunc
+	*replica.Replica
+	cfg       Config
+	historian *reads.Historian   // nil if it serves no reads
+	service   *reads.Service     // likewise
+	defender  *defender.Defender // nil if it has no key
 
-	// What each stage has published.
-	ledger   *latest[ledgerView]
-	head     *latest[head]
-	recorded *latest[history.View]
-	pressure *latest[pressure] // nil until the challenger has had a move to make
-	// The last blocks with a checkpoint that history has recorded, and has synced.
-	unsynced, synced *latest[uint64]
-
-	publishing sync.Mutex                     // orders what is published as recorded
-	recording  atomic.Pointer[time.Time]      // when history began the block that it is on
-	refilled   atomic.Pointer[refillProgress] // nil unless a refill has begun
-
-	// base is the first stage's ledger state, which it changes while it holds applying.
-	base     atomic.Pointer[ledger.State]
-	applying sync.Mutex
-	// rebuild, if set, says to use none of the replay files.
-	rebuild *rebuild
-
-	// These are set before anything is published.
-	engine  *replay.Engine
-	history *history.Store
-
-	chronicleMu sync.RWMutex
-	chronicle   *disputelog.Chronicle
-	// storedBatch is the last final batch that the chronicle need not keep.
-	storedBatch atomic.Uint64
-	// pages are those of the last checkpoint. They belong to the last stage.
-	pages []uint64
-	// stateReads counts reads of the head since the last block came to replay.
-	stateReads atomic.Uint64
-	braking    atomic.Bool
-	alarm      alarm
-	// trusted is the last batch whose root the node has taken on trust, or 0.
-	trusted atomic.Uint64
-
-	toReplay    chan *block
-	toRecord    chan *block
-	toSave      chan *checkpoint
-	frameRoom   *semaphore.Weighted
-	replayRoom  *semaphore.Weighted
-	recorders   recorders
-	historyRoom *semaphore.Weighted
-	// The sizes of two of those.
-	frameRoomBytes, historyRoomBytes int64
-
-	spareMemory  func() (uint64, error)
-	pacePatience time.Duration // the least
-	feedLevels   int           // the most in a book feed's message
-	startHeld    bool          // tests keep the engine from its background work
-	// hold, if set, is called before each stage takes a block. Tests stall a stage with it.
-	hold func(stage string, height uint64)
+	alertsRaised *prometheus.CounterVec
 }
-
-// rebuild ends a node whose state is of no more use, and says where its successor starts.
-type rebuild struct {
-	start *follow.Start // nil to look for one
-}
-
-func (*rebuild) Error() string { return "the node is starting afresh" }
 
 // Run runs a verifier in home until ctx ends, and then returns nil. It returns
 // early only if it cannot go on: the disk is full or fails, or the chain needs a
@@ -117,28 +46,21 @@ func runNodes(ctx context.Context, next func() (*node, error)) error {
 	if err != nil {
 		return err
 	}
-	unlock, err := disk.LockDir(n.data)
+	unlock, err := disk.LockDir(n.Data)
 	if err != nil {
-		n.up.Close()
+		n.Up.Close()
 		return err
 	}
 	defer unlock()
 	for {
-		err := n.run(ctx)
-		if errors.Is(err, follow.ErrRestored) {
-			err = cmp.Or(n.lookout.SetAside(), errReopen)
-		}
-		again, ok := errors.AsType[*rebuild](err)
-		if !ok && isDamage(err) && n.engine != nil {
-			n.log.Warn("a file is damaged; going back to the last final state", "error", err)
-			again = &rebuild{start: n.salvaged(n.engine.Salvage())}
-		} else if !ok && !errors.Is(err, errReopen) {
+		again, err := n.Successor(n.run(ctx))
+		if again == nil {
 			return n.advise(err)
 		}
 		if n, err = next(); err != nil {
 			return err
 		}
-		n.rebuild = again
+		again(n.Replica)
 	}
 }
 
@@ -160,80 +82,29 @@ func newNode(homeDir string, cfg Config, log *slog.Logger) (*node, error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
+	if key == nil && cfg.NoReads {
+		return nil, fmt.Errorf("this challenger has no %s, and with `no_reads` it would do nothing", filepath.Join(homeDir, home.KeyFile))
+	}
 	up, err := ledgerclient.New(g, cfg.Ledger)
 	if err != nil {
 		return nil, err
 	}
+	n := &node{Replica: replica.New(g, up, homeDir, log), cfg: cfg}
+	n.Sources, n.alertsRaised = cfg.Snapshot, newAlertCounter(n.Metrics)
+	if !cfg.NoReads {
+		n.historian = reads.NewHistorian(n.Replica, cfg.historyBytes())
+		n.service = reads.NewService(n.historian, n.status)
+	}
 	if key != nil {
-		up.Identify(key)
+		n.defender = defender.New(n.Replica, defender.Config{Key: key, Stake: cfg.Stake, MayBack: cfg.MayBack})
 	}
-	return &node{
-		cfg: cfg, data: filepath.Join(homeDir, home.DataDir), log: log, genesis: g, id: g.ID(), key: key,
-		up: up, contact: newContact(g, up), metrics: newMetrics(),
-		ledger: newLatest[ledgerView](), head: newLatest[head](), recorded: newLatest[history.View](), pressure: newLatest[pressure](),
-		unsynced: newLatest[uint64](), synced: newLatest[uint64](),
-		toReplay: make(chan *block, maxQueuedBlocks), toRecord: make(chan *block, maxQueuedBlocks),
-		toSave:     make(chan *checkpoint, maxQueuedCheckpoints),
-		replayRoom: semaphore.NewWeighted(replayQueueBytes), historyRoom: semaphore.NewWeighted(historyQueueBytes),
-		frameRoom: semaphore.NewWeighted(frameQueueBytes), frameRoomBytes: frameQueueBytes,
-		historyRoomBytes: historyQueueBytes, recorders: newRecorders(), spareMemory: memory.Spare, pacePatience: minPacePatience,
-		feedLevels: maxLevels,
-	}, nil
+	return n, nil
 }
 
-func (n *node) run(parent context.Context) (err error) {
-	defer n.up.Close()
-	if n.lookout, err = follow.OpenLookout(parent, n.genesis, n.up, follow.LookoutConfig{Home: filepath.Dir(n.data), Log: n.log}); err != nil {
-		return err
-	}
-	ctx, stop := context.WithCancelCause(parent)
-	n.stop = stop
-	var tasks sync.WaitGroup
-	start := func(task func(context.Context) error) {
-		tasks.Go(func() { stop(task(ctx)) })
-	}
-	start(n.serve)
-	start(n.contact.keep)
-	start(n.lookout.Run)
-	if n.key != nil && n.cfg.MayBack == nil {
-		start(n.brake)
-	}
-	opened := func() {
-		start(n.replay)
-		start(n.record)
-		start(n.syncHistory)
-		start(n.save)
-		start(n.refill)
-		start(n.makeKeepsakes)
-		start(n.watchEngine)
-		start(n.reportAlerts)
-		if n.key != nil {
-			start(n.pay)
-		}
-	}
-	start(func(ctx context.Context) error { return n.follow(ctx, opened) })
-	tasks.Wait()
-	if n.history != nil {
-		_ = n.history.Close() // the next start recovers it
-	}
-	if n.engine != nil {
-		stop(n.engine.Close())
-	}
-	if cause := context.Cause(ctx); parent.Err() == nil || !errors.Is(cause, context.Cause(parent)) {
-		return cause
-	}
-	return nil
-}
-
-// watchEngine stops the node when the engine fails, and the engine when the
-// node stops, which wakes every stage that waits for it.
-func (n *node) watchEngine(ctx context.Context) error {
-	select {
-	case <-n.engine.Done():
-		return n.engine.Err()
-	case <-ctx.Done():
-		return n.engine.Close()
-	}
+func (n *node) run(ctx context.Context) error {
+	n.FromStart(n.serve)
+	n.OnceOpen(n.reportAlerts)
+	return n.Replica.Run(ctx)
 }
 
 // advise adds what the operator can do about the error that stopped the node.
@@ -243,36 +114,7 @@ func (n *node) advise(err error) error {
 		return fmt.Errorf("the disk is full: %w; free some space or lower history_mib, and start again; nothing is lost", err)
 	case errors.Is(err, ledgerclient.ErrStateMismatch):
 		return fmt.Errorf("%w; either this node's release differs from the validators', or the ledger is not the one that it followed. "+
-			"Keep %s, which may be the only copy of its history. %s", err, n.data, follow.DeclareLoss)
+			"Keep %s, which may be the only copy of its history. %s", err, n.Data, follow.DeclareLoss)
 	}
 	return err
-}
-
-func (n *node) pause(stage string, height uint64) {
-	if n.hold != nil {
-		n.hold(stage, height)
-	}
-}
-
-func send[T any](ctx context.Context, queue chan<- T, item T) error {
-	select {
-	case queue <- item:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// each passes a queue's items to work, until that fails or ctx ends.
-func each[T any](ctx context.Context, queue <-chan T, work func(T) error) error {
-	for ctx.Err() == nil {
-		select {
-		case item := <-queue:
-			if err := work(item); err != nil {
-				return err
-			}
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/node/verifier/reads"
 )
 
 func TestAStrangerCannotHaveTheStateCopiedOverAndOver(t *testing.T) {
@@ -22,7 +23,7 @@ func TestAStrangerCannotHaveTheStateCopiedOverAndOver(t *testing.T) {
 	var copies atomic.Int64
 	p := w.watcher()
 	p.adjust = func(n *node) {
-		n.hold = func(stage string, _ uint64) {
+		n.Hold = func(stage string, _ uint64) {
 			if stage == "export" {
 				copies.Add(1)
 			}
@@ -37,7 +38,7 @@ func TestAStrangerCannotHaveTheStateCopiedOverAndOver(t *testing.T) {
 		hangUp()
 		_ = stream.Close()
 	}
-	require.GreaterOrEqual(t, time.Since(began), (10-maxSnapshotReaders-1)*exportBlocks*w.g.BlockTime())
+	require.GreaterOrEqual(t, time.Since(began), (10-reads.MaxSnapshotReaders-1)*reads.ExportBlocks*w.g.BlockTime())
 }
 
 func TestAMissingStateFileDoesNotCostHistory(t *testing.T) {
@@ -62,8 +63,8 @@ func (w *world) missADecision(source *peer) (history fs.FS, end *api.Position) {
 	var isStopped atomic.Bool
 	away.adjust = func(n *node) {
 		var since uint64
-		n.hold = func(stage string, _ uint64) {
-			if stage == "record" && n.history.View().End().Transactions == 2 {
+		n.Hold = func(stage string, _ uint64) {
+			if stage == "record" && n.historian.History.View().End().Transactions == 2 {
 				if since++; since > w.g.Limits.BatchBlocks+1 {
 					isStopped.Store(true)
 					stopped.pass()
@@ -157,10 +158,10 @@ func TestAWatcherThatIsGivenAKeySaysWhatItHasNotSurveyed(t *testing.T) {
 	p.config.Key, p.config.MayBack = w.people.PrivateKey(0), func(uint64) bool { return false }
 	p.adjust = func(n *node) {
 		running.Store(n)
-		n.startHeld = true
+		n.StartHeld = true
 	}
 	p.start().until("it says what it owes", func(s *status) bool { return hasAlert(s, "1 undecided batches still need their survey") })
-	running.Load().engine.Hold(false)
+	running.Load().Engine.Hold(false)
 	p.until("it owes nothing", func(s *status) bool { return !hasAlert(s, "survey") })
 }
 

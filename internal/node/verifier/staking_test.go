@@ -8,10 +8,9 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/ledgerclient"
-
-	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
@@ -32,8 +31,8 @@ func TestANodeThatStaysBehindStillBacks(t *testing.T) {
 
 	late := w.challenger()
 	late.adjust = func(n *node) {
-		n.hold = func(stage string, height uint64) {
-			for deadline := time.Now().Add(2 * time.Second); stage == "follow" && n.up.Tip().Height < height+lag && time.Now().Before(deadline); {
+		n.Hold = func(stage string, height uint64) {
+			for deadline := time.Now().Add(2 * time.Second); stage == "follow" && n.Up.Tip().Height < height+lag && time.Now().Before(deadline); {
 				time.Sleep(time.Millisecond)
 			}
 		}
@@ -111,7 +110,7 @@ func TestAChallengerThatCouldNotDuelSaysSoAtItsStart(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, setup{})
 	short, roomy := w.challenger(), w.challenger().start()
-	short.adjust = func(n *node) { n.spareMemory = func() (uint64, error) { return 1 << 20, nil } }
+	short.adjust = func(n *node) { n.SpareMemory = func() (uint64, error) { return 1 << 20, nil } }
 	s := short.start().until("it is short of memory", func(s *status) bool { return hasAlert(s, "this node can get 1 MiB") })
 	if s.SealedBatch != 0 || hasAlert(roomy.status(), "memory") {
 		t.Errorf("with little memory the status is %v, and with the machine's it is %v", s, roomy.status())

@@ -68,8 +68,8 @@ func TestCheckpointsGoOnWhileHistoryHangs(t *testing.T) {
 	p, saved := w.watcher(), make(chan struct{}, 100)
 	frozen := disktest.Freezable(t, filepath.Join(p.home, home.DataDir, "history"))
 	p.adjust = func(n *node) {
-		n.toRecord = make(chan *block, 2)
-		n.hold = func(stage string, _ uint64) {
+		n.historian.QueueBlocks = 2
+		n.Hold = func(stage string, _ uint64) {
 			if stage == "engine saved" {
 				saved <- struct{}{}
 			}

@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/node/verifier/replica"
 )
 
 // startWithNoRoom starts p from a snapshot, and stops it once its history has dropped a part for room.
@@ -25,7 +27,7 @@ func (w *world) startWithNoRoom(p *peer, source string) {
 	w.until("its history is full", func() bool {
 		p.reach(w.trade(4))
 		n := running.Load()
-		return len(n.history.Gaps()) == 0 && n.history.View().Bytes() > 7<<17
+		return len(n.historian.History.Gaps()) == 0 && n.historian.History.View().Bytes() > 7<<17
 	})
 	require.Contains(w.t, p.status().HistoryNote, "taken on trust")
 	p.cancel()
@@ -75,11 +77,11 @@ func TestTheAlarmDoesNotEndTheRefill(t *testing.T) {
 }
 
 // stopAfterSealing posts the next batch, and stops p once it would restart from there. The node that it returns has only p's paths.
-func (w *world) stopAfterSealing(p *peer, batch uint64) *node {
-	n := &node{data: filepath.Join(p.home, "data")}
+func (w *world) stopAfterSealing(p *peer, batch uint64) *replica.Replica {
+	n := &replica.Replica{Data: filepath.Join(p.home, "data")}
 	w.post(w.traffic.Frame(1))
 	w.until("that batch has the only checkpoint", func() bool {
-		return slices.Equal(must(filepath.Glob(filepath.Join(n.data, "checkpoint-*"))), []string{n.checkpointPath(batch)})
+		return slices.Equal(must(filepath.Glob(filepath.Join(n.Data, "checkpoint-*"))), []string{n.CheckpointPath(batch)})
 	})
 	p.stop()
 	return n
@@ -91,10 +93,10 @@ func TestAFalseRootThatTheFirstReleasesForgotRaisesTheAlarm(t *testing.T) {
 	w := newTheft(t, false)
 	p := w.witness
 	n := w.stopAfterSealing(p, 3)
-	var saved checkpoint
-	check(t, checkpointFormat.Read(n.checkpointPath(3), func(r *bufio.Reader) error { return gob.NewDecoder(r).Decode(&saved) }))
+	var saved replica.Checkpoint
+	check(t, replica.CheckpointFormat.Read(n.CheckpointPath(3), func(r *bufio.Reader) error { return gob.NewDecoder(r).Decode(&saved) }))
 	saved.Agreed = 2
-	check(t, errors.Join(n.writeCheckpoint(&saved), os.Remove(n.alarmPath()), os.Remove(n.trustPath())))
+	check(t, errors.Join(n.WriteCheckpoint(&saved), os.Remove(n.AlarmPath()), os.Remove(filepath.Join(n.Data, "on-trust"))))
 
 	p.gateAt("refill").shut(t) // as if no ledger node had those blocks
 	w.requireAlarm(p.launch())
@@ -106,7 +108,7 @@ func TestTrueRootsThatTheFirstReleasesComputedAreNotCheckedAgain(t *testing.T) {
 	p := w.challenger().start()
 	p.settle(w.trade(2))
 	n := w.stopAfterSealing(p, p.status().CheckedBatch+1)
-	check(t, os.Remove(n.trustPath()))
+	check(t, os.Remove(filepath.Join(n.Data, "on-trust")))
 
 	p.gateAt("refill").shut(t)
 	s := p.start().status()

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/genesis"
@@ -20,6 +19,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/lab/liar"
+	"github.com/tidewell/quayside/internal/node/verifier/replica"
 )
 
 var wholeWeek = flag.Bool("week", false, "play the long window's tests at the real terms, with 200 liars; that takes half an hour")
@@ -181,7 +181,7 @@ func (w *week) awaitBeaten(p *peer, gang *attacker) {
 
 func TestMovesDoNotWaitForTheReplayOfAnOutage(t *testing.T) {
 	t.Parallel()
-	t.Run("of many blocks", func(t *testing.T) { moveBeforeReplay(t, frameQueueBytes) })
+	t.Run("of many blocks", func(t *testing.T) { moveBeforeReplay(t, replica.FrameQueueBytes) })
 	t.Run("of many bytes", func(t *testing.T) { moveBeforeReplay(t, 16<<10) })
 }
 
@@ -191,7 +191,7 @@ func moveBeforeReplay(t *testing.T, frameRoom int64) {
 	p := w.challenger("honest")
 	note := p.adjust
 	p.adjust = func(n *node) {
-		n.frameRoom, n.frameRoomBytes = semaphore.NewWeighted(frameRoom), frameRoom
+		n.FrameRoomBytes = frameRoom
 		note(n)
 	}
 	replay := p.gateAt("replay")

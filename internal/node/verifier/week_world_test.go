@@ -159,7 +159,7 @@ func (w *week) hurryWhile(holds func(context.Context) bool) {
 // idleBlock keeps the ledger alive while the test waits, but spends no block on a node that is starting.
 func (w *week) idleBlock() {
 	for p, running := range w.nodes {
-		if n := running.Load(); p.exited != nil && (n == nil || n.head.get() == nil) {
+		if n := running.Load(); p.exited != nil && (n == nil || n.Head.Get() == nil) {
 			return
 		}
 	}
@@ -211,8 +211,8 @@ func (w *week) awaitFollowers() {
 	for reached, moved := uint64(0), time.Now(); time.Since(moved) < validatortest.Patience; time.Sleep(100 * time.Microsecond) {
 		least := w.height
 		for _, running := range w.nodes {
-			if n := running.Load(); n != nil && n.head.get() != nil && !w.stalled {
-				least = min(least, n.head.get().Height)
+			if n := running.Load(); n != nil && n.Head.Get() != nil && !w.stalled {
+				least = min(least, n.Head.Get().Height)
 			}
 		}
 		for _, a := range w.attackers {

@@ -373,8 +373,8 @@ func (p *peer) gateAt(stage string) *gate {
 		if earlier != nil {
 			earlier(n)
 		}
-		others := n.hold
-		n.hold = func(at string, height uint64) {
+		others := n.Hold
+		n.Hold = func(at string, height uint64) {
 			if at == stage {
 				g.pass()
 			} else if others != nil {

@@ -1,0 +1,48 @@
+package reads
+
+import (
+	"sync"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/node/verifier/history"
+)
+
+// An order that has ended stays in the state until somebody removes it. The sequencer does so at once, but it may
+// be gone. So reads leave such orders out, and a feed that has caught up tells of them without waiting for their removal.
+
+// endedOrders are the head's. They are found once for each block that somebody asks about.
+type endedOrders struct {
+	mu     sync.Mutex
+	finder exchange.Finder
+	height uint64
+	found  *exchange.Ended
+}
+
+// endedIn is for a call from [service.readHead], with its view.
+func (s *Service) endedIn(v exchange.View) *exchange.Ended {
+	e, height := &s.ended, s.Head.Get().Height
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.found == nil || e.height != height {
+		e.height, e.found = height, exchange.FindEnded(&e.finder, v, height)
+	}
+	return e.found
+}
+
+// sighting is a head's position, with the orders that have ended there.
+type sighting struct {
+	history.Position
+	ended *exchange.Ended
+}
+
+// sight also calls read with that head's state, unless it is nil.
+func (s *Service) sight(read func(exchange.View, *exchange.Ended)) (seen sighting) {
+	h := s.ReadHead(func(v exchange.View) {
+		seen.ended = s.endedIn(v)
+		if read != nil {
+			read(v, seen.ended)
+		}
+	})
+	seen.Position = h.Position
+	return seen
+}

@@ -1,0 +1,135 @@
+package reads
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/node/verifier/history"
+	"github.com/tidewell/quayside/internal/sys/net/budget"
+)
+
+const (
+	// maxFeeds may be open at once. Each holds at most one message.
+	maxFeeds = 1024
+	// heartbeat is the longest that a feed is silent, so a reader can tell a quiet market from a stuck node.
+	heartbeat = time.Second
+)
+
+type sender[T any] interface{ Send(*T) error }
+
+// watchedStream counts the readers that are dropped for taking no message.
+type watchedStream[T any] struct {
+	sender[T]
+	dropped prometheus.Counter
+}
+
+func (w watchedStream[T]) Send(message *T) error {
+	began := time.Now()
+	err := w.sender.Send(message)
+	if err != nil && time.Since(began) >= budget.ReaderPatience {
+		w.dropped.Inc()
+	}
+	return err
+}
+
+// seated runs a feed in one of the node's seats, from a transaction number or else from the node's position.
+func seated[T any](ctx context.Context, s *Service, stream sender[T], from *uint64, run func(stream sender[T], from uint64) error) error {
+	leave, err := s.feeds.Take(ctx)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	s.OpenFeeds.Add(1)
+	defer s.OpenFeeds.Add(-1)
+	view, err := s.awaitHistory(ctx, nil)
+	if err != nil {
+		return err
+	}
+	return run(watchedStream[T]{stream, s.droppedReaders}, *cmp.Or(from, new(view.End().Transactions)))
+}
+
+// feed streams the messages that step makes, each from where the last one ended.
+// Step returns a message that lacks only its freshness, which finish adds.
+func feed[T any, M interface {
+	*T
+	GetNext() uint64
+	GetHeight() uint64
+}](ctx context.Context, s *Service, stream sender[T], from *uint64,
+	step func(view history.View, from uint64) (M, error), finish func(M, *api.Freshness),
+) error {
+	return seated(ctx, s, stream, from, func(stream sender[T], next uint64) error {
+		for {
+			var message M
+			view := s.Recorded.Get()
+			err := s.withHistory(ctx, nil, func(v history.View) (err error) {
+				message, err = step(v, next)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			finish(message, s.Contact.Freshness(message.GetHeight()))
+			if err := stream.Send(message); err != nil {
+				return err
+			}
+			next = message.GetNext()
+			if next >= view.End().Transactions {
+				s.Recorded.AwaitUntil(ctx, time.Now().Add(heartbeat), func(v *history.View) bool { return v != view })
+			}
+		}
+	})
+}
+
+// WatchTransactions implements the API.
+func (s *Service) WatchTransactions(ctx context.Context, r *api.WatchTransactionsRequest, stream *connect.ServerStream[api.WatchTransactionsResponse]) error {
+	return feed(ctx, s, stream, r.From,
+		func(v history.View, from uint64) (*api.WatchTransactionsResponse, error) {
+			return v.Transactions(from, r.Account)
+		},
+		func(m *api.WatchTransactionsResponse, f *api.Freshness) { m.Freshness = f })
+}
+
+// WatchOutcomes implements the API.
+func (s *Service) WatchOutcomes(ctx context.Context, r *api.WatchOutcomesRequest, stream *connect.ServerStream[api.WatchOutcomesResponse]) error {
+	return feed(ctx, s, stream, r.From,
+		func(v history.View, from uint64) (*api.WatchOutcomesResponse, error) { return v.Outcomes(from, r.Ids) },
+		func(m *api.WatchOutcomesResponse, f *api.Freshness) { m.Freshness = f })
+}
+
+// WatchTrades implements the API.
+func (s *Service) WatchTrades(ctx context.Context, r *api.WatchTradesRequest, stream *connect.ServerStream[api.WatchTradesResponse]) error {
+	if r.Market != nil {
+		if err := s.checkMarket(*r.Market, nil); err != nil {
+			return err
+		}
+	}
+	return feed(ctx, s, stream, r.From,
+		func(v history.View, from uint64) (*api.WatchTradesResponse, error) {
+			return v.Trades(from, r.Market, r.Account)
+		},
+		func(m *api.WatchTradesResponse, f *api.Freshness) { m.Freshness = f })
+}
+
+// WatchOrders implements the API.
+func (s *Service) WatchOrders(ctx context.Context, r *api.WatchOrdersRequest, stream *connect.ServerStream[api.WatchOrdersResponse]) error {
+	return seated(ctx, s, stream, r.From, func(stream sender[api.WatchOrdersResponse], from uint64) error {
+		at := history.Position{Height: r.Height, Transactions: from}
+		return s.pursue(ctx, at, &orderFeed{service: s, stream: stream, account: r.Account, sent: at})
+	})
+}
+
+// WatchBook implements the API.
+func (s *Service) WatchBook(ctx context.Context, r *api.WatchBookRequest, stream *connect.ServerStream[api.WatchBookResponse]) error {
+	if err := s.checkMarket(r.Market, nil); err != nil {
+		return err
+	}
+	return seated(ctx, s, stream, r.From, func(stream sender[api.WatchBookResponse], from uint64) error {
+		at := history.Position{Height: r.Height, Transactions: from}
+		return s.pursue(ctx, at, &bookFeed{service: s, stream: stream, mayReset: r.AllowReset, changes: newBookChanges(uint16(r.Market)), sent: at})
+	})
+}

@@ -1,0 +1,210 @@
+package reads
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/parallel"
+	"github.com/tidewell/quayside/internal/node/keyindex"
+	"github.com/tidewell/quayside/internal/node/saleboard"
+	"github.com/tidewell/quayside/internal/node/verifier/history"
+	"github.com/tidewell/quayside/internal/node/verifier/replica"
+	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/net/budget"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
+)
+
+const (
+	maxRequestBytes = 4 << 10
+	maxLookupBytes  = 64 << 10
+	// positionPatience is how long a read waits for the position that it asks for.
+	positionPatience = 2 * time.Second
+	// coresPerReader limits reads that take more than microseconds to a share of
+	// the cores, so that however many come, replay and duels keep the rest.
+	coresPerReader = 4
+)
+
+// Service is the public API.
+type Service struct {
+	*Historian
+	apiconnect.UnimplementedVerifierServiceHandler
+	status func() *api.GetVerifierStatusResponse
+	chain  func() (*api.GetChainResponse, error)
+	keys   keyindex.Index
+	board  *saleboard.Board
+	ended  endedOrders
+
+	readers          *budget.Turns
+	feeds, snapshots *budget.Seats
+	exports          *rate.Limiter
+
+	OpenFeeds      atomic.Int64
+	droppedReaders prometheus.Counter
+	FeedLevels     int // the most in a book feed's message
+}
+
+// NewService returns the API of a node, which has that status.
+func NewService(h *Historian, status func() *api.GetVerifierStatusResponse) *Service {
+	return &Service{
+		Historian: h, status: status, chain: sync.OnceValues(func() (*api.GetChainResponse, error) { return describeChain(h.Genesis) }),
+		board: saleboard.New(h.Genesis.BlockTime()), readers: budget.NewTurns(parallel.Cores() / coresPerReader),
+		feeds: budget.NewSeats(maxFeeds, "feeds"), snapshots: budget.NewSeats(MaxSnapshotReaders, "downloads of a snapshot"),
+		exports: newExportLimiter(h.Genesis.BlockTime()), FeedLevels: maxLevels,
+		droppedReaders: h.Metrics.Counter("feed_readers_dropped_total", "Feeds ended because their readers stopped reading."),
+	}
+}
+
+// Handler returns the API's path and handler.
+func (s *Service) Handler() (string, http.Handler) {
+	path, handler := apiconnect.NewVerifierServiceHandler(s, serve.HandlerOptions(maxRequestBytes), connect.WithConditionalHandlerOptions(roomForLists))
+	return path, s.callsAfterMoves(handler)
+}
+
+// StatusOnly returns those of a node that serves no reads.
+func StatusOnly(status func() *api.GetVerifierStatusResponse) (string, http.Handler) {
+	path, handler := apiconnect.NewVerifierServiceHandler(&Service{status: status}, serve.HandlerOptions(maxRequestBytes))
+	refusals := connect.NewErrorWriter()
+	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == apiconnect.VerifierServiceGetVerifierStatusProcedure {
+			handler.ServeHTTP(w, r)
+			return
+		}
+		_ = refusals.Write(w, r, refuse(connect.CodeUnavailable, "this node only challenges; ask a verifier that serves reads")) // the caller has gone
+	})
+}
+
+func refuse(code connect.Code, format string, args ...any) error {
+	return connect.NewError(code, fmt.Errorf(format, args...))
+}
+
+// notFound is an answer too, so it also says if it is stale.
+func (s *Service) notFound(height uint64, format string, args ...any) error {
+	fresh, text := s.Contact.Freshness(height), fmt.Sprintf(format, args...)
+	if fresh.Stale {
+		text += "; this answer is stale: " + fresh.Reason
+	}
+	refusal := connect.NewError(connect.CodeNotFound, errors.New(text))
+	if detail, err := connect.NewErrorDetail(fresh); err == nil {
+		refusal.AddDetail(detail)
+	}
+	return refusal
+}
+
+// awaitPosition waits until what a stage has published may answer a read for atLeast.
+func awaitPosition[T any](ctx context.Context, r *replica.Replica, stage *replica.Latest[T], at func(*T) history.Position, atLeast *api.Position) (*T, error) {
+	good := func(value *T) bool {
+		p := at(value)
+		return p.Height >= atLeast.GetHeight() && p.Transactions >= atLeast.GetTransactions() && r.Contact.NotReached(p.Height) == ""
+	}
+	// The head is published last at a start, and the floor is raised before that.
+	if r.Head.Get() == nil {
+		return nil, refuse(connect.CodeUnavailable, "this node is loading its state; retry, or ask another verifier")
+	} else if trouble := r.Lookout.Trouble(); trouble != "" {
+		return nil, refuse(connect.CodeUnavailable, "%s", trouble)
+	} else if value := stage.Get(); good(value) {
+		return value, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, positionPatience)
+	defer cancel()
+	if value := stage.Await(ctx, good); value != nil {
+		return value, nil
+	}
+	p := at(stage.Get())
+	if reason := r.Contact.NotReached(p.Height); reason != "" {
+		return nil, refuse(connect.CodeUnavailable, "this node does not answer yet: %s; retry, or ask another verifier", reason)
+	}
+	return nil, refuse(connect.CodeUnavailable, "this node is at block %d with %d transactions, short of block %d with %d; retry, or ask another verifier",
+		p.Height, p.Transactions, atLeast.GetHeight(), atLeast.GetTransactions())
+}
+
+func (s *Service) awaitHead(ctx context.Context, atLeast *api.Position) (*replica.Head, error) {
+	return awaitPosition(ctx, s.Replica, s.Head, func(h *replica.Head) history.Position { return h.Position }, atLeast)
+}
+
+func (s *Service) awaitLedger(ctx context.Context, atLeast *api.Position) error {
+	_, err := awaitPosition(ctx, s.Replica, s.Ledger, func(v *replica.LedgerView) history.Position { return v.Position }, atLeast)
+	return err
+}
+
+// awaitRecorded waits for history to reach a head, so that a read of history is never behind an earlier read of the state.
+func (s *Service) awaitRecorded(ctx context.Context, h *replica.Head) (*history.View, error) {
+	return awaitPosition(ctx, s.Replica, s.Recorded, func(v *history.View) history.Position { return v.End() }, replica.DescribePosition(h.Position))
+}
+
+func (s *Service) awaitHistory(ctx context.Context, atLeast *api.Position) (*history.View, error) {
+	h, err := s.awaitHead(ctx, atLeast)
+	if err != nil {
+		return nil, err
+	}
+	return s.awaitRecorded(ctx, h)
+}
+
+func (s *Service) stamp(at history.Position) (*api.Position, *api.Freshness) {
+	return replica.DescribePosition(at), s.Contact.Freshness(at.Height)
+}
+
+// heavy runs a read that may take milliseconds, in its turn, and gives its error a code.
+func (s *Service) heavy(ctx context.Context, read func() error) error {
+	done, err := s.readers.Take(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
+	s.readAfterMoves(ctx) // with its turn held, so that few run however many come
+	err = read()
+	switch _, coded := errors.AsType[*connect.Error](err); {
+	case err == nil || coded:
+		return err
+	case ctx.Err() != nil: // the node's files may have been closed under it
+		return refuse(connect.CodeUnavailable, "this node is stopping; ask another verifier")
+	case errors.Is(err, history.ErrDropped):
+		return s.outOfRange()
+	case errors.Is(err, disk.ErrDamaged):
+		return s.mend(err)
+	}
+	s.Log.Error("a read failed", "error", err)
+	return refuse(connect.CodeUnavailable, "this node cannot read its disk; ask another verifier")
+}
+
+// withHistory is [Service.heavy] for a read of history. With no view, it takes the latest once its turn has come.
+func (s *Service) withHistory(ctx context.Context, view *history.View, read func(history.View) error) error {
+	return s.heavy(ctx, func() error { return read(*cmp.Or(view, s.Recorded.Get())) })
+}
+
+// limitOf applies a request's limit, which is 0 for the default.
+func limitOf(asked uint32, usual, most int) (int, error) {
+	if asked == 0 {
+		return usual, nil
+	} else if int(asked) > most {
+		return 0, refuse(connect.CodeInvalidArgument, "%d is past the limit of %d", asked, most)
+	}
+	return int(asked), nil
+}
+
+// GetVerifierStatus implements the API.
+func (s *Service) GetVerifierStatus(context.Context, *api.GetVerifierStatusRequest) (*api.GetVerifierStatusResponse, error) {
+	return s.status(), nil
+}
+
+// roomForLists lets the requests that carry lists be larger than the others.
+func roomForLists(spec connect.Spec) []connect.HandlerOption {
+	switch spec.Procedure {
+	case apiconnect.VerifierServiceFindReferencesProcedure, apiconnect.VerifierServiceFindKeysProcedure:
+		return []connect.HandlerOption{connect.WithReadMaxBytes(maxLookupBytes)}
+	case apiconnect.VerifierServicePostTermsProcedure, apiconnect.VerifierServiceCheckPurchaseProcedure:
+		return []connect.HandlerOption{connect.WithReadMaxBytes(maxProviderBytes)}
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package reads
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/follow"
+	"github.com/tidewell/quayside/internal/follow/replay"
+	"github.com/tidewell/quayside/internal/node/verifier/replica"
+)
+
+const (
+	// MaxSnapshotReaders may download at once. Each can keep a whole old state in memory.
+	MaxSnapshotReaders = 2
+	// Each download begins with a copy of the final state, on all cores. One may begin
+	// every exportBlocks, so that a stranger who asks and hangs up cannot take those from a duel.
+	ExportBlocks, maxExportInterval = 5, 10 * time.Second
+)
+
+func newExportLimiter(blockTime time.Duration) *rate.Limiter {
+	return rate.NewLimiter(rate.Every(min(ExportBlocks*blockTime, maxExportInterval)), MaxSnapshotReaders)
+}
+
+// DownloadSnapshot implements the API.
+func (s *Service) DownloadSnapshot(ctx context.Context, _ *api.DownloadSnapshotRequest, stream *connect.ServerStream[api.DownloadSnapshotResponse]) error {
+	if h, err := s.awaitHead(ctx, nil); err != nil {
+		return err
+	} else if h.Diverged() { // whoever started from it would never meet the false root
+		return refuse(connect.CodeUnavailable, "%s; replay from genesis", replica.Divergence(h))
+	}
+	leave, err := s.snapshots.Take(ctx)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	if err := s.exports.Wait(ctx); err != nil {
+		return refuse(connect.CodeResourceExhausted, "this node has no time for another snapshot yet: %v", err)
+	}
+	s.Pause("export", 0)
+	err = s.WriteSnapshot(snapshotWriter{stream, func() { s.readAfterMoves(ctx) }})
+	if errors.Is(err, replay.ErrNoMemory) {
+		return refuse(connect.CodeResourceExhausted, "%v; ask another verifier", err)
+	}
+	return err
+}
+
+type snapshotWriter struct {
+	stream  *connect.ServerStream[api.DownloadSnapshotResponse]
+	giveWay func()
+}
+
+func (w snapshotWriter) Write(data []byte) (int, error) {
+	for piece := range slices.Chunk(data, follow.SnapshotPieceBytes) {
+		w.giveWay()
+		if err := w.stream.Send(&api.DownloadSnapshotResponse{Data: piece}); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}

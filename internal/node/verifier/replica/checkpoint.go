@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/follow"
+	"github.com/tidewell/quayside/internal/follow/delta"
+	"github.com/tidewell/quayside/internal/follow/replay"
+	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
+	"github.com/tidewell/quayside/internal/sys/disk"
+)
+
+const (
+	// maxQueuedCheckpoints may wait for the disk: as many batches as can be open.
+	maxQueuedCheckpoints = 64
+	// QuietBlocks is how often a checkpoint is renewed while no frames come, so
+	// that a restart need not fetch all the empty blocks since the last batch.
+	QuietBlocks = 256
+)
+
+// CheckpointFormat is that of a checkpoint's file.
+var CheckpointFormat = disk.Format{Name: "verifier", Version: 1}
+
+// Checkpoint is all but the exchange's state, at a block after which there has
+// been no frame since Batch was sealed.
+//
+// Three things are saved in turn: history, this, and the engine's state. Each
+// needs the ones before it, and the engine's says which batch a restart uses.
+// So a crash between any two leaves the last checkpoint whole.
+type Checkpoint struct {
+	Batch uint64
+	// Chain is the ledger's state. The engine saves it at each seal, so on disk there is only Change, a delta from that.
+	Chain, Change []byte
+	Chronicle     []byte
+	Truth         disputelog.Truth
+	Agreed        uint64
+	Records       ledger.Records
+	Pages         []uint64 // that have the start of Truth and of Records
+
+	sealed bool // the block sealed Batch, so the engine has not saved it yet
+	height uint64
+	// historyDue is when it is saved even if history is not. A crash would then leave a gap in history.
+	historyDue time.Time
+}
+
+// CheckpointPath returns the file of a batch's checkpoint.
+func (r *Replica) CheckpointPath(batch uint64) string {
+	return filepath.Join(r.Data, fmt.Sprintf("checkpoint-%d", batch))
+}
+
+// WriteCheckpoint replaces that file.
+func (r *Replica) WriteCheckpoint(c *Checkpoint) error {
+	return CheckpointFormat.Write(r.CheckpointPath(c.Batch), func(w io.Writer) error { return gob.NewEncoder(w).Encode(c) })
+}
+
+// writeFirstCheckpoint saves a final state, such as the opening one, before its engine is made.
+func (r *Replica) writeFirstCheckpoint(start follow.Start) error {
+	empty, err := disputelog.New(start.Batch).Marshal()
+	if err != nil {
+		return err
+	}
+	truth := disputelog.Truth{First: start.Batch, Roots: []merkle.Hash{start.Root}}
+	return r.WriteCheckpoint(&Checkpoint{Batch: start.Batch, Chronicle: empty, Truth: truth, Agreed: start.Batch})
+}
+
+// ReadCheckpoint returns the one that goes with the engine's. It also deletes any other that a crash left.
+func (r *Replica) ReadCheckpoint(at replay.Checkpoint) (*Checkpoint, error) {
+	c, path := new(Checkpoint), r.CheckpointPath(at.Batch)
+	err := CheckpointFormat.Read(path, func(r *bufio.Reader) error { return gob.NewDecoder(r).Decode(c) })
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		return nil, errMissing(path)
+	case err != nil:
+		return nil, err
+	case c.Change != nil:
+		if c.Chain, err = delta.Apply(at.Blob, c.Change); err != nil {
+			return nil, fmt.Errorf("%s: %w: %w", path, disk.ErrDamaged, err)
+		}
+	case c.Chain == nil: // the released format has it whole
+		c.Chain = at.Blob
+	}
+	if err := r.pageIn(c); err != nil {
+		return nil, err
+	}
+	r.pages = c.Pages
+	return c, r.removeUnneeded(c)
+}
+
+// save is the last stage.
+func (r *Replica) save(ctx context.Context) error {
+	atSeal, pages := r.Engine.Resumed().Blob, r.pages
+	return Each(ctx, r.toSave, func(c *Checkpoint) error {
+		if c.sealed {
+			atSeal = c.Chain
+		} else {
+			c.Change = delta.Make(atSeal, c.Chain)
+		}
+		c.Chain = nil
+		if err := r.awaitSynced(ctx, c); err != nil {
+			return err
+		}
+		r.Pause("save", c.Batch)
+		if err := r.pageOut(c, pages); err != nil {
+			return err
+		}
+		if err := r.WriteCheckpoint(c); err != nil || !c.sealed {
+			return err
+		}
+		r.Pause("checkpoint written", c.Batch)
+		if err := r.Engine.Checkpoint(c.Batch, atSeal); err != nil {
+			return err
+		}
+		r.Pause("engine saved", c.Batch)
+		err := disk.Remove(r.CheckpointPath(c.Batch - 1))
+		for _, end := range pages {
+			if !slices.Contains(c.Pages, end) {
+				err = errors.Join(err, disk.Remove(r.pagePath(end)))
+			}
+		}
+		pages = c.Pages
+		return err
+	})
+}
+
+func (r *Replica) awaitSynced(ctx context.Context, c *Checkpoint) error {
+	patience, cancel := context.WithDeadline(ctx, c.historyDue)
+	defer cancel()
+	r.Recorder.AwaitSynced(patience, c.height)
+	return ctx.Err()
+}

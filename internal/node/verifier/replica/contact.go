@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/sys/clock"
+)
+
+const (
+	// StaleBlocks bounds a fresh answer's lag. An answer is stale if the node is further behind, or has heard of
+	// no new block for that long. With short blocks, minSilence is allowed instead,
+	// by the clock: a ledger can be far slower than its genesis says.
+	StaleBlocks = 3
+	minSilence  = 2 * time.Second
+
+	contactInterval = 50 * time.Millisecond
+	// A roll call waits this long for all nodes at first, and twice as long after each failure.
+	firstRollCall = 250 * time.Millisecond
+	lastRollCall  = 4 * time.Second
+)
+
+// Contact knows whether the node can believe its idea of the ledger's tip.
+//
+// A new block is not enough to show that: a node that wakes from a pause finds
+// old ones waiting in its sockets. So after any silence, and at the start, it
+// believes nothing until it has called the roll of the ledger's nodes.
+type Contact struct {
+	genesis *genesis.Genesis
+	up      *ledgerclient.Client
+	silence time.Duration
+	started time.Time
+
+	// assured is when the tip was last known to be right.
+	assured atomic.Pointer[time.Time]
+	// tips are those that were known to be right within a silence of that, oldest first.
+	tips atomic.Pointer[[]ledgerclient.Tip]
+	// floor is the height that no earlier life of this node can have answered
+	// beyond. It counts once called is set.
+	floor  atomic.Uint64
+	Called atomic.Bool
+	// revision is that of the head's catalog, which has all that any answer names.
+	revision atomic.Uint64
+}
+
+func newContact(g *genesis.Genesis, up *ledgerclient.Client) *Contact {
+	return &Contact{genesis: g, up: up, silence: max(StaleBlocks*g.BlockTime(), minSilence), started: time.Now()}
+}
+
+// since also counts time that the machine spent asleep, which the monotonic clock does not.
+func since(t time.Time) time.Duration { return max(time.Since(t), time.Since(t.Round(0))) }
+
+func (c *Contact) keep(ctx context.Context) error {
+	for patience := firstRollCall; ; {
+		tip := c.up.Tip()
+		if assured := c.assured.Load(); assured != nil && since(*assured) <= c.silence {
+			if tip.Advanced.After(*assured) {
+				c.assure(tip)
+			}
+		} else if assured == nil || tip.Advanced.After(*assured) {
+			if c.callRoll(ctx, patience) {
+				patience = firstRollCall
+			} else {
+				patience = min(2*patience, lastRollCall)
+			}
+		}
+		if !clock.Sleep(ctx, contactInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// callRoll asks every ledger node for its tip, and reports whether enough answered.
+func (c *Contact) callRoll(ctx context.Context, patience time.Duration) bool {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	fresh, err := c.up.FreshHeight(ctx)
+	if err != nil {
+		return false
+	}
+	if !c.Called.Load() {
+		c.raiseFloor(fresh.Height)
+		c.Called.Store(true)
+	}
+	c.assure(ledgerclient.Tip{Height: c.up.Tip().Height, Advanced: began})
+	return true
+}
+
+// assure notes that the ledger was no further than a tip at its time.
+func (c *Contact) assure(tip ledgerclient.Tip) {
+	var tips []ledgerclient.Tip
+	if before := c.tips.Load(); before != nil {
+		tips = slices.DeleteFunc(slices.Clone(*before), c.isOld)
+	}
+	c.tips.Store(new(append(tips, tip)))
+	c.assured.Store(&tip.Advanced)
+}
+
+func (c *Contact) isOld(tip ledgerclient.Tip) bool { return since(tip.Advanced) > c.silence }
+
+// wasTipLately reports whether the ledger is known to have been no further than a height within a silence.
+func (c *Contact) wasTipLately(height uint64) bool {
+	tips := c.tips.Load()
+	return tips != nil && slices.ContainsFunc(*tips, func(tip ledgerclient.Tip) bool { return tip.Height <= height && !c.isOld(tip) })
+}
+
+func (c *Contact) raiseFloor(height uint64) {
+	for floor := c.floor.Load(); floor < height && !c.floor.CompareAndSwap(floor, height); {
+		floor = c.floor.Load()
+	}
+}
+
+// NotReached says why the node may not answer from a height, or returns "".
+func (c *Contact) NotReached(height uint64) string {
+	if !c.Called.Load() {
+		return "it has not heard from enough ledger nodes since it started"
+	} else if floor := c.floor.Load(); height < floor {
+		return fmt.Sprintf("it is catching up after a start, and is at block %d of %d", height, max(floor, c.up.Tip().Height))
+	}
+	return ""
+}
+
+// LikelyTip is the highest block known, plus those that a silence may be hiding.
+func (c *Contact) LikelyTip() uint64 { return c.up.Tip().Height + c.Unseen() }
+
+// Unseen returns how many blocks a silence may be hiding. A step of the wall clock looks like a
+// sleep, so that counts only once the node has also waited for a block in vain.
+func (c *Contact) Unseen() uint64 {
+	if assured := *cmp.Or(c.assured.Load(), &c.started); time.Since(assured) > c.silence {
+		return uint64(since(assured) / c.genesis.BlockTime())
+	}
+	return 0
+}
+
+// Freshness describes an answer from a height.
+func (c *Contact) Freshness(height uint64) *api.Freshness {
+	f := &api.Freshness{BlocksBehind: max(c.up.Tip().Height, height) - height, CatalogRevision: c.revision.Load()}
+	switch assured := c.assured.Load(); {
+	case assured == nil:
+		f.Reason = "the node has not heard from the ledger yet"
+	case since(*assured) > c.silence:
+		f.Reason = fmt.Sprintf("the node has heard of no new block for %v: it was paused or cut off, or the ledger has halted",
+			since(*assured).Round(time.Second))
+	case time.Duration(f.BlocksBehind)*c.genesis.BlockTime() > c.silence, f.BlocksBehind > StaleBlocks && !c.wasTipLately(height):
+		f.Reason = fmt.Sprintf("the position is %d blocks behind the ledger", f.BlocksBehind)
+	}
+	f.Stale = f.Reason != ""
+	return f
+}
