@@ -344,7 +344,7 @@ func (x *RelayRequest) GetSigningId() string {
 
 type RelayMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// hello, heartbeat, subscribed, unsubscribed, snapshot, update, ended or error. Pass over any other.
+	// hello, heartbeat, subscribed, unsubscribed, snapshot, update, ended, stalled or error. Pass over any other.
 	Type string `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
 	// Empty if the message is about the whole connection.
 	Channel string `protobuf:"bytes,2,opt,name=channel,proto3" json:"channel,omitempty"`
@@ -363,7 +363,7 @@ type RelayMessage struct {
 	ProvisionalStalled string `protobuf:"bytes,9,opt,name=provisional_stalled,json=provisionalStalled,proto3" json:"provisional_stalled,omitempty"`
 	// Of `error`: bad_request, no_such_channel, too_many, too_old, too_slow, full, unavailable or restored.
 	Code string `protobuf:"bytes,10,opt,name=code,proto3" json:"code,omitempty"`
-	// Of `error`: the cause, in words. Of a book's snapshot: subscribed, rebuilt or new_source.
+	// Of `error` and `stalled`: the cause, in words. Of a book's snapshot: subscribed, rebuilt or new_source.
 	Reason string `protobuf:"bytes,11,opt,name=reason,proto3" json:"reason,omitempty"`
 	// This is the operator's word: no block holds it yet, and it can turn out wrong.
 	Provisional bool `protobuf:"varint,12,opt,name=provisional,proto3" json:"provisional,omitempty"`

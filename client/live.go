@@ -24,13 +24,13 @@ type Cursor struct {
 // CursorAt returns the place after a block that one of this client's reads has named.
 func (c *Client) CursorAt(height uint64) Cursor { return Cursor{height, c.readPin.Seen()} }
 
-// LiveUpdate is a relay's message, of the type subscribed, snapshot, update, ended or heartbeat. An update
-// has the whole of its block. While no relay answers, heartbeats say that both sources have stalled.
+// LiveUpdate is a relay's message, of the type subscribed, snapshot, update, ended, stalled or heartbeat. An update has
+// the whole of its block. The type disconnected, with a Reason, means that no channel is current until it is subscribed again.
 type LiveUpdate struct {
 	*api.RelayMessage
 	// Book is the channel's book after this message, if it has one. It is good until the next turn of the loop.
 	Book *Book
-	// Cursor is where to resume this posted channel. In a heartbeat it is that of the one which is furthest behind.
+	// Cursor is where to resume this posted channel. With no channel it is that of the one which is furthest behind.
 	Cursor Cursor
 }
 
@@ -119,7 +119,7 @@ func (c *Client) FollowProvisionalBook(ctx context.Context, market uint16) iter.
 				return
 			case update.Book != nil:
 				book = update.Book
-			case book != nil && !book.Stale && update.ProvisionalStalled != "":
+			case book != nil && !book.Stale && (update.Type == "stalled" || update.Type == "disconnected"):
 				book.Stale = true
 			default:
 				continue

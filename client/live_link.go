@@ -50,7 +50,7 @@ func (l *Live) follow(ctx context.Context, take func(*LiveUpdate) bool) error {
 		if lasting(err) || strangers == len(relays) {
 			return err
 		}
-		lost := &api.RelayMessage{Type: "heartbeat", PostedStalled: err.Error(), ProvisionalStalled: err.Error()}
+		lost := &api.RelayMessage{Type: "disconnected", Reason: err.Error()}
 		if !take(&LiveUpdate{RelayMessage: lost, Cursor: l.reach(nil)}) {
 			return nil
 		}
@@ -206,7 +206,7 @@ func (l *Live) hear(m *api.RelayMessage, history ChainID) (*LiveUpdate, error) {
 			delete(l.channels, m.Channel)
 		}
 		return nil, err
-	case m.Type == "subscribed" || m.Type == "snapshot" || m.Type == "update" || m.Type == "ended":
+	case slices.Contains([]string{"subscribed", "snapshot", "update", "ended", "stalled"}, m.Type):
 		raise(&l.client.reported, m.Height) // so that a later read includes it
 		return c.take(m, history)
 	}

@@ -22,7 +22,8 @@ const pacedEvery = 100 * time.Millisecond
 // they gather, so that a loaded relay sends fewer messages, and not older ones.
 type provisional struct {
 	board
-	books books           // its markets are nil until a source has told them
+	books books           // its markets are nil while no source keeps them up
+	stall string          // and then, why
 	due   map[uint32]bool // the markets that have changed since the paced channels were sent
 
 	partial levelChanges // of the receiving goroutine: not yet of one moment
@@ -107,8 +108,7 @@ func (p *provisional) publish(due time.Time) {
 		}
 		clear(p.due)
 	}
-	queue(posts)
-	visit(posts, func(r *reader, _ [][]byte) { r.wake() })
+	deliver(posts)
 }
 
 func (p *provisional) apply(c levelChanges) (posts []post) {
@@ -138,17 +138,32 @@ func (p *provisional) subscribe(r *reader, c channel, name string) {
 	t := p.join(r, c, name)
 	if p.books.markets != nil {
 		r.add(p.books.greet(t), time.Now())
+	} else {
+		r.add(p.stalled(t), time.Now())
 	}
 	r.send(newDraft("subscribed", name).flag("provisional", true).done())
 }
 
 // forget is called when a source's stream ends.
-func (p *provisional) forget() {
+func (p *provisional) forget(why string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.takeWaiting()
+	p.stall = why
+	if p.books.markets == nil {
+		return
+	}
 	p.books.markets = nil
 	clear(p.due)
+	var posts []post
+	for _, t := range p.topics {
+		posts = append(posts, t.post(p.stalled(t)))
+	}
+	deliver(posts)
+}
+
+func (p *provisional) stalled(t *topic) []byte {
+	return newDraft("stalled", t.name).flag("provisional", true).text("reason", cmp.Or(p.stall, unheard+"sequencer")).done()
 }
 
 func (p *provisional) takeWaiting() levelChanges {

@@ -166,9 +166,11 @@ func TestAProvisionalBookSaysWhenItResetsOrStalls(t *testing.T) {
 		v.expect(about + `"type": "snapshot", "sequence": 3, "ticket": 7, "reason": "rebuilt", "asks": [{"price": 21, "lots": 4}]}`)
 
 		s.change(func() { s.down = true })
+		require.Contains(t, v.next().Reason, "it is down")
 		v.until(func(m *api.RelayMessage) bool { return m.ProvisionalStalled != "" && m.PostedStalled != "" })
 		require.False(t, r.status().Ready)
 		late := r.visit(`{"subscribe": ["` + name + `"]}`)
+		require.Equal(t, "stalled", late.next().Type)
 		late.expect(about + `"type": "subscribed"}`)
 		s.change(func() { s.down = false })
 		for _, v := range []*visitor{v, late} {

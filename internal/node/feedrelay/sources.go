@@ -147,8 +147,9 @@ func (h *hub) followSequencers(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		h.provisional.forget()
-		h.note(&h.health.provisional, fmt.Sprintf("sequencer %s: %v", address, err))
+		why := fmt.Sprintf("sequencer %s: %v", address, err)
+		h.provisional.forget(why)
+		h.note(&h.health.provisional, why)
 		clock.Sleep(ctx, redialAfter/time.Duration(len(sequencers)))
 	}
 }

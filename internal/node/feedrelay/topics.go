@@ -134,3 +134,8 @@ func queue(posts []post) {
 		}
 	})
 }
+
+func deliver(posts []post) {
+	queue(posts)
+	visit(posts, func(r *reader, _ [][]byte) { r.wake() })
+}

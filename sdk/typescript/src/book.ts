@@ -5,17 +5,27 @@ interface Level {
   lots: bigint;
 }
 
-/** A market's whole book, as it stands before transaction number `next`. Best prices come first. */
-export interface Book {
+/** Best prices come first. */
+export interface Levels {
   bids: readonly Level[];
   asks: readonly Level[];
+}
+
+/** A market's whole book, as it stands before transaction number `next`. */
+export interface Book extends Levels {
   next: bigint;
   freshness?: Freshness;
 }
 
 /** Returns one side's levels after the changes. */
 export function changed(levels: readonly Level[], side: OrderSide, changes: LevelChange[]): readonly Level[] {
-  const own = new Map(changes.filter((change) => change.side === side).map(({ price, lots }) => [price, lots]));
+  const own = changes.filter((change) => change.side === side);
+  return merged(levels, side, own);
+}
+
+/** Is `changed` for changes that are all of that side. */
+export function merged(levels: readonly Level[], side: OrderSide, changes: readonly Level[]): readonly Level[] {
+  const own = new Map(changes.map(({ price, lots }) => [price, lots]));
   if (own.size === 0) {
     return levels;
   }

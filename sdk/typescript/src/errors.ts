@@ -35,6 +35,19 @@ export class RestoredError extends Error {
   }
 }
 
+/** A relay's refusal. If it names a channel, the feed has forgotten that one, and can be read again. */
+export class RelayError extends Error {
+  override readonly name = "RelayError";
+  readonly channel: string;
+  readonly code: string;
+
+  constructor({ channel, code, reason }: { channel: string; code: string; reason: string }) {
+    super(`the relay says ${code}: ${reason}`);
+    this.channel = channel;
+    this.code = code;
+  }
+}
+
 /** A call's time ran out, or its signal ended it. */
 export class DeadlineError extends Error {
   override readonly name = "DeadlineError";

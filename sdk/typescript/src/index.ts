@@ -13,7 +13,7 @@
 export { formatAccount, parseAccount } from "./account.js";
 export { formatAddress, parseAddress, parseChecksummed } from "./address.js";
 export { aliasesOf } from "./aliases.js";
-export type { Book } from "./book.js";
+export type { Book, Levels } from "./book.js";
 export { Catalog, type Amount } from "./catalog.js";
 export { Client, type ClientOptions } from "./client.js";
 export type { CallOptions } from "./deadline.js";
@@ -25,9 +25,11 @@ export {
   type UnsignedTransaction,
 } from "./encoding.js";
 export * from "./errors.js";
+export * as relay from "./gen/quayside/v1/relay_pb.js";
 export * as sequencer from "./gen/quayside/v1/sequencer_pb.js";
 export * as verifier from "./gen/quayside/v1/verifier_pb.js";
 export { generatePem, importKey, type SigningKey } from "./keys.js";
+export type { Cursor, Live, LiveUpdate } from "./live.js";
 export * from "./operations.js";
 export { type OpenOrder, OpenOrders } from "./orders.js";
 export { Reader, type FeedOptions, type ReaderOptions } from "./reader.js";

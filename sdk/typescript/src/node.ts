@@ -9,12 +9,14 @@ import { dirname, join } from "node:path";
 import { rootCertificates } from "node:tls";
 import { isDeepStrictEqual } from "node:util";
 import { parse } from "smol-toml";
+import type { Dispatcher } from "undici";
 import { Client } from "./client.js";
 import { type CallOptions, toError } from "./deadline.js";
 import { InputError, OtherChainError } from "./errors.js";
 import { generatePem, importKey, type SigningKey } from "./keys.js";
 import { checkNames } from "./names.js";
 import type { Whole } from "./operations.js";
+import type { ReaderOptions } from "./reader.js";
 import type { Signer } from "./signer.js";
 
 /** Windows has no permission bits, and cannot sync a folder. */
@@ -66,29 +68,33 @@ function addresses(table: Record<string, unknown>, role: string): string[] {
   return list;
 }
 
-/** Returns a fetch that also trusts the cluster's own certificate authority, if it has one. */
-async function fetchTrusting(caFile: string): Promise<typeof fetch | undefined> {
+/** Returns ways to reach nodes that also trust the cluster's own certificate authority, if it has one. */
+async function trusting(caFile: string): Promise<Pick<ReaderOptions, "fetch" | "openSocket">> {
+  // Undici has the same interfaces as the globals, declared again. It is slow to load, so that waits until it is needed.
+  const socketsBy = (dispatcher?: Dispatcher) => async (url: string) =>
+    new (await import("undici")).WebSocket(url, { dispatcher }) as unknown as WebSocket;
   if (!existsSync(caFile)) {
-    return undefined;
+    return { openSocket: socketsBy() };
   }
   const undici = await import("undici");
   const dispatcher = new undici.Agent({ connect: { ca: [...rootCertificates, await readFile(caFile, "utf8")] } });
-  const trusting: typeof undici.fetch = (url, init) => undici.fetch(url, { ...init, dispatcher });
-  return trusting as unknown as typeof fetch; // the same interface, declared twice
+  const fetchBy: typeof undici.fetch = (url, init) => undici.fetch(url, { ...init, dispatcher });
+  return { fetch: fetchBy as unknown as typeof fetch, openSocket: socketsBy(dispatcher) };
 }
 
 async function readNetwork(path: string) {
   const file = (await stat(path)).isDirectory() ? join(path, "network.toml") : path;
   const nodes = await parseFile(file, (text) => {
     const table = parse(text);
-    checkNames("its settings", table, ["ledger", "sequencers", "verifiers", "gateways", "names"]);
+    checkNames("its settings", table, ["ledger", "sequencers", "verifiers", "gateways", "relays", "names"]);
     return {
       sequencers: addresses(table, "sequencers"),
       gateways: addresses(table, "gateways"),
+      relays: addresses(table, "relays"),
       verifiers: addresses(table, "verifiers"),
     };
   });
-  return { file, nodes: { ...nodes, fetch: await fetchTrusting(join(dirname(file), "ca.pem")) } };
+  return { file, nodes: { ...nodes, ...(await trusting(join(dirname(file), "ca.pem"))) } };
 }
 
 /** Returns a `Client.canceller` for the cluster that a network.toml, or its folder, describes. It needs no verifier. */

@@ -17,11 +17,13 @@ import {
   type WithdrawalQuote,
 } from "./gen/quayside/v1/verifier_pb.js";
 import type { SigningKey } from "./keys.js";
+import { type Cursor, Live, type LiveParts } from "./live.js";
 import { checkCall, checkFeed, checkNames } from "./names.js";
 import type { Whole } from "./operations.js";
 import { type Attempt, isFinal, type Link, Ring } from "./ring.js";
 import { feeLimit, saleOfSettled, sell, type SellOptions } from "./sales.js";
 import { SigningPin } from "./signing.js";
+import type { OpenSocket } from "./socket.js";
 
 /** Two for a transaction to be posted, and one more in the book before its last. */
 const MIN_LIFE_BLOCKS = 4;
@@ -29,6 +31,8 @@ const MIN_LIFE_BLOCKS = 4;
 export interface ReaderOptions extends CallOptions {
   /** Addresses such as `host:7400` or `https://host:7400`. */
   verifiers: readonly string[];
+  /** Addresses such as `host:7500`, for {@link Reader.live}. */
+  relays?: readonly string[];
   /** The chain that you expect, in hex. Without it, the client takes the first verifier's word. */
   chainId?: string;
   /** Judges a verifier's chain while connecting, in place of `chainId`. It throws an `OtherChainError` to pass it over. */
@@ -37,6 +41,8 @@ export interface ReaderOptions extends CallOptions {
   timeoutMs?: number;
   /** Makes the requests, in place of the global `fetch`. */
   fetch?: typeof fetch;
+  /** Dials a relay, in place of the global `WebSocket`, which Node has only from version 22. */
+  openSocket?: OpenSocket;
 }
 
 export interface FeedOptions {
@@ -69,10 +75,20 @@ export interface Session {
   link: Link;
   verifiers: Ring<typeof VerifierService>;
   chain: GetChainResponse;
+  relays: Pick<LiveParts, "relays" | "open" | "signing">;
 }
 
 /** A reader passes over the sequencers and gateways, so that it can share a client's options. */
-export const CLUSTER_OPTIONS = ["verifiers", "sequencers", "gateways", "chainId", "checkChain", "fetch"];
+export const CLUSTER_OPTIONS = [
+  "verifiers",
+  "sequencers",
+  "gateways",
+  "relays",
+  "chainId",
+  "checkChain",
+  "fetch",
+  "openSocket",
+];
 
 const DEFAULT_TIMEOUT_MS = 120_000;
 /** The most orders, or levels on a side, that a verifier lists. */
@@ -90,11 +106,14 @@ export function startSession(options: ReaderOptions): Omit<Session, "chain"> {
     signing: new SigningPin(),
     fetch: options.fetch,
   };
-  return { life, link, verifiers: new Ring("verifier", VerifierService, options.verifiers, link) };
+  const open = options.openSocket ?? ((url: string) => new WebSocket(url));
+  // Like a sequencer's, a relay's word cannot stop a read.
+  const relays = { relays: options.relays ?? [], open, signing: new SigningPin(link.signing) };
+  return { life, link, relays, verifiers: new Ring("verifier", VerifierService, options.verifiers, link) };
 }
 
 export async function openSession(options: ReaderOptions): Promise<Session> {
-  const { life, link, verifiers } = startSession(options);
+  const { life, link, verifiers, relays } = startSession(options);
   const chain = await life.run(options, (signal) =>
     verifiers.call(signal, async (node, call) => {
       const told = await node.getChain({}, call);
@@ -108,7 +127,7 @@ export async function openSession(options: ReaderOptions): Promise<Session> {
   );
   link.pin.chainId ??= chain.chainId;
   chain.signingId ||= chain.chainId;
-  return { life, link, verifiers, chain };
+  return { life, link, verifiers, relays, chain };
 }
 
 /**
@@ -123,11 +142,13 @@ export class Reader {
   protected readonly life: Life;
   readonly #verifiers: Ring<typeof VerifierService>;
   readonly #signing: SigningPin;
+  readonly #relays: Session["relays"];
   readonly #seen: Floor = { height: 0n, transactions: 0n };
   #gameHeight = 0n;
   #verifiedHeight = 0n;
 
-  protected constructor({ life, link, verifiers, chain }: Session) {
+  protected constructor({ life, link, verifiers, relays, chain }: Session) {
+    this.#relays = relays;
     this.#signing = link.signing;
     this.life = life;
     this.#verifiers = verifiers;
@@ -150,6 +171,17 @@ export class Reader {
     this.#signing.keep();
     this.#seen.height = max(this.#seen.height, height);
     this.#seen.transactions = max(this.#seen.transactions, transactions);
+  }
+
+  /** Returns a relay's feed of some channels, such as `trades/0` or `payments/42`. It dials nothing until it is read. */
+  live(...channels: string[]): Live {
+    const parts = { ...this.#relays, chainId: this.chain.chainId, saw: (height: bigint) => this.saw({ height }) };
+    return new Live({ ...parts, until: (stop, feed) => this.until(stop, feed) }).subscribe(...channels);
+  }
+
+  /** The place after a block that one of this reader's answers has named, from which a live feed can resume. */
+  cursorAt(height: Whole): Cursor {
+    return { height: whole("height", height), signingId: this.#signing.seen ?? this.chain.signingId };
   }
 
   /** The highest ledger block that an answer has named. */

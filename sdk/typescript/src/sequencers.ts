@@ -2,19 +2,12 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { type Life, sleep, toError } from "./deadline.js";
 import { isNotFound } from "./errors.js";
 import { type PostedMark, SequencerService } from "./gen/quayside/v1/sequencer_pb.js";
+import { shuffled } from "./nodes.js";
 import { type Link, Ring } from "./ring.js";
 import { SigningPin } from "./signing.js";
 
 /** How long the stream of marks stays open after its last listener has left. It keeps a Node process alive. */
 const LINGER_MS = 250;
-
-/** Spreads clients over the nodes, also when one fails. */
-function shuffled(addresses: readonly string[]): string[] {
-  return addresses
-    .map((address) => ({ address, place: Math.random() }))
-    .sort((a, b) => a.place - b.place)
-    .map(({ address }) => address);
-}
 
 /** A client's gateways and sequencers, and the one stream of posted marks that its signers share. */
 export class Sequencers {

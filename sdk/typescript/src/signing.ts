@@ -19,6 +19,11 @@ export class SigningPin {
   /** A seed gives this pin the id that it keeps, and learns nothing from this one. */
   constructor(private readonly seed?: SigningPin) {}
 
+  /** The newest id that an answer has named. */
+  get seen(): string | undefined {
+    return this.#id;
+  }
+
   /** Says that a caller now relies on an answer. */
   keep(): void {
     this.#kept = this.#id !== undefined;
