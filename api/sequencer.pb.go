@@ -293,7 +293,10 @@ type SubmitResponse struct {
 	// One for each transaction, in the request's order.
 	Receipts []*Receipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// The log that the tickets belong to; 0 if the request reached no leader.
-	LogId         uint64 `protobuf:"fixed64,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogId uint64 `protobuf:"fixed64,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// This node is busy, and another has room. Send later requests to the next
+	// gateway or sequencer in your list. On a stream, first read all its answers.
+	TryAnother    bool `protobuf:"varint,3,opt,name=try_another,json=tryAnother,proto3" json:"try_another,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +343,13 @@ func (x *SubmitResponse) GetLogId() uint64 {
 		return x.LogId
 	}
 	return 0
+}
+
+func (x *SubmitResponse) GetTryAnother() bool {
+	if x != nil {
+		return x.TryAnother
+	}
+	return false
 }
 
 // Receipt is the answer to one transaction.
@@ -1459,10 +1469,12 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\rSubmitRequest\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\fR\achainId\x12\"\n" +
 	"\ftransactions\x18\x02 \x03(\fR\ftransactions\x12&\n" +
-	"\x0fwait_for_posted\x18\x03 \x01(\bR\rwaitForPosted\"Y\n" +
+	"\x0fwait_for_posted\x18\x03 \x01(\bR\rwaitForPosted\"z\n" +
 	"\x0eSubmitResponse\x120\n" +
 	"\breceipts\x18\x01 \x03(\v2\x14.quayside.v1.ReceiptR\breceipts\x12\x15\n" +
-	"\x06log_id\x18\x02 \x01(\x06R\x05logId\"\x82\x02\n" +
+	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x1f\n" +
+	"\vtry_another\x18\x03 \x01(\bR\n" +
+	"tryAnother\"\x82\x02\n" +
 	"\aReceipt\x123\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1b.quayside.v1.Receipt.StatusR\x06status\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x16\n" +

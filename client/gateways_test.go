@@ -22,7 +22,8 @@ import (
 // promptNode accepts every transaction, and has posted it by its next mark.
 type promptNode struct {
 	fakeSequencer
-	tickets atomic.Uint64
+	tickets  atomic.Uint64
+	passesAt uint64 // the ticket with which it says to try another
 }
 
 func (n *promptNode) Submit(_ context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
@@ -30,6 +31,7 @@ func (n *promptNode) Submit(_ context.Context, r *api.SubmitRequest) (*api.Submi
 	for range r.Transactions {
 		out.Receipts = append(out.Receipts, &api.Receipt{Status: api.Receipt_ACCEPTED, Ticket: n.tickets.Add(1)})
 	}
+	out.TryAnother = n.tickets.Load() == n.passesAt
 	return out, nil
 }
 
@@ -80,8 +82,9 @@ func (m *inMemory) RoundTrip(r *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, Header: <-headers, Body: body, ContentLength: -1}, nil
 }
 
-func TestAClientStaysWithAGatewayThatAnswers(t *testing.T) {
-	for range 20 { // the order of the nodes is drawn at random
+func TestAClientStaysWithAGatewayUntilThatPassesItOn(t *testing.T) {
+	for n := range 40 { // the order of the nodes is drawn at random
+		passes := n % 2
 		synctest.Test(t, func(t *testing.T) {
 			c, err := New(&Network{
 				Genesis: goods, Ledger: []string{"ledger"},
@@ -89,7 +92,7 @@ func TestAClientStaysWithAGatewayThatAnswers(t *testing.T) {
 			})
 			require.NoError(t, err)
 			defer c.Close()
-			nodes := &inMemory{node: handler(apiconnect.NewSequencerServiceHandler(new(promptNode))), called: map[string]bool{}}
+			nodes := &inMemory{node: handler(apiconnect.NewSequencerServiceHandler(&promptNode{passesAt: uint64(10 * passes)})), called: map[string]bool{}}
 			c.http.Transport = nodes
 			signer := signerOf(t, c)
 			for range 30 {
@@ -97,8 +100,8 @@ func TestAClientStaysWithAGatewayThatAnswers(t *testing.T) {
 			}
 			nodes.mu.Lock()
 			defer nodes.mu.Unlock()
-			require.Len(t, nodes.called, 1)
-			require.True(t, nodes.called["gateway0"] || nodes.called["gateway1"], nodes.called)
+			require.Len(t, nodes.called, 1+passes)
+			require.Subset(t, map[string]bool{"gateway0": true, "gateway1": true}, nodes.called)
 		})
 	}
 }

@@ -97,7 +97,7 @@ func (s *sender) pass(mark *api.PostedMark) {
 		s.land(s.accepted[0], nil)
 		s.accepted = s.accepted[1:]
 	}
-	if len(s.accepted) > 0 && time.Now().After(s.accepted[0].due) {
+	if len(s.accepted) > 0 && !time.Now().Before(s.accepted[0].due) {
 		s.waiting, s.accepted = slices.Concat(s.accepted, s.waiting), nil
 		slices.SortFunc(s.waiting, func(a, b *flight) int { return cmp.Compare(a.sent.Sequence, b.sent.Sequence) })
 	}
@@ -131,7 +131,7 @@ func (s *sender) submit(node sequencer) error {
 	batch := s.waiting[:len(request.Transactions)]
 	ctx, cancel := context.WithTimeout(s.life, s.patience)
 	defer cancel()
-	began := time.Now()
+	began, turn := time.Now(), s.client.sequencers.turn.Load()
 	answer := s.hedged(ctx, node, request, batch, s.hedgeAfter(size))
 	s.adapt(size, time.Since(began), answer.err == nil)
 	if err := answer.err; err != nil {
@@ -142,6 +142,9 @@ func (s *sender) submit(node sequencer) error {
 			}
 		}
 		return err
+	}
+	if answer.response.TryAnother {
+		s.client.sequencers.turn.CompareAndSwap(turn, turn+1)
 	}
 	return s.take(batch, answer.response)
 }

@@ -49,9 +49,11 @@ type sender struct {
 	client apiconnect.SequencerServiceClient // of node
 	turn   int
 	order  []int // in which it tries the gateways
-	failed int   // nodes that it has left since anything was accepted
-	node   int
-	single bool // it makes a call for each transaction
+	failed int   // nodes that it has left since it was last served by one that it was not passed on to
+	// The node has told it to try another; the one before did.
+	passedOn, wasPassedOn bool
+	node                  int
+	single                bool // it makes a call for each transaction
 
 	hangUpAt time.Duration // when the connection's Lifetime ends
 
@@ -156,9 +158,10 @@ func (s *sender) send(ctx context.Context) {
 		for len(s.out) > 0 {
 			s.answered(ctx, nil, err)
 		}
-		if !s.resume(ctx) {
+		if (!s.passedOn || len(s.returned) > 0) && !s.resume(ctx) {
 			return
 		}
+		s.wasPassedOn, s.passedOn = s.passedOn, false
 		s.turn, s.failed = s.turn+1, s.failed+1
 		s.turnTo(s.nextNode())
 	}
@@ -222,9 +225,9 @@ func (s *sender) stream(ctx context.Context) error {
 			switch {
 			case len(s.out) > 0 && len(answers) == 0 && s.now()-s.out[0].At > answerTimeout:
 				return fmt.Errorf("no answer in %v", answerTimeout)
-			case len(s.returned) == 0:
+			case len(s.returned) == 0 && !s.passedOn:
 				s.submit(ctx, requests)
-			case len(s.out) == 0 && s.moveOn:
+			case len(s.out) == 0 && (s.moveOn || s.passedOn):
 				return errMoveOn
 			case len(s.out) == 0:
 				s.resume(ctx)
@@ -260,7 +263,8 @@ func (s *sender) singly(ctx context.Context) error {
 			s.fail(fmt.Errorf("sequencer %s: %w", s.takers[s.node], err))
 			return err
 		}
-		if s.answered(ctx, response, nil); s.moveOn {
+		s.answered(ctx, response, nil)
+		if s.moveOn || s.passedOn {
 			return errMoveOn
 		} else if len(s.returned) > 0 {
 			s.resume(ctx)
@@ -356,7 +360,8 @@ func (s *sender) answered(ctx context.Context, response *api.SubmitResponse, err
 	s.out, s.txsOut = s.out[1:], s.txsOut-len(sent.Requests)
 	s.emit(ctx, Answered{At: s.now(), Node: sent.Node, Requests: sent.Requests, Response: response, Err: err})
 	s.settle(sent.Requests, response.GetReceipts())
-	if response != nil && !s.moveOn {
+	s.passedOn = s.passedOn || response.GetTryAnother()
+	if response != nil && !s.moveOn && !s.wasPassedOn {
 		s.failed = 0
 	}
 }

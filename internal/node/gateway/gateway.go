@@ -156,14 +156,24 @@ func (n *node) knownSigningID() (frame.ChainID, bool) {
 
 // listenTo keeps a link for news to one sequencer, until ctx ends.
 func (n *node) listenTo(ctx context.Context, name string) {
-	ask := func() news.Ask { return n.outlook.Load().ask() }
 	for ; ctx.Err() == nil; clock.Sleep(ctx, redialAfter) {
 		conn, err := n.network.Dial(ctx, name, news.Protocol)
 		if err == nil {
-			err = news.Follow(ctx, conn, ask, func(asked news.Ask, r *news.Report) { n.hear(name, asked, r) })
+			err = news.Follow(ctx, conn, n.ask, func(asked news.Ask, r *news.Report) { n.hear(name, asked, r) })
 		}
 		n.failures.Store(name, err)
+		n.gate.Spread.Forget(name)
 	}
+}
+
+func (n *node) ask() news.Ask {
+	o := n.outlook.Load()
+	ask := o.ask()
+	ask.Room = o.room(time.Now())
+	if n.Closed() == job.NoRefusal {
+		ask.Room = max(ask.Room, n.gate.Spread.Room())
+	}
+	return ask
 }
 
 func (n *node) hear(name string, asked news.Ask, r *news.Report) {
@@ -175,6 +185,7 @@ func (n *node) hear(name string, asked news.Ask, r *news.Report) {
 		n.failures.Store(name, errors.New("it has not yet seen the ledger's restore"))
 		return
 	}
+	n.gate.Spread.Hear(name, r.MostRoom)
 	n.telling.Lock()
 	defer n.telling.Unlock()
 	last := n.outlook.Load()
@@ -203,6 +214,9 @@ func (n *node) Pressure() float64 { return n.outlook.Load().lead.Pressure }
 
 // Block implements [intake.Node].
 func (n *node) Block() backlog.Size { return n.outlook.Load().lead.Block }
+
+// Reserve implements [intake.Node].
+func (*node) Reserve() float64 { return 0 }
 
 // Route implements [intake.Node].
 func (n *node) Route(j *job.Job) { n.router.Route(j) }

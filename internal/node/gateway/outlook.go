@@ -91,3 +91,13 @@ func (o *outlook) leading(now time.Time) string {
 func (o *outlook) hasAllKeys(now time.Time) bool {
 	return o.lead.fresh(now) && o.lead.Current && uint64(len(o.keys)) >= o.lead.KeyCount
 }
+
+// room returns the most that a sequencer has for clients. What they have only heard of is left out, or it would go round for ever.
+func (o *outlook) room(now time.Time) (most float64) {
+	for _, h := range o.heard {
+		if h.fresh(now) && h.Ready {
+			most = max(most, h.Room)
+		}
+	}
+	return most
+}

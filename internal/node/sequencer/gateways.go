@@ -16,8 +16,24 @@ func (n *node) admitGateways() {
 	for _, key := range n.cfg.GatewayKeys {
 		n.network.AdmitGuest(key)
 	}
-	n.network.HandleGuests(news.Protocol, func(ctx context.Context, conn net.Conn) { news.Serve(ctx, conn, n.report) })
+	n.network.HandleGuests(news.Protocol, n.serveNews)
 	n.network.HandleGuests(relay.GatewayProtocol, n.serveGateway)
+}
+
+func (n *node) serveNews(ctx context.Context, conn net.Conn) {
+	defer n.gate.Spread.Forget(conn)
+	news.Serve(ctx, conn, func(ask news.Ask) *news.Report {
+		n.gate.Spread.Hear(conn, ask.Room)
+		return n.report(ask)
+	})
+}
+
+// Reserve implements [intake.Node]. The leader's cores are the limit of the whole cluster, and a follower may lead next.
+func (a admission) Reserve() float64 {
+	if a.session.Load() != nil {
+		return 0.5
+	}
+	return 0.25
 }
 
 // serveGateway orders a gateway's jobs. Revocations are looked up here, so no gateway can be behind on them.
@@ -69,6 +85,7 @@ func (n *node) reportNow(ask news.Ask) *news.Report {
 	log, sure := self.Log()
 	r := &news.Report{SigningID: n.signingID[:], Pressure: self.Pressure(), Block: self.Block(), Slowed: self.Slowed(), Tickets: log.Tickets}
 	r.Problems, r.Ready = n.problems()
+	r.Room, r.MostRoom = n.gate.Spread.Room(), n.gate.Spread.MostRoom()
 	r.Unposted.Bytes, r.Unposted.Chunks = uint64(log.Size.Bytes), uint64(len(log.Chunks))
 	if raft := n.member.Raft(); raft != nil {
 		r.Term = raft.CurrentTerm()

@@ -245,6 +245,9 @@ export class Outbox {
       throw answer.reason;
     }
     const response = answer.value;
+    if (response.tryAnother) {
+      this.sequencers.ring.leave(turn);
+    }
     if (size >= this.#requestBytes && performance.now() - began < ATTEMPT_MS / 4) {
       this.#requestBytes = Math.min(2 * this.#requestBytes, REQUEST_BYTES);
     }

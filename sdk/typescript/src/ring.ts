@@ -147,7 +147,7 @@ export class Ring<Service extends DescService> {
         return await ask(this.#dial(node, patience), { signal: patience.attempt.signal }, turn);
       } catch (error) {
         await this.#moveOn(turn, error, failures, signal);
-        turn += isCrowded(error) ? 0 : 1;
+        turn = isCrowded(error) ? this.#turn : turn + 1;
       } finally {
         patience.stop();
       }
@@ -159,7 +159,12 @@ export class Ring<Service extends DescService> {
     if (this.size < 2) {
       return undefined;
     }
-    return { answer: ask(this.#dial(this.#node(turn + 1))), stay: () => (this.#turn = Math.max(this.#turn, turn + 1)) };
+    return { answer: ask(this.#dial(this.#node(turn + 1))), stay: () => this.leave(turn) };
+  }
+
+  /** Has later calls go to the node after that of a turn. */
+  leave(turn: number): void {
+    this.#turn = Math.max(this.#turn, turn + 1);
   }
 
   /**

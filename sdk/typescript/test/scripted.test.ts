@@ -33,6 +33,8 @@ interface Script {
   verifier?: Partial<ServiceImpl<typeof verifier.VerifierService>>;
   key?: SigningKey;
   gateways?: string[];
+  /** The request, from 1, whose answer says to try another node. */
+  passesOn?: number;
   /** Holds up a submission on its way to a node. */
   onTheWay?: (request: Request) => Promise<unknown> | undefined;
   /** That of the node at a URL. By default the nodes tell none, like those of earlier releases. */
@@ -74,7 +76,8 @@ async function scripted(t: TestContext, script: Script) {
         signedFor.push(Buffer.from(chainId).toString("hex"));
         const copies = transactions.map((tx) => Buffer.from(tx));
         requests.push(copies);
-        return { logId: 1n, receipts: copies.map((tx) => script.receipt?.(tx, requests.length) ?? posted) };
+        const receipts = copies.map((tx) => script.receipt?.(tx, requests.length) ?? posted);
+        return { logId: 1n, receipts, tryAnother: requests.length === script.passesOn };
       },
       // These marks are of another log, so they must cover no ticket.
       async *watchPosted(_, { signal }) {
@@ -557,3 +560,20 @@ test("a late request also goes to the next node, which then keeps the signer", a
     [true, false, false],
   );
 });
+
+for (const [what, receipt] of Object.entries({ took: posted, refused: refused(Refused.OVERLOADED) })) {
+  test(`a busy node that ${what} a request passes its client on to the next`, async (t) => {
+    const sent: Request[] = [];
+    const { signer } = await scripted(t, {
+      gateways: ["g0:1", "g1:1"],
+      passesOn: 1,
+      receipt: (_, request) => (request === 1 ? receipt : posted),
+      onTheWay: (request) => void sent.push(request),
+    });
+    for (const units of [1, 2, 3]) {
+      await (await signer.send(pay(units))).posted();
+    }
+    const [first, ...later] = sent.map(({ url }) => new URL(url).hostname);
+    assert.deepEqual(new Set(later), new Set([first === "g0" ? "g1" : "g0"]));
+  });
+}

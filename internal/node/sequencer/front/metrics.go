@@ -10,8 +10,9 @@ import (
 )
 
 type metrics struct {
-	answers [job.Verdicts]prometheus.Counter
-	wait    prometheus.Histogram
+	answers  [job.Verdicts]prometheus.Counter
+	wait     prometheus.Histogram
+	passedOn prometheus.Counter
 }
 
 func newMetrics(d *Desk, ready func() error, registry prometheus.Registerer) *metrics {
@@ -26,12 +27,14 @@ func newMetrics(d *Desk, ready func() error, registry prometheus.Registerer) *me
 		return 1
 	})
 	gauge("pressure", "From 0, where the heaviest senders are refused, to 1, where all are.", d.gate.Pressure)
+	gauge("busy", "Goroutines that are running or ready to, for each core.", d.gate.Spread.Busy)
 	gauge("streams", "Open streams and feeds.", func() float64 { return float64(d.streams.Taken() + d.Feeds.Taken()) })
 	with.NewCounterFunc(prometheus.CounterOpts{Name: "signatures_total", Help: "Signatures checked by this node."},
 		func() float64 { return float64(d.gate.Checked()) })
 
 	m := &metrics{wait: with.NewHistogram(prometheus.HistogramOpts{Name: "answer_seconds",
 		Help: "Time from a request's arrival to its answers.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 13)})}
+	m.passedOn = with.NewCounter(prometheus.CounterOpts{Name: "passed_on_total", Help: "Responses that told their client to try another node."})
 	answers := with.NewCounterVec(prometheus.CounterOpts{Name: "answers_total", Help: "Answers that this node gave."}, []string{"answer"})
 	for verdict := range job.Verdicts {
 		if verdict != job.Next {

@@ -29,6 +29,7 @@ const (
 // submission is a request that has been admitted.
 type submission struct {
 	*intake.Request
+	address       string
 	began         time.Time
 	waitForPosted bool
 }
@@ -44,7 +45,7 @@ func (d *Desk) admit(address, shown string, request *api.SubmitRequest) (submiss
 	}
 	d.submissions.Add(1)
 	began := time.Now()
-	return submission{d.gate.Admit(address, shown, request.Transactions), began, request.WaitForPosted}, nil
+	return submission{d.gate.Admit(address, shown, request.Transactions), address, began, request.WaitForPosted}, nil
 }
 
 // done waits for a request's answers, but not past the time by which its sender is owed one.
@@ -72,7 +73,12 @@ func (d *Desk) respond(ctx context.Context, sub submission) (*api.SubmitResponse
 	if sub.waitForPosted {
 		d.awaitPosted(ctx, sub)
 	}
-	return d.receipts(sub.Request), nil
+	response := d.receipts(sub.Request)
+	response.TryAnother = d.gate.Spread.Served(sub.address, len(sub.Answers))
+	if response.TryAnother {
+		d.metrics.passedOn.Inc()
+	}
+	return response, nil
 }
 
 func (d *Desk) awaitPosted(ctx context.Context, sub submission) {

@@ -29,7 +29,7 @@ type advice struct {
 	end time.Time // of the line
 }
 
-func (a *advice) draw(now time.Time) time.Duration { return spread(a.join(now)) }
+func (a *advice) draw(now time.Time) time.Duration { return scatter(a.join(now)) }
 
 // join takes the next place, and returns how long the line is.
 func (a *advice) join(now time.Time) time.Duration {
@@ -40,7 +40,7 @@ func (a *advice) join(now time.Time) time.Duration {
 	return line
 }
 
-func spread(line time.Duration) time.Duration {
+func scatter(line time.Duration) time.Duration {
 	wait := max(line, leastWait)
 	return wait/2 + rand.N(wait)
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/node/sequencer/spread"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
@@ -65,6 +66,8 @@ type Node interface {
 	Signers(txs []job.Tx, signers []Signer)
 	// Route has a job ordered. It does not block, and the job always ends settled.
 	Route(*job.Job)
+	// Reserve is as in [spread.New].
+	Reserve() float64
 }
 
 // Request has the answers to a client's transactions, once Done is closed.
@@ -87,6 +90,8 @@ type Request struct {
 
 // Gate admits requests.
 type Gate struct {
+	Spread *spread.Spread
+
 	node                          Node
 	chain                         frame.ChainID
 	sources, holders              sources // by remote address, and by the key of a pass
@@ -101,7 +106,7 @@ type Gate struct {
 
 // New returns the gate of a chain.
 func New(node Node, chain frame.ChainID) *Gate {
-	g := &Gate{node: node, chain: chain, shares: newShares(node.Block), queue: newQueue()}
+	g := &Gate{Spread: spread.New(node.Reserve), node: node, chain: chain, shares: newShares(node.Block), queue: newQueue()}
 	prefix, cores := frame.AppendMessage(nil, chain, frame.DomainSequenced, nil), runtime.GOMAXPROCS(0)
 	g.advice.spacing = time.Second / time.Duration(refusalsPerCore*cores)
 	g.reconnections.spacing = time.Second / time.Duration(reconnectionsPerCore*cores)
@@ -127,6 +132,7 @@ func (g *Gate) Run(ctx context.Context) {
 		}
 	}
 	workers.Go(func() { g.probe(ctx) })
+	workers.Go(func() { g.Spread.Run(ctx) })
 	g.shares.fade(ctx)
 }
 
@@ -186,7 +192,7 @@ func (g *Gate) RetryAfter() time.Duration { return g.advice.draw(time.Now()) }
 // was opened and its request arrived. It returns when to answer, and the wait to advise. Call it once for each.
 func (g *Gate) Reconnection(opened, arrived time.Time) (answerAt time.Time, retryAfter time.Duration) {
 	line := g.reconnections.join(time.Now())
-	return holdUntil(line, opened, arrived), spread(line)
+	return holdUntil(line, opened, arrived), scatter(line)
 }
 
 // Checked returns how many signatures the gate has checked.

@@ -20,6 +20,7 @@ type node struct {
 }
 
 func (*node) Closed() job.Verdict { return job.NoRefusal }
+func (*node) Reserve() float64    { return 0 }
 func (n *node) Pressure() float64 { return n.pressure }
 
 // workEach is a block's work for each of its signatures.

@@ -33,6 +33,8 @@ type Ask struct {
 	Keys   uint64 // how many
 	LogID  uint64
 	Posted uint64 // the last ticket of that log
+	// Room is the most that the gateway or any sequencer has for clients. See package spread.
+	Room float64
 }
 
 // Report is one sequencer's view.
@@ -43,6 +45,8 @@ type Report struct {
 	Leading  bool // it leads in Term, and takes jobs
 	Ready    bool
 	Problems []string
+	// Room is the sequencer's own for clients, and MostRoom the most that any gateway has told it of.
+	Room, MostRoom float64
 
 	Pressure float64      // of the backlog
 	Block    backlog.Size // the room in the next
