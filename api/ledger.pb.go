@@ -294,7 +294,7 @@ type LedgerGetStatusResponse struct {
 	Height uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
 	// The highest block that it knows to be signed.
 	Tip uint64 `protobuf:"varint,6,opt,name=tip,proto3" json:"tip,omitempty"`
-	// The lowest block that it still keeps.
+	// The block from which it can serve all, from its disk or its archive.
 	OldestHeight uint64 `protobuf:"varint,7,opt,name=oldest_height,json=oldestHeight,proto3" json:"oldest_height,omitempty"`
 	// Milliseconds since it last applied a block, or since it started.
 	IdleMillis uint64 `protobuf:"varint,8,opt,name=idle_millis,json=idleMillis,proto3" json:"idle_millis,omitempty"`
@@ -311,9 +311,13 @@ type LedgerGetStatusResponse struct {
 	// True if it is to keep every block, and still lacks some below `oldest_height`.
 	Gap bool `protobuf:"varint,14,opt,name=gap,proto3" json:"gap,omitempty"`
 	// The number of the newest era of which it has the handover. The genesis begins era 0.
-	Era           uint64 `protobuf:"varint,15,opt,name=era,proto3" json:"era,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Era uint64 `protobuf:"varint,15,opt,name=era,proto3" json:"era,omitempty"`
+	// The last block that it has moved to its archive.
+	ArchivedHeight uint64 `protobuf:"varint,16,opt,name=archived_height,json=archivedHeight,proto3" json:"archived_height,omitempty"`
+	// What is wrong with its archive, in words. That costs only reads of old blocks.
+	ArchiveProblem string `protobuf:"bytes,17,opt,name=archive_problem,json=archiveProblem,proto3" json:"archive_problem,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LedgerGetStatusResponse) Reset() {
@@ -449,6 +453,20 @@ func (x *LedgerGetStatusResponse) GetEra() uint64 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *LedgerGetStatusResponse) GetArchivedHeight() uint64 {
+	if x != nil {
+		return x.ArchivedHeight
+	}
+	return 0
+}
+
+func (x *LedgerGetStatusResponse) GetArchiveProblem() string {
+	if x != nil {
+		return x.ArchiveProblem
+	}
+	return ""
 }
 
 type LedgerGetAccountRequest struct {
@@ -1919,7 +1937,7 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\"\x18\n" +
-	"\x16LedgerGetStatusRequest\"\xce\x03\n" +
+	"\x16LedgerGetStatusRequest\"\xa0\x04\n" +
 	"\x17LedgerGetStatusResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\fR\achainId\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\fR\tvalidator\x12:\n" +
@@ -1938,7 +1956,9 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"state_hash\x18\r \x01(\fR\tstateHash\x12\x10\n" +
 	"\x03gap\x18\x0e \x01(\bR\x03gap\x12\x10\n" +
-	"\x03era\x18\x0f \x01(\x04R\x03era\"3\n" +
+	"\x03era\x18\x0f \x01(\x04R\x03era\x12'\n" +
+	"\x0farchived_height\x18\x10 \x01(\x04R\x0earchivedHeight\x12'\n" +
+	"\x0farchive_problem\x18\x11 \x01(\tR\x0earchiveProblem\"3\n" +
 	"\x17LedgerGetAccountRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\"\xce\x01\n" +
 	"\x18LedgerGetAccountResponse\x12\x16\n" +

@@ -167,6 +167,26 @@ func (f *Files) after(number uint64) (paths []string, _ error) {
 	return paths, disk.SyncDir(f.dir)
 }
 
+// Remove removes these posted chunks for good, and the folders that they leave empty.
+func (f *Files) Remove(labels []ledger.Label) error {
+	for i, label := range labels {
+		if err := f.remove(label.Summary); err != nil {
+			return err
+		}
+		folder := f.folder(label.Number)
+		ended := folder != f.folder(label.Number+1)
+		if ended || i == len(labels)-1 {
+			if err := disk.SyncDir(folder); err != nil && !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
+		}
+		if ended {
+			_ = disk.Remove(folder) // if it is empty
+		}
+	}
+	return nil
+}
+
 // Prune removes every chunk up to that number, also those that a crash left over.
 func (f *Files) Prune(through uint64) error {
 	folders, err := list(f.dir)

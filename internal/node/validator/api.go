@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/node/validator/oldblocks"
 	"github.com/tidewell/quayside/internal/sys/net/budget"
 )
 
@@ -175,19 +176,23 @@ func (s *service) awaitBlock(ctx context.Context, height uint64) error {
 	return nil
 }
 
-func (s *service) header(ctx context.Context, height int64) ([]byte, error) {
-	if s.store.cached(height) == nil {
-		done, err := s.headerLoads.Take(ctx)
-		if err != nil {
-			return nil, err
+func (s *service) header(ctx context.Context, height int64) (header []byte, _ error) {
+	err := s.either(height, s.readArchived(ctx, height, false, func(b *oldblocks.Block) error {
+		header = headerOf(b.Record)
+		return nil
+	}), func() (err error) {
+		if s.store.cached(height) == nil {
+			done, err := s.headerLoads.Take(ctx)
+			if err != nil {
+				return err
+			}
+			defer done()
 		}
-		defer done()
-	}
-	header, err := s.store.signedHeader(height)
-	if errors.Is(err, errPruned) {
-		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("%w; its oldest is %d", err, s.store.oldestHeight()))
-	} else if err != nil {
-		return nil, connect.NewError(connect.CodeUnavailable, s.readFailed(err))
+		header, err = s.store.signedHeader(height)
+		return err
+	})
+	if err != nil {
+		return nil, s.refusal(err, connect.CodeNotFound)
 	}
 	return header, nil
 }

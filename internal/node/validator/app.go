@@ -93,7 +93,10 @@ func (a *app) apply(txs [][]byte, headerTime time.Time, named ...*ledger.Data) (
 		a.unproved = nil
 	} else if (a.unsaved.blocks >= checkpointBlocks || a.unsaved.bytes >= checkpointBytes) && len(a.checkpoints) == 0 {
 		a.unsaved.blocks, a.unsaved.bytes = 0, 0
-		a.unproved = &savedState{keepFrom(a.state, a.keepBlocks), ledgerclient.Checkpoint{State: a.state, NextStart: now.NextStart}.Encode()}
+		a.unproved = &savedState{
+			oldest: keepFrom(a.state, a.keepBlocks), needed: neededFrom(a.state),
+			encoded: ledgerclient.Checkpoint{State: a.state, NextStart: now.NextStart}.Encode(),
+		}
 	}
 	return effects, nil
 }

@@ -57,7 +57,7 @@ type namedChunk struct{ path, number, height uint64 }
 func (v *inventory) add(name string, file io.Reader, size int64) error {
 	height, notBlock := strconv.ParseUint(path.Base(name), 10, 63)
 	switch chunks := path.Join(name, "../.."); {
-	case notBlock == nil:
+	case notBlock == nil && path.Base(path.Dir(name)) != catalogDir:
 		return v.addBlock(name, height, file, size)
 	case path.Base(chunks) == chunksDir:
 		v.chunks = append(v.chunks, maphash.String(v.seed, name))

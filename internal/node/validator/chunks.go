@@ -135,17 +135,20 @@ func (s *chunkService) serveChunk(w http.ResponseWriter, r *http.Request) {
 		s.sendData(w, d)
 		return
 	}
+	var absent bool
 	s.seated(w, r, func() {
 		err := s.chunks.Stream(number, hash, func(size int, frames io.Reader) error {
 			s.send(w, size, frames)
 			return nil
 		})
-		if errors.Is(err, os.ErrNotExist) {
-			http.Error(w, "this node does not have the chunk", http.StatusNotFound)
-		} else if err != nil {
+		absent = errors.Is(err, os.ErrNotExist)
+		if err != nil && !absent {
 			http.Error(w, s.readFailed(err).Error(), http.StatusServiceUnavailable)
 		}
 	})
+	if absent && !s.sendArchivedChunk(w, r, number, hash) {
+		http.Error(w, "this node does not have the chunk", http.StatusNotFound)
+	}
 }
 
 // sendData sends a chunk from memory, with no copy.
@@ -162,16 +165,22 @@ func (n *node) sendData(w io.Writer, d *ledger.Data) (whole bool) {
 	return true
 }
 
-// sendWithData sends a block's record, and then each chunk that it names.
-func (n *node) sendWithData(w http.ResponseWriter, height int64, record storedRecord) {
-	explain, head := n.store.explainer(height), ledgerclient.DataHead(record.size)
+// beginWithData sends all of a block but its chunks.
+func (n *node) beginWithData(w http.ResponseWriter, record storedRecord) (whole bool) {
+	head := ledgerclient.DataHead(record.size)
 	size := len(head) + record.size
 	for _, label := range record.labels {
 		size += label.Bytes
 	}
 	beginDownload(w, size)
 	_, err := w.Write(head)
-	whole := err == nil && n.sendPart(w, record.size, record)
+	return err == nil && n.sendPart(w, record.size, record)
+}
+
+// sendWithData sends a block's record, and then each chunk that it names.
+func (n *node) sendWithData(w http.ResponseWriter, height int64, record storedRecord) {
+	explain := n.store.explainer(height)
+	whole := n.beginWithData(w, record)
 	for _, label := range record.labels {
 		if !whole {
 			return

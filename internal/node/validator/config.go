@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"github.com/tidewell/quayside/internal/data"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/comet"
+	"github.com/tidewell/quayside/internal/sys/archive"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
@@ -19,12 +21,13 @@ type Config struct {
 	serve.Config
 	PeerListen string `toml:"peer_listen" comment:"Address on which the other validators connect."`
 	Advertise  string `toml:"advertise,omitempty" comment:"The client port as everyone reaches it. Verifiers learn it once the validators have changed."`
-	// Pruning stops the disk growing by 6.4 GB an hour at 40,000 a second. It is off because only old
-	// blocks let anyone check the chain from genesis, or refill a history. Turn it on for a node whose
-	// disk would fill, and leave two unpruned. See journal/an-hour.md and journal/one-follower.md.
-	KeepBlocks uint64   `toml:"keep_blocks,omitempty" comment:"Turns pruning on: keep this many blocks from before the last final batch, and at least a window. 0 keeps all."`
-	Verifiers  []string `toml:"verifiers,omitempty" comment:"Client ports of challengers. After a restore or a long stop, the ledger waits until one has replayed."`
-	Peers      []Peer   `toml:"peers" comment:"The other validators, and any that are about to join."`
+	// Pruning saves the archive's 6.4 GB an hour at 40,000 a second. It is off because only old blocks let
+	// anyone check the chain from genesis, or refill a history. Turn it on for a node that has nowhere
+	// to put them, and leave two with archives. See journal/ledger-archive.md.
+	KeepBlocks uint64         `toml:"keep_blocks,omitempty" comment:"Deletes old blocks in place of archiving them: keep this many from before the last final batch, and at least a window."`
+	Verifiers  []string       `toml:"verifiers,omitempty" comment:"Client ports of challengers. After a restore or a long stop, the ledger waits until one has replayed."`
+	Archive    archive.Config `toml:"archive,omitempty" comment:"Where old blocks go. By default that is the folder archive, in the home."`
+	Peers      []Peer         `toml:"peers" comment:"The other validators, and any that are about to join."`
 }
 
 // Peer says how this node reaches another validator. Only the key says who it is.
@@ -55,6 +58,9 @@ type Hooks struct {
 	Machines ledger.Machines
 	// Now replaces the clock by which a node that starts judges how long the ledger has stood.
 	Now func() time.Time
+	// Span makes the archive's volumes shorter, and ArchivePatience replaces its timeout.
+	Span            uint64
+	ArchivePatience time.Duration
 }
 
 func (c Config) validate() error {
@@ -63,6 +69,9 @@ func (c Config) validate() error {
 	}
 	if err := ledgerclient.CheckAdvertised(c.Advertise); err != nil && c.Advertise != "" {
 		return fmt.Errorf("advertise: %w", err)
+	}
+	if c.KeepBlocks != 0 && c.Archive != (archive.Config{}) {
+		return errors.New("keep_blocks deletes the old blocks that [archive] is to keep; remove one of the two")
 	}
 	for _, peer := range c.Peers {
 		if _, _, err := net.SplitHostPort(peer.Address); err != nil {

@@ -44,6 +44,7 @@ func (d storage) chunks() string { return filepath.Join(d.blocks(), chunksDir) }
 type savedState struct {
 	// oldest is the block from which all are kept. It is saved before any is removed.
 	oldest  int64
+	needed  uint64 // see [neededFrom]; it is not saved
 	encoded []byte // an [ledgerclient.Checkpoint]
 }
 
@@ -104,6 +105,7 @@ func (n *node) saveCheckpoints(ctx context.Context) error {
 			if err := n.disk.save(n.id, saved); err != nil {
 				return err
 			}
+			n.keeper.release(saved.needed)
 			if err := n.disk.prune(n.store, saved.oldest); err != nil {
 				return err
 			}

@@ -8,5 +8,7 @@
 // files after it, and derives the rest. It then hears from the other validators how far they
 // are, and fetches what it has missed (catchup.go).
 //
-// Anything that goes wrong with the disk ends [Run] with an error that says so.
+// Blocks that no dispute can need move to an archive (keeper.go), and are served from there.
+//
+// Anything that goes wrong with the disk ends [Run] with an error that says so. Nothing that goes wrong with the archive does.
 package validator

@@ -43,7 +43,8 @@ type finding struct {
 	shown     *api.LedgerShowHeaderRequest
 	era       era.Era
 	header    era.Header
-	conflicts bool // otherwise it is ahead
+	archived  []byte // the node's own header of that height, if that is in the archive
+	conflicts bool   // otherwise it is ahead
 	saved     bool
 }
 
@@ -72,7 +73,7 @@ func (d storage) evidenceFile() string { return filepath.Join(string(d), "eviden
 //
 // Releases that had no acts restored a ledger under the same name. Whoever kept a header that was lost then must
 // not be able to halt the chain now. So on a chain of theirs, those from before this release first ran do not count.
-func (n *node) openEvidence() error {
+func (n *node) openEvidence(ctx context.Context) error {
 	var saved savedEvidence
 	found, err := readJSON(evidenceFormat, n.disk.evidenceFile(), &saved)
 	if err != nil {
@@ -88,6 +89,13 @@ func (n *node) openEvidence() error {
 		return n.keepFinding(nil)
 	}
 	if f := n.verify(&api.LedgerShowHeaderRequest{SignedHeader: saved.Header, Handovers: saved.Handovers}); f != nil {
+		if n.isArchived(f) {
+			own, err := n.record(ctx, int64(f.header.Height))
+			if err != nil {
+				return err
+			}
+			f.archived = headerOf(own)
+		}
 		f.saved = true
 		n.evidence.finding.Store(f)
 	}
@@ -106,14 +114,30 @@ func (s *service) ShowHeader(ctx context.Context, r *api.LedgerShowHeaderRequest
 	if err != nil {
 		return nil, err
 	}
+	done = sync.OnceFunc(done)
 	defer done()
 	if err = s.learn(handovers...); !diskFailed(err) {
-		err = s.weigh(s.verify(r))
+		shown := s.verify(r)
+		if s.isArchived(shown) {
+			done() // nobody waits behind the archive
+			if shown.archived, err = s.header(ctx, int64(shown.header.Height)); err != nil {
+				return nil, err
+			}
+		}
+		err = s.weigh(shown)
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, s.readFailed(err))
 	}
 	return &api.LedgerShowHeaderResponse{}, nil
+}
+
+func (n *node) isArchived(f *finding) bool {
+	if f == nil || !n.store.keepsAll || n.restoredSince(f.era.Number) || n.eraAt(f.header.Height).ID != f.era.ID {
+		return false
+	}
+	_, listed, err := n.keeper.Find(f.header.Height)
+	return listed || err != nil // reading the block reports that
 }
 
 // ownWord is a block of this node's, as a reader would show it.
@@ -193,7 +217,11 @@ func (n *node) judge(f *finding) (*finding, error) {
 	if verdict.conflicts || ahead {
 		return &verdict, nil
 	}
-	encoded, err := n.store.signedHeader(int64(f.header.Height))
+	var err error
+	encoded := f.archived
+	if encoded == nil {
+		encoded, err = n.store.signedHeader(int64(f.header.Height))
+	}
 	if errors.Is(err, errPruned) || errors.Is(err, os.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -15,6 +14,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/parallel"
 	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/validator/oldblocks"
 	"github.com/tidewell/quayside/internal/sys/net/budget"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
@@ -30,6 +30,7 @@ const (
 func (n *node) mount(server *serve.Server) {
 	s := &service{node: n, outlines: newOutlines(), headerLoads: budget.NewTurns(maxHeaderLoads), submits: budget.NewTurns(parallel.Cores() / 2)}
 	n.files = budget.NewSeats(maxOpenFiles, "downloads")
+	n.archiveReads = budget.NewSeats(maxArchiveReads, "reads of its archive")
 	server.Standing = n.standing
 	server.Service(apiconnect.NewLedgerServiceHandler(s, serve.HandlerOptions(max(maxRequestBytes, 2*n.genesis.Limits.TxBytes))))
 	server.Mux.HandleFunc("GET /v1/blocks/{height}", n.serveBlock)
@@ -90,16 +91,19 @@ func (n *node) serveBlock(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	withData := r.URL.RawQuery != ledgerclient.WithoutData
-	// A block's chunks leave memory in order, so the first speaks for all.
-	if b := n.store.cached(height); b != nil && (!withData || len(b.labels) == 0 || n.chunks.InMemory(b.labels[0].Hash) != nil) {
-		n.sendBlock(w, height, withData)
-	} else {
-		n.seated(w, r, func() { n.sendBlock(w, height, withData) })
-	}
+	archived := n.readArchived(r.Context(), height, withData, func(b *oldblocks.Block) error { return n.sendArchived(w, b, withData) })
+	n.refuse(w, n.either(height, archived, func() (err error) {
+		// A block's chunks leave memory in order, so the first speaks for all.
+		if b := n.store.cached(height); b != nil && (!withData || len(b.labels) == 0 || n.chunks.InMemory(b.labels[0].Hash) != nil) {
+			return n.sendBlock(w, height, withData)
+		}
+		n.seated(w, r, func() { err = n.sendBlock(w, height, withData) })
+		return err
+	}))
 }
 
-func (n *node) sendBlock(w http.ResponseWriter, height int64, withData bool) {
-	err := n.store.stream(height, func(record storedRecord) error {
+func (n *node) sendBlock(w http.ResponseWriter, height int64, withData bool) error {
+	return n.store.stream(height, func(record storedRecord) error {
 		if withData && len(record.labels) > 0 {
 			n.sendWithData(w, height, record)
 		} else {
@@ -107,11 +111,6 @@ func (n *node) sendBlock(w http.ResponseWriter, height int64, withData bool) {
 		}
 		return nil
 	})
-	if errors.Is(err, errPruned) {
-		http.Error(w, fmt.Sprintf("%v; its oldest is %d", err, n.store.oldestHeight()), http.StatusGone)
-	} else if err != nil {
-		http.Error(w, n.readFailed(err).Error(), http.StatusServiceUnavailable)
-	}
 }
 
 func (n *node) sendCheckpoint(w http.ResponseWriter) {

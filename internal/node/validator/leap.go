@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -156,7 +155,8 @@ func (n *node) prepareLeap(ctx context.Context, to *shortcut) (err error) {
 		}
 		n.log.Info(cause+"; moving to a checkpoint", "checkpoint", height, "oldest", to.from)
 		to, err = n.follow(ctx, to.from, func(_ context.Context, b ledgerclient.Block) error {
-			if err := n.keep(b); err != nil || b.Height <= height {
+			n.chunks.Retain(ledger.References(b.Txs))
+			if err := n.keeper.write(b); err != nil || b.Height <= height {
 				return err
 			}
 			return errEnough
@@ -166,22 +166,6 @@ func (n *node) prepareLeap(ctx context.Context, to *shortcut) (err error) {
 		}
 	}
 	return err
-}
-
-// keep puts a block that consensus will not see on the disk, after its chunks.
-func (n *node) keep(b ledgerclient.Block) error {
-	block, err := comet.Encode(b.Record)
-	if err != nil {
-		return err
-	}
-	labels := ledger.References(b.Txs)
-	n.chunks.Retain(labels)
-	for i, label := range labels {
-		if err := n.chunks.Write(label, b.Data[i]); err != nil {
-			return err
-		}
-	}
-	return n.store.write(block)
 }
 
 // retainStrays keeps the chunks of the blocks that an unfinished leap has left. A start
@@ -195,55 +179,4 @@ func (n *node) retainStrays() error {
 		})
 	}
 	return err
-}
-
-// fillGap fetches the blocks that a leap has passed over, newest first, for a node that is to keep them all.
-func (n *node) fillGap(ctx context.Context) error {
-	if !n.store.keepsAll || n.peers.Client == nil {
-		return nil
-	}
-	for height := n.store.oldestHeight() - 1; height > 0 && ctx.Err() == nil; height-- {
-		for n.tip() > n.store.Height()+1 { // its vote comes first
-			if !clock.Sleep(ctx, n.timing.Block) {
-				return nil
-			}
-		}
-		if !n.holds(height) {
-			b, err := n.awaitOld(ctx, uint64(height))
-			if err != nil {
-				return nil //nolint:nilerr // the node is stopping
-			}
-			if err := n.keep(b); err != nil {
-				return err
-			}
-		}
-		n.store.keepFrom(height)
-	}
-	return nil
-}
-
-// holds reports whether a block and its chunks are whole on the disk.
-func (n *node) holds(height int64) bool {
-	return n.store.read(height, func(r storedRecord) (err error) {
-		for _, label := range r.labels {
-			err = errors.Join(err, n.chunks.Stream(label.Number, label.Hash, func(int, io.Reader) error { return nil }))
-		}
-		return err
-	}) == nil
-}
-
-// awaitOld waits for a peer that has a block which the others have pruned, until ctx ends.
-func (n *node) awaitOld(ctx context.Context, height uint64) (ledgerclient.Block, error) {
-	for warned := false; ; warned = true {
-		b, err := n.peers.Block(ctx, height)
-		if !errors.Is(err, ledgerclient.ErrPruned) {
-			return b, err
-		}
-		if !warned {
-			n.log.Warn("this node's history has a gap, which no peer that is up can fill; keep every other unpruned disk and backup", "missing", height)
-		}
-		if !clock.Sleep(ctx, n.timing.Overdue) {
-			return b, ctx.Err()
-		}
-	}
 }

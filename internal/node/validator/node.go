@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -20,6 +21,7 @@ import (
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
 	"github.com/tidewell/quayside/internal/node/validator/comet"
+	"github.com/tidewell/quayside/internal/sys/archive"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/home"
@@ -56,7 +58,7 @@ func RunWithHooks(ctx context.Context, home string, cfg Config, hooks Hooks, log
 			var aside string
 			aside, err = s.disk.setAside()
 			log.Warn("an act has dropped blocks that this node had; fetching the ledger anew", "kept_in", aside)
-		} else if disk.Full(err) && s.makeRoom() {
+		} else if disk.Full(err) && s.makeRoom(ctx) {
 			err = nil
 		}
 		if err != nil {
@@ -79,6 +81,7 @@ type setup struct {
 	self        genesis.Address
 	opening     string
 	disk        storage
+	archive     *archive.Archive
 }
 
 func loadSetup(homeDir string, cfg Config, hooks Hooks, log *slog.Logger) (*setup, error) {
@@ -108,6 +111,10 @@ func loadSetup(homeDir string, cfg Config, hooks Hooks, log *slog.Logger) (*setu
 	if err := cfg.validate(); err != nil {
 		return nil, err
 	}
+	if s.archive, err = archive.Open(cfg.Archive, homeDir); err != nil {
+		return nil, err
+	}
+	s.archive.Patience = cmp.Or(hooks.ArchivePatience, s.archive.Patience)
 	return s, s.checkOpening()
 }
 
@@ -137,7 +144,9 @@ type node struct {
 	peers   *peers
 	app     *app
 	term    atomic.Pointer[term]
-	files   *budget.Seats
+	keeper  *keeper
+
+	files, archiveReads *budget.Seats
 
 	eras     knownEras
 	evidence evidence
@@ -191,7 +200,7 @@ func (n *node) run(outer context.Context) error {
 	tasks.start(func(ctx context.Context) error { return server.Run(ctx, n.cfg.Config) })
 	stop(n.runTerms(ctx, network, func() {
 		n.log.Info("ledger node started", "validator", n.self.Short(), "height", n.store.Height(), "listen", n.cfg.Listen)
-		tasks.start(n.saveCheckpoints, n.hold, n.awaitChallenger, n.scout, n.findValidators, n.fillGap)
+		tasks.start(n.saveCheckpoints, n.hold, n.awaitChallenger, n.scout, n.findValidators, n.keepOldBlocks)
 	}))
 	tasks.Wait()
 	if cause := context.Cause(ctx); !errors.Is(cause, context.Cause(outer)) {
@@ -211,12 +220,15 @@ func (n *node) open(ctx context.Context) error {
 	if err := errors.Join(n.store.skipPruned(int64(checkpoint.Oldest())), n.openEras()); err != nil {
 		return err
 	}
+	if n.keeper, err = n.newKeeper(n.store, n.eras.list, checkpoint.State); err != nil {
+		return err
+	}
 	n.peers.teach(n.eras.list())
 	n.app = &app{timing: n.timing, keepBlocks: n.cfg.KeepBlocks, metrics: n.metrics, log: n.log, fail: n.fail, censor: n.hooks.Censor}
 	n.app.awaited = func() []bool { return n.engine().InStep() }
 	n.app.begin(checkpoint)
 
-	last, err := n.replay(ctx, data.NewFiles(n.disk.chunks()))
+	last, err := n.replay(ctx)
 	if err != nil {
 		return err
 	}
@@ -227,11 +239,11 @@ func (n *node) open(ctx context.Context) error {
 		}
 		n.store.publish(block)
 	}
-	return errors.Join(n.openMarks(), n.openEvidence())
+	return errors.Join(n.openMarks(), n.openEvidence(ctx))
 }
 
 func (n *node) openChunks() (err error) {
-	if n.chunks, err = data.Open(data.NewFiles(n.disk.chunks()), n.app.state, n.key, n.log); err != nil {
+	if n.chunks, err = data.Open(n.keeper.chunks, n.app.state, n.key, n.log); err != nil {
 		return err
 	}
 	n.app.chunks = n.chunks
@@ -239,11 +251,11 @@ func (n *node) openChunks() (err error) {
 }
 
 // replay applies the blocks after the checkpoint, and returns the last on the disk.
-func (n *node) replay(ctx context.Context, files *data.Files) (last *signed.Record, err error) {
+func (n *node) replay(ctx context.Context) (last *signed.Record, err error) {
 	height := n.app.Progress().Height
 	if height > 0 {
-		if last, err = n.store.load(height); err != nil {
-			return nil, n.store.explain(height, err)
+		if last, err = n.record(ctx, height); err != nil {
+			return nil, err
 		}
 	}
 	n.log.Info("replaying the blocks after the last checkpoint; the ports open when that is done", "checkpoint", height)
@@ -254,26 +266,22 @@ func (n *node) replay(ctx context.Context, files *data.Files) (last *signed.Reco
 			n.log.Info("still replaying", "height", height)
 		default:
 		}
-		record, err := n.store.load(height)
+		block, err := n.keeper.load(ctx, height)
 		if errors.Is(err, os.ErrNotExist) {
 			break
 		} else if err != nil {
 			return nil, err
 		}
-		block := ledgerclient.NewBlock(record)
 		if block.PriorState != n.app.Progress().Hash {
 			return nil, fmt.Errorf("%s: %w", n.store.path(height), ledgerclient.ErrStateMismatch)
 		}
-		if block.Data, err = files.Load(ledger.References(block.Txs)); err != nil {
-			return nil, err
-		}
-		if err := n.noteHandover(uint64(height), block.Txs, headerOf(record)); err != nil {
+		if err := n.noteHandover(uint64(height), block.Txs, headerOf(block.Record)); err != nil {
 			return nil, err
 		}
 		if _, err := n.app.apply(block.Txs, block.Time, block.Data...); err != nil {
 			return nil, err
 		}
-		last = record
+		last = block.Record
 	}
 	return last, ctx.Err()
 }

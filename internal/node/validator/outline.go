@@ -2,9 +2,6 @@ package validator
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io"
 
 	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -12,6 +9,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+	"github.com/tidewell/quayside/internal/node/validator/oldblocks"
 )
 
 // keptOutlines, of about 20 KB each, spare hashing a block again for each sender.
@@ -31,40 +29,45 @@ func (s *service) GetOutline(ctx context.Context, r *api.LedgerGetOutlineRequest
 	if outline, kept := s.outlines.Get(r.Height); kept {
 		return outline, nil
 	}
+	var outline *api.LedgerGetOutlineResponse
+	height := int64(r.Height)
+	err := s.either(height, s.readArchived(ctx, height, false, func(b *oldblocks.Block) error {
+		outline = outlineOf(b.Record)
+		return nil
+	}), func() (err error) {
+		outline, err = s.outlineOnDisk(ctx, r.Height)
+		return err
+	})
+	if err != nil {
+		return nil, s.refusal(err, connect.CodeOutOfRange)
+	}
+	return outline, nil
+}
+
+func (s *service) outlineOnDisk(ctx context.Context, height uint64) (*api.LedgerGetOutlineResponse, error) {
 	done, err := s.headerLoads.Take(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer done()
-	if outline, kept := s.outlines.Get(r.Height); kept { // all who waited for the block woke together
+	if outline, kept := s.outlines.Get(height); kept { // all who waited for the block woke together
 		return outline, nil
 	}
-	outline := new(api.LedgerGetOutlineResponse)
-	err = s.store.stream(int64(r.Height), func(record storedRecord) error {
-		encoded := make([]byte, record.size)
-		if _, err := io.ReadFull(record, encoded); err != nil {
-			return err
-		}
-		return fillOutline(outline, encoded)
-	})
-	if errors.Is(err, errPruned) {
-		return nil, connect.NewError(connect.CodeOutOfRange, fmt.Errorf("%w; its oldest is %d", err, s.store.oldestHeight()))
-	} else if err != nil {
-		return nil, connect.NewError(connect.CodeUnavailable, s.readFailed(err))
+	record, err := s.store.record(int64(height))
+	if err != nil {
+		return nil, err
 	}
-	s.outlines.Add(r.Height, outline)
+	outline := outlineOf(record)
+	s.outlines.Add(height, outline)
 	return outline, nil
 }
 
-func fillOutline(outline *api.LedgerGetOutlineResponse, encoded []byte) error {
-	record, err := signed.DecodeRecord(encoded)
-	if err != nil {
-		return err
-	}
+func outlineOf(record *signed.Record) *api.LedgerGetOutlineResponse {
+	outline := new(api.LedgerGetOutlineResponse)
 	outline.SignedHeader = signed.EncodeHeader(&record.Block.Header, record.Commit)
 	for _, tx := range record.Block.Txs {
 		outline.Hashes = append(outline.Hashes, tx.Hash())
 		outline.InboxItems = append(outline.InboxItems, uint32(ledger.InboxItemsOf(tx)))
 	}
-	return nil
+	return outline
 }

@@ -1,6 +1,10 @@
 package validator
 
 import (
+	"context"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/data"
 )
@@ -36,12 +40,19 @@ func (d storage) prune(store *blockStore, oldest int64) error {
 	return store.prune()
 }
 
-// makeRoom prunes a full disk as far as its last checkpoint allows, and reports whether that is further than before.
-// It writes only afterwards, since a node that has stopped for room cannot save the checkpoint that pruning usually follows.
-func (s *setup) makeRoom() bool {
+// makeRoom archives or prunes a full disk as far as its last checkpoint allows, and reports whether that is further than before.
+// It writes only afterwards, since a node that has stopped for room cannot save the checkpoint that those usually follow.
+func (s *setup) makeRoom(ctx context.Context) bool {
 	checkpoint, kept, err := s.disk.restore(s.genesis, s.hooks.Machines)
 	if err != nil {
 		return false
+	}
+	if s.cfg.KeepBlocks == 0 {
+		moved, err := s.archiveAWhile(ctx, checkpoint.State)
+		if err != nil {
+			s.log.Error("the disk is full, and old blocks cannot move", "archive", s.archive.String(), "cause", err)
+		}
+		return moved
 	}
 	oldest := keepFrom(checkpoint.State, s.cfg.KeepBlocks)
 	if oldest <= kept {
@@ -49,5 +60,24 @@ func (s *setup) makeRoom() bool {
 	}
 	s.log.Warn("the disk is full; pruning before anything else", "from_block", kept, "to_block", oldest)
 	return s.disk.prune(newBlockStore(s.disk.blocks(), kept, false), oldest) == nil &&
-		s.disk.save(s.id, savedState{oldest, checkpoint.Encode()}) == nil
+		s.disk.save(s.id, savedState{oldest: oldest, encoded: checkpoint.Encode()}) == nil
+}
+
+// archiveAWhile leaves the rest to the running node.
+func (s *setup) archiveAWhile(ctx context.Context, saved *ledger.State) (moved bool, _ error) {
+	const aWhile = 10 * time.Second
+	eras, err := s.disk.loadEras(s.genesis)
+	if err != nil {
+		return false, err
+	}
+	k, err := s.newKeeper(newBlockStore(s.disk.blocks(), 1, true), func() era.List { return eras }, saved)
+	if err != nil {
+		return false, err
+	}
+	began := time.Now()
+	err = k.moveDue(ctx, func() bool {
+		moved = true
+		return time.Since(began) < aWhile
+	})
+	return moved, err
 }

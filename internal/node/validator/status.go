@@ -27,6 +27,11 @@ func (n *node) status() *api.LedgerGetStatusResponse {
 		Voting: standing.Voting, Era: n.eras.list().Newest().Number,
 	}
 	s.Gap = n.store.keepsAll && s.OldestHeight > 1
+	if n.store.keepsAll {
+		problem, servesFrom := n.keeper.trouble()
+		// Readers then look for a snapshot or a checkpoint, and do not wait for the archive.
+		s.ArchivedHeight, s.ArchiveProblem, s.OldestHeight = n.keeper.Top(), problem, max(s.OldestHeight, servesFrom)
+	}
 	switch {
 	case tip > p.Height+1: // one block behind is where every node is for a moment
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_BEHIND

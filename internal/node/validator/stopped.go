@@ -149,7 +149,7 @@ func (s *Stopped) KeepsNothing(cut era.Cut) bool {
 	} else if cut.Height < firstDated {
 		return true
 	}
-	first, err := s.n.store.load(firstDated)
+	first, err := s.n.record(context.Background(), firstDated)
 	return err == nil && first.Block.Time.After(lost.header.Time)
 }
 
@@ -263,7 +263,7 @@ func (s *Stopped) checkCut(c Checked) error {
 		return nil // the ledger's rules check the rest, once this node has fetched up to the cut
 	}
 	if cut.Height > 0 && !s.n.store.pruned(int64(cut.Height)) {
-		own, err := s.n.store.load(int64(cut.Height))
+		own, err := s.n.record(context.Background(), int64(cut.Height))
 		if err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
@@ -37,14 +38,15 @@ var (
 	errPruned   = errors.New("this node has pruned the block")
 )
 
-// blockStore keeps each block in a file of its own, as the very bytes that
-// readers are sent. Nothing is compacted, and pruning frees space at once.
+// blockStore keeps each recent block in a file of its own, as the very bytes that readers are sent.
 type blockStore struct {
 	dir string
 	// keepsAll is set if it never prunes. It may then hold blocks below oldest, from before a gap.
 	keepsAll bool
-	folders  sync.Mutex     // held until a new folder is synced
-	writers  [64]sync.Mutex // a path has one writer at a time
+	// due is the block below which all are released to the archive.
+	due     atomic.Int64
+	folders sync.Mutex     // held until a new folder is synced
+	writers [64]sync.Mutex // a path has one writer at a time
 
 	mu     sync.RWMutex
 	oldest int64          // it has every block from this one on
@@ -171,20 +173,25 @@ func (s *blockStore) stream(height int64, use func(storedRecord) error) error {
 	return explain(s.read(height, use))
 }
 
+// record is load for a block that may be in memory, or gone.
+func (s *blockStore) record(height int64) (record *signed.Record, err error) {
+	err = s.stream(height, func(r storedRecord) error {
+		record, err = r.decode(height)
+		return err
+	})
+	return record, err
+}
+
 // signedHeader returns a block's header and commit, encoded.
 func (s *blockStore) signedHeader(height int64) ([]byte, error) {
 	if b := s.cached(height); b != nil {
 		return b.Header, nil
 	}
-	if s.pruned(height) {
-		return nil, errPruned
-	}
-	explain := s.explainer(height)
-	record, err := s.load(height)
+	record, err := s.record(height)
 	if err != nil {
-		return nil, explain(err)
+		return nil, err
 	}
-	return signed.EncodeHeader(&record.Block.Header, record.Commit), nil
+	return headerOf(record), nil
 }
 
 // explainer is explain for a read that is about to begin. A block in a gap may be fetched just after the read has missed it.
@@ -198,12 +205,12 @@ func (s *blockStore) explainer(height int64) func(error) error {
 	}
 }
 
-// explain tells a block that was pruned while it was being opened from one that is lost.
+// explain tells a block that was pruned or archived while it was being opened from one that is lost.
 func (s *blockStore) explain(height int64, err error) error {
 	switch {
 	case !errors.Is(err, os.ErrNotExist):
 		return err
-	case height < s.oldestHeight():
+	case height < max(s.oldestHeight(), s.due.Load()):
 		return errPruned
 	}
 	return fmt.Errorf("%w: block %d is missing: %w", disk.ErrDamaged, height, err)

@@ -180,6 +180,12 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }} has trouble with its {{ $labels.with }}. Run quayside status."
+      - alert: LedgerArchiveTrouble
+        expr: quayside_ledger_archive_trouble == 1 or increase(quayside_ledger_archive_mended_total[1h]) > 0
+        for: 2m
+        labels: {severity: warn}
+        annotations:
+          summary: "The archive of {{ $labels.instance }} is slow or down, or has lost files. Run quayside status."
       - alert: DiskFilling
         expr: predict_linear(quayside_disk_free_bytes[1h], 12 * 3600) < 0 or predict_linear(quayside_disk_free_inodes[1h], 12 * 3600) < 0
         for: 15m

@@ -133,9 +133,12 @@ func degrades(warning string) bool {
 
 const lastingGap = "no node that is up offers them; keep every backup and old disk"
 
-// gaps names the ledger nodes that are to keep every block, and lack some.
+// gaps names the ledger nodes that are to keep every block, and lack some or have trouble with their archives.
 func (s Survey) gaps() (warnings []string) {
 	for _, a := range s.Nodes {
+		if problem := a.Ledger.GetArchiveProblem(); problem != "" {
+			warnings = append(warnings, a.Name+": "+problem)
+		}
 		if down(a) || !a.Ledger.GetGap() {
 			continue
 		}
@@ -144,7 +147,7 @@ func (s Survey) gaps() (warnings []string) {
 		if len(holders) > 0 {
 			outlook = "it is fetching them from " + strings.Join(holders, ", ")
 		}
-		warnings = append(warnings, fmt.Sprintf("%s: it lacks blocks before %d, so it cannot be backed up: %s", a.Name, a.Ledger.OldestHeight, outlook))
+		warnings = append(warnings, fmt.Sprintf("%s: it lacks blocks before %d: %s", a.Name, a.Ledger.OldestHeight, outlook))
 	}
 	return warnings
 }

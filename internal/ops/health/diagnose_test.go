@@ -120,6 +120,7 @@ func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 		{"one that too few are bound to", 0, 5, boundUpTo("ledger0", ""), Stuck, "look for a slow disk"},
 		{"a ledger node that prunes", 0, 1, func(a *Answer) { a.Ledger.OldestHeight = 7 }, Healthy, ""},
 		{"one with a gap that its peers can fill", 0, 1, hasAGap, Degraded, "ledger0: it lacks blocks before 7"},
+		{"an archive in trouble", 0, 1, func(a *Answer) { a.Ledger.ArchiveProblem = "it is down" }, Degraded, "ledger0: it is down"},
 		{"a gap that no wait would close", 0, 5, hasAGap, Healthy, "keep every backup"},
 		{"no leader", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Ready, a.Sequencer.Problems = false, []string{"no leader"} }, Stuck, "sequencer2: no leader"},
 		{"overload", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Problems = []string{"overloaded"} }, Degraded, "overloaded"},
