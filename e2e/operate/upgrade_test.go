@@ -87,7 +87,6 @@ func TestRulesUpgrade(t *testing.T) {
 	stopped := laggard.ExpectExit()
 	s.decree("upgrade.json")
 	s.status(6, "An upgrade to image "+newImage[:8], "ledger4: its release lacks image")
-	s.status(7, "data is paused for the upgrade")
 
 	t.Log("nodes without the image stop, and the rest go on")
 	s.hear(oldWatcher, "lacks the chain's guest image")

@@ -17,7 +17,7 @@ import (
 type decreeGameCmd struct {
 	draftFlags
 	windowFlag
-	At       uint64            `placeholder:"BLOCK" help:"The block from which data pauses. By default, three windows from now."`
+	At       uint64            `placeholder:"BLOCK" help:"The block in which it takes effect. By default, three windows from now."`
 	Bond     string            `placeholder:"AMOUNT" help:"Every stake. By default, the least that covers the money in use."`
 	Set      map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Set a parameter, such as game.clock=200."`
 	Return   string            `placeholder:"AMOUNT" help:"Give back this much of the reserve of --return-to, at the switch."`
@@ -76,7 +76,7 @@ type decreeReserveCmd struct {
 }
 
 func (decreeReserveCmd) Help() string {
-	return "Only a decree can give the money back, and data pauses for it.\n\n" +
+	return "Only a decree can give the money back.\n\n" +
 		"Example:\n\n  quayside decree reserve --key cluster/treasury.key 9,000,000,000 USD"
 }
 

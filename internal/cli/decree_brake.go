@@ -17,7 +17,7 @@ import (
 
 type decreeCapsCmd struct {
 	draftFlags
-	At   uint64            `placeholder:"BLOCK" help:"The block from which data pauses. By default, three windows from now."`
+	At   uint64            `placeholder:"BLOCK" help:"The block in which it takes effect. By default, three windows from now."`
 	Caps string            `placeholder:"NAME" help:"Take the caps and floor of this name, such as 110k. docs/sizing.md lists them."`
 	Set  map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Change a limit in force, such as limits.floor.work=1200000. With neither flag, the chain gets a new chain's caps."`
 }

@@ -167,7 +167,7 @@ func (c decreeOperatorCmd) Run(ctx context.Context, out *Output) error {
 
 type decreeUpgradeCmd struct {
 	draftFlags
-	At uint64 `placeholder:"BLOCK" help:"The block from which data pauses. By default, three windows from now."`
+	At uint64 `placeholder:"BLOCK" help:"The block in which it takes effect. By default, three windows from now."`
 }
 
 func (decreeUpgradeCmd) Help() string {

@@ -87,10 +87,10 @@ func statusScreen(r health.Report) string {
 		fmt.Fprintf(&text, "The chain has been changed, so no new root can be backed before %s.\n", when(r.BackingFrom))
 	}
 	if r.UpgradeHeight != 0 {
-		fmt.Fprintf(&text, "An upgrade to image %.8s pauses data from %s.\n", r.UpgradeImage, when(r.UpgradeHeight))
+		fmt.Fprintf(&text, "An upgrade to image %.8s is due at %s.\n", r.UpgradeImage, when(r.UpgradeHeight))
 	}
 	if r.GameMoveHeight != 0 {
-		fmt.Fprintf(&text, "A decree pauses data from %s, and then changes the game's terms.\n", when(r.GameMoveHeight))
+		fmt.Fprintf(&text, "A decree of new terms is due at %s.\n", when(r.GameMoveHeight))
 	}
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nNODE\tADDRESS\tSTATE\tRELEASE\tBLOCK\t")

@@ -70,15 +70,16 @@ func (f windowFlag) amend(state *ledger.State, t *genesis.Terms) error {
 	return nil
 }
 
-// describePause adds to a sentence what a decree will do to trade, if the window is long.
+// describePause adds to a sentence what a decree will do to trade.
 func describePause(state *ledger.State, order govern.Order) string {
 	p, blockTime := state.Game().Params(), state.Genesis().BlockTime()
-	if !p.IsLong() {
-		return ""
+	var amendment *ledger.Amendment
+	if order.Action == govern.Amend {
+		amendment = new(order.Amendment())
 	}
 	when := clock.Blocks(order.Height-state.Height(), blockTime).FromNow()
-	if order.Action == govern.Amend && state.PausesLong(new(order.Amendment())) {
-		return fmt.Sprintf(".\nIn %s it stops all trade for %v or more, since its terms do not suit the periods that are open", when, clock.Blocks(p.Window, blockTime))
+	if state.PausesLong(amendment) {
+		return fmt.Sprintf(".\nIn %s it stops all trade for %v or more, until every earlier batch is final", when, clock.Blocks(p.Window, blockTime))
 	}
 	return fmt.Sprintf(".\nIt takes effect in %s. Data stops for a few blocks, and cancels then go first for %v", when, clock.Blocks(state.Limits().ReopeningBlocks(), blockTime))
 }

@@ -12,7 +12,7 @@ import (
 
 // Amendment is a change of the chain's terms. From Height on, no frame is placed
 // until all earlier batches are final, as for an [Upgrade], and one pause can serve
-// both. Then the terms switch. If the game's have changed, every stake is paid back. A long window has a [Hold] instead.
+// both. Then the terms switch. If the game's have changed, every stake is paid back. From edition 2 most have a [Hold] instead.
 type Amendment struct {
 	Height uint64 `json:"height"`
 	genesis.Terms

@@ -99,7 +99,7 @@ func (s *State) Backlog() (weight, limit uint64) {
 		weight += batch
 	}
 	limit = BacklogLimit(s.Terms())
-	if s.heldBack != 0 {
+	if s.heldBack != 0 && s.Terms().Game.IsLong() { // a short window's clock is drilled only at the usual limit
 		limit += s.Terms().Game.Window
 	}
 	return weight / game.FloorBlock, limit

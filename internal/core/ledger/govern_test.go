@@ -50,8 +50,8 @@ func (w *world) schedule(image merkle.Hash, notice uint64) (height uint64, decre
 	return height, w.decree(Decree{Serial: w.Decrees(), Action: ScheduleUpgrade, Upgrade: Upgrade{image, height}}, 5)
 }
 
-func TestAnUpgradeWaitsUntilEarlierBatchesAreFinal(t *testing.T) {
-	w := newWorld(t)
+func TestAnUpgradeFromEdition1WaitsUntilEarlierBatchesAreFinal(t *testing.T) {
+	w := newWorld(t, onEdition1)
 	_, hasty := w.schedule(newImage, 599)
 	w.refuses(ErrNotice, hasty)
 	pause, decree := w.schedule(newImage, 607)
@@ -71,7 +71,7 @@ func TestAnUpgradeWaitsUntilEarlierBatchesAreFinal(t *testing.T) {
 	w.restart()
 	w.block(w.back(alice, w.genesis.Game.MinBond, 1, merkle.Hash{5}))
 	for w.Final().Batch == 0 {
-		expect(t, "the image", w.Image(), oldImage)
+		expect(t, "the image", w.Image(), secondImage)
 		e = w.block()
 		expect(t, "frames in the pause", len(e.Frames), 0)
 	}
@@ -83,14 +83,14 @@ func TestAnUpgradeWaitsUntilEarlierBatchesAreFinal(t *testing.T) {
 }
 
 func TestACancelledUpgradeEndsThePause(t *testing.T) {
-	w := newWorld(t)
+	w := newWorld(t, onEdition1)
 	w.seal()
 	_, decree := w.schedule(newImage, 600)
 	w.block(decree)
 	w.runUntil(w.Paused)
 	w.block(w.chunk(0), w.decree(Decree{Serial: 1, Action: CancelUpgrade}, 5))
 	expect(t, "chunks", len(w.block().Chunks), 1)
-	expect(t, "the image", w.Image(), oldImage)
+	expect(t, "the image", w.Image(), secondImage)
 }
 
 func TestANodeStopsAtAnImageThatItLacks(t *testing.T) {

@@ -5,10 +5,13 @@ import (
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
 
-// Under a long window, pausing data until every batch is final would stop the exchange for a week. So a decree
+// Pausing data until every batch is final would stop the exchange for a window, which can be a week. So a decree
 // holds back periods instead. Its image, caps, fees and rooms come into force at once, and data goes on.
 // But no later period can be backed until the earlier ones are final, and only then does the game change. So no
 // dispute spans two images or two games, and a withdrawal from before the decree has a whole window to be paid under an old root.
+
+// holdingEdition is the first under which a short window has holds. Earlier releases pause.
+const holdingEdition = 2
 
 // Hold is a decree that waits for the periods before it.
 type Hold struct {
@@ -40,8 +43,10 @@ func (s *State) interim(a *Amendment) genesis.Terms {
 // Periods that end during a hold must suit the game that follows it, and the terms in between must be sound.
 func (s *State) PausesLong(a *Amendment) bool {
 	was := s.Terms().Game
-	if !was.IsLong() || a == nil {
-		return !was.IsLong()
+	if s.Edition() < holdingEdition && !was.IsLong() || was.Ranked() {
+		return true
+	} else if a == nil {
+		return false
 	}
 	return a.Game.Long.Period != was.Long.Period || a.Game.Long.Batches != was.Long.Batches ||
 		s.genesis.CheckTerms(s.Terms(), s.interim(a), s.InUse(), len(s.Validators())) != nil

@@ -102,6 +102,33 @@ func TestNewCapsHoldNothingBack(t *testing.T) {
 	}
 }
 
+func TestADecreeUnderAShortWindowStopsDataForOneBlock(t *testing.T) {
+	const at = 607
+	for name, schedule := range map[string]func(*world){
+		"new rules": func(w *world) { w.scheduleImage(at) },
+		"new caps":  func(w *world) { w.scheduleTerms(at, func(t *genesis.Terms) { t.Limits.BlockWork++ }) },
+		"new game":  func(w *world) { w.scheduleTerms(at, longerClock) },
+	} {
+		w := newWorld(t)
+		schedule(w)
+		_, usualLimit := w.Backlog()
+		w.runThrough(at - 2)
+		w.block(w.chunk(0, testFrame(100, 1, 1)))
+		w.block()
+		w.block(w.back(alice, w.game.Params().MinBond, 1, merkle.Hash{1}))
+		for w.Final().Batch == 0 {
+			expect(t, name+": chunks", len(w.block(w.chunk(0, testFrame(100, 1, 1))).Chunks), 1)
+			if w.height == at+100 {
+				w.restart()
+				_, limit := w.Backlog()
+				expect(t, name+": the backlog's limit", limit, usualLimit)
+				expect(t, name+": later batches can be backed", w.game.LastOpen() > 1, name == "new caps")
+			}
+		}
+		expect(t, name+": the last that can be backed in the end", w.game.LastOpen(), w.Sealed())
+	}
+}
+
 func TestADecreeThatFallsDueInAHoldWaitsForItsEnd(t *testing.T) {
 	w := newWorld(t, longWindow)
 	w.scheduleTerms(decreeAt, longerClock)

@@ -8,12 +8,14 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
 
-// pausedFor returns a world with an undecided batch, in the pause of a decree.
+// pausedFor returns a world with an undecided batch, in the pause of a decree. Its act has brought the ledger's frame to edition 1, which has no holds.
 func pausedFor(t *testing.T, action Action) *world {
-	w := newWorld(t)
+	w := newWorld(t, onEdition1)
+	w.act(era.Resume)
 	w.seal()
 	at := w.height + 700
 	w.block(w.decree(Decree{Action: action, Upgrade: Upgrade{newImage, at}, Amendment: Amendment{Height: at, Terms: w.Terms()}}, 5))
@@ -46,7 +48,10 @@ func TestCancelsGoFirstAfterEveryStop(t *testing.T) {
 			return w
 		},
 		"a restore in a pause": func() *world {
-			w := pausedFor(t, ScheduleAmendment)
+			w := newWorld(t)
+			w.seal()
+			w.scheduleTerms(700, func(t *genesis.Terms) { *t = t.WithWindow(302_400, 7); t.Game.MinBond *= 11 })
+			w.runThrough(701)
 			w.act(era.Restore)
 			require.Empty(t, w.InboxWaiting(), "a frame would prolong the pause")
 			return decided(w)

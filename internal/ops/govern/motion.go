@@ -70,7 +70,7 @@ func (o Order) String() string {
 	case SetOperator:
 		return fmt.Sprintf("make %s the posting key", o.Operator)
 	case Upgrade:
-		return fmt.Sprintf("pause data from block %d, and upgrade to image %s", o.Height, o.Image)
+		return fmt.Sprintf("upgrade to image %s from block %d", o.Image, o.Height)
 	case Amend:
 		p, more := o.Terms.Game, ""
 		if p.IsLong() {
@@ -79,7 +79,7 @@ func (o Order) String() string {
 		if o.Return.Amount > 0 {
 			more += fmt.Sprintf(", and return %d reserved units to %s", o.Return.Amount, o.Return.Address)
 		}
-		return fmt.Sprintf("pause data from block %d, and then play the open game with a bond of %d units, a window of %d and a clock of %d, with %s%s%s",
+		return fmt.Sprintf("play the open game from block %d, with a bond of %d units, a window of %d and a clock of %d, with %s%s%s",
 			o.Height, p.MinBond, p.Window, p.Clock, describeCaps(o.Terms.Limits), describeRoom(o.Terms), more)
 	case Forgive:
 		return fmt.Sprintf("forgive what stake %d owes for braking, and lift any bar on it", o.Stake)
