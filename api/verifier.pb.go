@@ -10668,7 +10668,9 @@ func (x *MarketCandle) GetCandle() *Candle {
 }
 
 type DownloadSnapshotRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Under a long window, send a recent state in place of the last final one. Only this node's word stands for its root.
+	Recent        bool `protobuf:"varint,1,opt,name=recent,proto3" json:"recent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -10701,6 +10703,13 @@ func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use DownloadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotRequest) Descriptor() ([]byte, []int) {
 	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{113}
+}
+
+func (x *DownloadSnapshotRequest) GetRecent() bool {
+	if x != nil {
+		return x.Recent
+	}
+	return false
 }
 
 type DownloadSnapshotResponse struct {
@@ -11707,8 +11716,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\fMarketCandle\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\rR\x06market\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\tR\binterval\x12+\n" +
-	"\x06candle\x18\x03 \x01(\v2\x13.quayside.v1.CandleR\x06candle\"\x19\n" +
-	"\x17DownloadSnapshotRequest\".\n" +
+	"\x06candle\x18\x03 \x01(\v2\x13.quayside.v1.CandleR\x06candle\"1\n" +
+	"\x17DownloadSnapshotRequest\x12\x16\n" +
+	"\x06recent\x18\x01 \x01(\bR\x06recent\".\n" +
 	"\x18DownloadSnapshotResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data*v\n" +
 	"\vPostedState\x12\x1c\n" +

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net/http"
 	"slices"
 	"time"
 
@@ -59,6 +60,8 @@ type verifier struct {
 	up       *ledgerclient.Client
 	address  string
 	deadline time.Duration
+	// vouch, if set, asks for a recent state, and checks its root.
+	vouch func(context.Context, replay.Checkpoint) error
 }
 
 func (v *verifier) String() string { return v.address }
@@ -79,17 +82,14 @@ func (v *verifier) download(ctx context.Context, after uint64) (Start, error) {
 	defer cancel()
 	silence := time.AfterFunc(snapshotSilence, cancel)
 	defer silence.Stop()
-	http := serve.NewClient()
-	defer http.CloseIdleConnections()
+	connections := serve.NewClient()
+	defer connections.CloseIdleConnections()
 
-	// A source that has missed a restore would offer a state of the lost history.
-	newest := v.up.Eras.List().Newest()
-	pin := &call.SigningPin{Chain: newest.Chain}
-	if _, err := pin.Take(newest.SigningID[:]); err != nil {
+	client, err := dialVerifier(v.up, connections, v.address)
+	if err != nil {
 		return Start{}, err
 	}
-	client := apiconnect.NewVerifierServiceClient(pin.Hold(v.up.Identified(http)), serve.URL(v.address), connect.WithReadMaxBytes(2*SnapshotPieceBytes))
-	stream, err := client.DownloadSnapshot(ctx, &api.DownloadSnapshotRequest{})
+	stream, err := client.DownloadSnapshot(ctx, &api.DownloadSnapshotRequest{Recent: v.vouch != nil})
 	if err != nil {
 		return Start{}, err
 	}
@@ -99,6 +99,14 @@ func (v *verifier) download(ctx context.Context, after uint64) (Start, error) {
 	}()
 	heard := func() { silence.Reset(snapshotSilence) }
 	return v.read(ctx, &snapshotReader{stream: stream, heard: heard}, after, math.MaxUint64, heard)
+}
+
+// dialVerifier refuses one that has missed a restore, which would speak of the lost history.
+func dialVerifier(up *ledgerclient.Client, through *http.Client, address string) (apiconnect.VerifierServiceClient, error) {
+	newest := up.Eras.List().Newest()
+	pin := &call.SigningPin{Chain: newest.Chain}
+	_, err := pin.Take(newest.SigningID[:])
+	return apiconnect.NewVerifierServiceClient(pin.Hold(up.Identified(through)), serve.URL(address), connect.WithReadMaxBytes(2*SnapshotPieceBytes)), err
 }
 
 // read takes a snapshot from a later block than after, which a block up to through shows to be final. It calls checked once the ledger has been asked.
@@ -126,20 +134,26 @@ func (v *verifier) read(ctx context.Context, snapshot io.Reader, after, through 
 	return start, err
 }
 
-// check makes sure, against blocks that the validators signed, that a checkpoint's
-// root is final and that its blob is the ledger's state at the seal. It returns that state.
-func (v *verifier) check(ctx context.Context, at replay.Checkpoint, vouchers []Voucher) (*ledger.State, error) {
+// checkFinal makes sure, against a block that the validators signed, that a checkpoint's root is final.
+func (v *verifier) checkFinal(ctx context.Context, at replay.Checkpoint, vouchers []Voucher) error {
 	i := slices.IndexFunc(vouchers, func(v Voucher) bool {
 		return v.Proof.Batch == at.Batch && v.Proof.Root == at.Root && v.Proof.SealedAt == at.Height
 	})
 	if i < 0 {
-		return nil, fmt.Errorf("%w: it comes with no proof that %s is the final root of batch %d", errNotFinal, at.Root, at.Batch)
+		return fmt.Errorf("%w: it comes with no proof that %s is the final root of batch %d", errNotFinal, at.Root, at.Batch)
 	}
 	decided, err := v.up.Block(ctx, vouchers[i].Height+1)
-	if err != nil {
-		return nil, err
-	} else if !vouchers[i].Proof.Verify(decided.PriorState) {
-		return nil, fmt.Errorf("%w: its proof of the final root of batch %d is false", errNotFinal, at.Batch)
+	if err == nil && !vouchers[i].Proof.Verify(decided.PriorState) {
+		return fmt.Errorf("%w: its proof of the final root of batch %d is false", errNotFinal, at.Batch)
+	}
+	return err
+}
+
+// check makes sure that a checkpoint's root can be used, and that its blob is the ledger's state at the seal. It returns that state.
+func (v *verifier) check(ctx context.Context, at replay.Checkpoint, vouchers []Voucher) (*ledger.State, error) {
+	unproved := v.checkFinal(ctx, at, vouchers)
+	if unproved != nil && v.vouch == nil {
+		return nil, unproved
 	}
 	base, err := ledger.Unmarshal(v.genesis, at.Blob)
 	if err != nil {
@@ -147,6 +161,12 @@ func (v *verifier) check(ctx context.Context, at replay.Checkpoint, vouchers []V
 	}
 	if base.Height() != at.Height {
 		return nil, fmt.Errorf("%w: its ledger state is of block %d, and the batch was sealed in block %d", errNotFinal, base.Height(), at.Height)
+	}
+	if unproved != nil && base.Terms().Game.IsLong() && base.Sealed() == at.Batch && base.OpenFrames() == 0 {
+		unproved = v.vouch(ctx, at)
+	}
+	if unproved != nil {
+		return nil, unproved
 	}
 	return base, v.up.CheckState(ctx, base)
 }

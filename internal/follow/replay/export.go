@@ -34,6 +34,10 @@ type sizeProof struct {
 	Siblings [state.Depth]merkle.Hash
 }
 
+func proveSize(s *state.Store) sizeProof {
+	return sizeProof{*s.Get(exchange.CountersCell), [state.Depth]merkle.Hash(s.Prove(exchange.CountersCell))}
+}
+
 // extents checks the cells that say how large the state is. The proof's lowest siblings are their hashes.
 func (p *sizeProof) extents(head *state.Store) ([]state.Extent, error) {
 	siblings := head.Prove(exchange.CountersCell)[:exchange.HeadBits]
@@ -76,9 +80,24 @@ func (e *Engine) CopyFinal() (export func(io.Writer) error, _ error) {
 	var size sizeProof
 	err := e.ReadFinal(func(c Checkpoint, s *state.Store) {
 		at, cells, lostBlob = c, s.Image().Detach(), e.final.lostBlob
-		size = sizeProof{*s.Get(exchange.CountersCell), [state.Depth]merkle.Hash(s.Prove(exchange.CountersCell))}
+		size = proveSize(s)
 	})
 	return func(w io.Writer) error { return e.writeExport(w, at, size, cells) }, cmp.Or(err, lostBlob)
+}
+
+// CopyRecent is [Engine.CopyFinal] for the last image, if that is later. No root of the ledger's vouches for it.
+func (e *Engine) CopyRecent() (export func(io.Writer) error, _ error) {
+	m := e.catalog.marks()
+	last, _ := e.catalog.imageBy(m.saved)
+	if last.batch <= m.decided || !e.mayCopyState() {
+		return e.CopyFinal()
+	}
+	store := e.newCursor().store
+	at, err := e.disk.readCheckpoint(last.batch)
+	if err == nil {
+		err = e.loadImage(store, last.batch)
+	}
+	return func(w io.Writer) error { return e.writeExport(w, at, proveSize(store), store.Image()) }, err
 }
 
 func (e *Engine) writeExport(w io.Writer, at Checkpoint, size sizeProof, cells *state.Image) error {

@@ -210,7 +210,7 @@ func open(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, sto
 		n.ledger.Close()
 		return nil, err
 	}
-	n.view = posted.New(posted.Options{Genesis: g, Ledger: n.lookout, Sources: follow.Verifiers(g, n.ledger, cfg.Snapshot), Replica: n.replica,
+	n.view = posted.New(posted.Options{Genesis: g, Ledger: n.lookout, Sources: follow.OwnVerifiers(g, n.ledger, cfg.Snapshot), Replica: n.replica,
 		Path: filepath.Join(data, "posted.checkpoint"), Saves: cmp.Or(cfg.saves, posted.DefaultSaves(g)), Stop: stop, Log: log})
 	n.preview = preview.New(n.signingID, n.view, n.replica)
 	n.poster = &poster.Poster{Genesis: g, Chain: n.signingID, Ledger: n.ledger, Replica: n.replica, View: n.view,

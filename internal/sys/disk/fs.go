@@ -16,6 +16,7 @@ type FS interface {
 	OpenFile(path string, flag int, mode fs.FileMode) (File, error)
 	Mkdir(path string) error
 	Rename(from, to string) error
+	Link(from, to string) error
 	Remove(path string) error
 }
 
@@ -34,6 +35,7 @@ type system struct{}
 
 func (system) Mkdir(path string) error      { return os.Mkdir(path, 0o755) }
 func (system) Rename(from, to string) error { return os.Rename(from, to) }
+func (system) Link(from, to string) error   { return os.Link(from, to) }
 func (system) Remove(path string) error     { return os.Remove(path) }
 
 func (system) OpenFile(path string, flag int, mode fs.FileMode) (File, error) {
@@ -68,6 +70,9 @@ func OpenFile(path string, flag int, mode fs.FileMode) (File, error) {
 
 // Rename is [os.Rename] for a file within one folder. A power loss can undo it until [SyncDir].
 func Rename(from, to string) error { return holder(to).Rename(from, to) }
+
+// Link is [os.Link]. A power loss can undo it until [SyncDir].
+func Link(from, to string) error { return holder(to).Link(from, to) }
 
 // Remove is [os.Remove]. A power loss can undo it until [SyncDir].
 func Remove(path string) error { return holder(path).Remove(path) }

@@ -158,6 +158,19 @@ func (d *Disk) Mkdir(path string) error {
 	return d.relink(path, &inode{mode: fs.ModeDir | 0o755}, func(path string) error { return os.Mkdir(path, 0o755) })
 }
 
+// Link implements [disk.FS].
+func (d *Disk) Link(from, to string) error {
+	return d.change(func() error {
+		linked := d.find(from)
+		d.find(to)
+		if err := os.Link(from, to); err != nil {
+			return err
+		}
+		d.link(map[string]*inode{to: linked})
+		return nil
+	})
+}
+
 // Remove implements [disk.FS].
 func (d *Disk) Remove(path string) error { return d.relink(path, nil, os.Remove) }
 

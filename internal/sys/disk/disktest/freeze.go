@@ -42,6 +42,12 @@ func (f *Freezer) Rename(from, to string) error {
 	return os.Rename(from, to)
 }
 
+// Link implements [disk.FS].
+func (f *Freezer) Link(from, to string) error {
+	defer f.change()()
+	return os.Link(from, to)
+}
+
 // Remove implements [disk.FS].
 func (f *Freezer) Remove(path string) error {
 	defer f.change()()
