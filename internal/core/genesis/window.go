@@ -6,8 +6,8 @@ import (
 )
 
 // longOutbox is the least room for unpaid withdrawals under a long window. Each waits for a
-// window and up to a period, so with a week's that allows 6 a second.
-const longOutbox = 1 << 22
+// window and up to a period, so with a week's that allows 12 a second on average.
+const longOutbox = 1 << 23
 
 // WithWindow returns t with the game and the caps that follow from a window. Its bond must be tied again.
 func (t Terms) WithWindow(window uint64, validators int) Terms {

@@ -183,6 +183,7 @@ func (s *State) endBlock(p *plan, e *Effects) {
 	s.reopen(p, e)
 	s.endHold(e)
 	s.scheduleSkip()
+	s.sweepDeeds()
 	s.rememberBasis()
 	s.rehash()
 }

@@ -22,10 +22,21 @@ type Bought struct {
 	Deed
 }
 
+const (
+	// MaxDeeds bounds their share of the state to 470 MB, whatever the window.
+	MaxDeeds = 1 << 23
+	// sweptPerBlock deeds are looked at in each block, which is more than it can add.
+	sweptPerBlock = 2 * BlockSales
+)
+
 // deeds keeps each deed, until its payout, in a cell of its own Merkle tree, as the bank does holdings.
 type deeds struct {
 	cells *state.Store
 	bases []merkle.Hash // the hashes of the states before this one, oldest first
+	// settled is a block through which every withdrawal is paid. So a deed that is left from then is of none.
+	settled uint64
+	unswept uint64 // the sweep goes on below this cell
+	room    int
 
 	// These follow from the cells.
 	index    map[merkle.Hash]state.Index
@@ -42,7 +53,7 @@ const (
 )
 
 func newDeeds() deeds {
-	return deeds{cells: state.New(), index: map[merkle.Hash]state.Index{}, advanced: map[holding]uint64{}}
+	return deeds{cells: state.New(), room: MaxDeeds, index: map[merkle.Hash]state.Index{}, advanced: map[holding]uint64{}}
 }
 
 // deedKey covers the whole withdrawal. So a stranger who sells another's number, or a payee who
@@ -60,6 +71,11 @@ func (s *State) DeedOf(number uint64, w frame.Withdrawal) *Deed {
 	}
 	deed, _ := s.readDeed(s.sold.cells.Get(i))
 	return &deed
+}
+
+// ForSale reports whether a purchase could buy a withdrawal.
+func (s *State) ForSale(number uint64, w frame.Withdrawal) bool {
+	return number >= s.paid && len(s.sold.index) < s.sold.room && s.DeedOf(number, w) == nil
 }
 
 // Advanced returns what a buyer has paid for withdrawals of an asset that have yet to pay it back.
@@ -92,13 +108,32 @@ func (s *State) addDeed(cell *state.Cell) {
 	d.advanced[holding{deed.Buyer, asset}] += deed.Price
 }
 
-// redeem removes and returns a withdrawal's deed, if it has one. The last cell takes its place.
+// redeem removes and returns a withdrawal's deed, if it has one.
 func (s *State) redeem(number uint64, w frame.Withdrawal) *Deed {
-	d, key := &s.sold, deedKey(number, w)
-	i, ok := d.index[key]
-	if !ok {
-		return nil
+	if i, ok := s.sold.index[deedKey(number, w)]; ok {
+		return s.removeDeed(i)
 	}
+	return nil
+}
+
+// sweepDeeds removes some of those that no payout will, or a stranger could fill their room for good.
+func (s *State) sweepDeeds() {
+	d := &s.sold
+	if count := uint64(len(d.index)); d.unswept == 0 || d.unswept > count {
+		d.unswept = count
+	}
+	for range min(d.unswept, sweptPerBlock) {
+		d.unswept--
+		if i := state.Index(d.unswept); le.Uint64(d.cells.Get(i)[deedHeightAt:]) <= d.settled {
+			s.removeDeed(i)
+		}
+	}
+}
+
+// removeDeed puts the last cell in its place.
+func (s *State) removeDeed(i state.Index) *Deed {
+	d := &s.sold
+	key := merkle.Hash(d.cells.Get(i)[:])
 	deed, asset := s.readDeed(d.cells.Get(i))
 	end := state.Index(len(d.index) - 1)
 	last := *d.cells.Get(end)
@@ -116,7 +151,7 @@ func (d *deeds) digest() []byte {
 		return nil
 	}
 	root := d.cells.Root()
-	return appendHashes(appendCount(root[:], len(d.index)), d.bases)
+	return appendU64(appendHashes(appendCount(root[:], len(d.index)), d.bases), d.settled, d.unswept)
 }
 
 // rememberBasis must come before the block's new hash is made.
@@ -128,14 +163,14 @@ func (s *State) rememberBasis() {
 }
 
 func (d *deeds) size() int {
-	return 2*lengthSize + len(d.bases)*len(merkle.Hash{}) + len(d.index)*deedSize
+	return 2*lengthSize + 2*8 + len(d.bases)*len(merkle.Hash{}) + len(d.index)*deedSize
 }
 
 func (s *State) appendDeeds(b []byte) []byte {
 	if !s.sized {
 		return b
 	}
-	b = appendCount(appendHashes(b, s.sold.bases), len(s.sold.index))
+	b = appendCount(appendU64(appendHashes(b, s.sold.bases), s.sold.settled, s.sold.unswept), len(s.sold.index))
 	for i := range state.Index(len(s.sold.index)) {
 		b = append(b, s.sold.cells.Get(i)[:deedSize]...)
 	}
@@ -146,7 +181,7 @@ func (s *State) readDeeds(r *reader) (sound bool) {
 	if !s.sized {
 		return true
 	}
-	s.sold.bases = r.hashes()
+	s.sold.bases, s.sold.settled, s.sold.unswept = r.hashes(), r.u64(), r.u64()
 	for range r.count(deedSize) {
 		var cell state.Cell
 		r.read(cell[:deedSize])

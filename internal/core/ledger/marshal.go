@@ -33,7 +33,7 @@ var ErrDamaged = errors.New("damaged ledger state")
 
 // Marshal encodes the state. Its checksum is the state's own hash.
 func (s *State) Marshal() []byte {
-	b := s.appendListed(s.appendCore(s.appendHead(nil)))
+	b := s.appendListed(s.appendCore(s.appendHead(make([]byte, 0, s.sizing.max))))
 
 	b = appendCount(b, len(s.inbox.waiting))
 	for _, item := range s.inbox.waiting {
@@ -47,7 +47,7 @@ func (s *State) Marshal() []byte {
 	if s.Era().Number > 0 {
 		b = appendBytes(b, era.Encode(s.acts))
 	}
-	return append(b, s.game.Marshal()...)
+	return s.game.Append(b)
 }
 
 func (s *State) version() uint8 {

@@ -97,4 +97,7 @@ func (s *State) pay(b *Payout, e *Effects) {
 		payment.Void = !covered
 		e.Payments = append(e.Payments, payment)
 	}
+	if s.sized && state.NothingFollows(state.Outbox+state.Index(b.First), len(b.Cells), b.Proof) {
+		s.sold.settled = s.finalBatch.Height
+	}
 }

@@ -121,7 +121,7 @@ func (p *plan) addPurchase(tx *Tx, b *Purchase) error {
 func (s *State) buy(buyer Address, b *Purchase, e *Effects) {
 	based := b.Basis == s.Hash() || slices.Contains(s.sold.bases, b.Basis)
 	for _, sale := range b.Sales {
-		if !based || sale.LastBlock < e.Height || sale.Number < s.paid || s.DeedOf(sale.Number, sale.Withdrawal) != nil {
+		if !based || sale.LastBlock < e.Height || !s.ForSale(sale.Number, sale.Withdrawal) {
 			s.bank.credit(holding{buyer, sale.Asset}, sale.Price)
 			continue
 		}

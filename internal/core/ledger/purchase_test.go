@@ -83,6 +83,31 @@ func TestASaleOfAnotherWithdrawalBlocksNothingAndIsNeverPaid(t *testing.T) {
 	expect(t, "the other's", w.gain(bob, teu), -2)
 }
 
+func TestADeedOfNoWithdrawalGoesOnceAllOfItsTimeArePaid(t *testing.T) {
+	w, early, late := selling(t), outbox(100, 200, 300), outbox(100, 200, 300, 400)
+	junk := w.sale(carol, 1<<30, 100, 1)
+	w.block(w.purchase(bob, junk), w.purchase(alice, w.sale(pauper, 2, 300, 290)))
+	w.submit(w.back(carol, w.genesis.Game.MinBond, w.seal().Number, early.Root()))
+	w.block(w.purchase(alice, w.sale(pauper, 3, 400, 390)))
+	w.runUntil(func() bool { return w.Final().Batch == 1 })
+	for first := range uint64(3) {
+		expect(t, "deeds while a withdrawal is unpaid", len(w.sold.index), 3)
+		w.block(w.sign(bob, payout(early, first, 1)))
+		w.restart()
+	}
+	expect(t, "the false deed", w.DeedOf(junk.Number, junk.Withdrawal), nil)
+	w.finalize(late.Root())
+	w.block(w.sign(bob, payout(late, 3, 1)))
+	expect(t, "the true buyer's gain", w.gain(alice, teu), 20)
+}
+
+func TestASaleWithNoRoomForItsDeedIsPassedOver(t *testing.T) {
+	w := selling(t)
+	w.sold.room, w.follower.sold.room = 1, 1
+	expect(t, "sold", len(w.block(w.purchase(alice, w.sale(pauper, 0, 100, 90), w.sale(pauper, 1, 200, 190))).Bought), 1)
+	expect(t, "the buyer's outlay", w.gain(alice, teu), -90)
+}
+
 func TestAVoidPayoutPaysNoBuyer(t *testing.T) {
 	w, store := selling(t), outbox(opening+1)
 	w.block(w.purchase(alice, w.sale(pauper, 0, opening+1, opening)))

@@ -103,8 +103,11 @@ func (s *State) Hash() merkle.Hash {
 
 // Marshal encodes the game between two blocks. Its checksum is Hash, which the
 // ledger's own hash covers.
-func (s *State) Marshal() []byte {
-	b := appendInts(s.appendHeader(nil), uint64(s.stakes.count))
+func (s *State) Marshal() []byte { return s.Append(nil) }
+
+// Append appends what Marshal returns.
+func (s *State) Append(b []byte) []byte {
+	b = appendInts(s.appendHeader(b), uint64(s.stakes.count))
 	for k := range s.stakes.all() {
 		b = k.append(b, s.format())
 	}
