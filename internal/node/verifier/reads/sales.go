@@ -167,10 +167,6 @@ func (s *Service) fateOf(sale *ledger.Sale, h *replica.Head) (*api.OfferSaleResp
 	return out, err
 }
 
-func forSale(base *ledger.State, number uint64, w frame.Withdrawal) bool {
-	return number >= base.Paid() && base.DeedOf(number, w) == nil
-}
-
 // PostTerms implements the API.
 func (s *Service) PostTerms(ctx context.Context, r *api.PostTermsRequest) (*api.PostTermsResponse, error) {
 	h, err := s.awaitHead(ctx, nil)
@@ -207,7 +203,7 @@ func (s *Service) post(provider ledger.Address, terms saleboard.Terms) (waiting 
 		if err := s.board.Post(base.Height(), provider, terms, forFees); err != nil {
 			return connect.NewError(connect.CodeFailedPrecondition, err)
 		}
-		waiting = s.board.Waiting(base.Height(), provider, func(sale *ledger.Sale) bool { return !forSale(base, sale.Number, sale.Withdrawal) })
+		waiting = s.board.Waiting(base.Height(), provider, func(sale *ledger.Sale) bool { return !base.ForSale(sale.Number, sale.Withdrawal) })
 		return nil
 	})
 	return waiting, err
@@ -241,7 +237,7 @@ func (s *Service) CheckPurchase(ctx context.Context, r *api.CheckPurchaseRequest
 		out.Height, out.Basis, out.SigningId, out.LedgerFee = h.Height, h.StateHash[:], h.NextSigningID[:], h.Fees.Ledger
 		return s.withLedger(func(base *ledger.State) error {
 			for number, w := range posted {
-				if forSale(base, number, w) {
+				if base.ForSale(number, w) {
 					out.Withdrawals = append(out.Withdrawals, describePayout(number, w))
 				}
 			}

@@ -28,7 +28,7 @@ func newExportLimiter(blockTime time.Duration) *rate.Limiter {
 }
 
 // DownloadSnapshot implements the API.
-func (s *Service) DownloadSnapshot(ctx context.Context, _ *api.DownloadSnapshotRequest, stream *connect.ServerStream[api.DownloadSnapshotResponse]) error {
+func (s *Service) DownloadSnapshot(ctx context.Context, r *api.DownloadSnapshotRequest, stream *connect.ServerStream[api.DownloadSnapshotResponse]) error {
 	if h, err := s.awaitHead(ctx, nil); err != nil {
 		return err
 	} else if h.Diverged() { // whoever started from it would never meet the false root
@@ -43,7 +43,11 @@ func (s *Service) DownloadSnapshot(ctx context.Context, _ *api.DownloadSnapshotR
 		return refuse(connect.CodeResourceExhausted, "this node has no time for another snapshot yet: %v", err)
 	}
 	s.Pause("export", 0)
-	err = s.WriteSnapshot(snapshotWriter{stream, func() { s.readAfterMoves(ctx) }})
+	write := s.WriteSnapshot
+	if r.Recent && s.Ledger.Get().Params.IsLong() {
+		write = s.WriteRecent
+	}
+	err = write(snapshotWriter{stream, func() { s.readAfterMoves(ctx) }})
 	if errors.Is(err, replay.ErrNoMemory) {
 		return refuse(connect.CodeResourceExhausted, "%v; ask another verifier", err)
 	}

@@ -18,8 +18,13 @@ func vouch(vouchers []follow.Voucher, base *ledger.State) []follow.Voucher {
 }
 
 // WriteSnapshot writes the final state, with what proves it.
-func (r *Replica) WriteSnapshot(w io.Writer) error {
-	export, err := r.Engine.CopyFinal()
+func (r *Replica) WriteSnapshot(w io.Writer) error { return r.writeState(w, r.Engine.CopyFinal) }
+
+// WriteRecent writes a later state if there is one at hand.
+func (r *Replica) WriteRecent(w io.Writer) error { return r.writeState(w, r.Engine.CopyRecent) }
+
+func (r *Replica) writeState(w io.Writer, take func() (func(io.Writer) error, error)) error {
+	export, err := take()
 	if err != nil {
 		return err
 	}
