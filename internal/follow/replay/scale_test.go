@@ -36,6 +36,7 @@ var (
 	fullAttack   = flag.String("attack", "", "for BenchmarkFullWindow: fill each block as this hostile operator")
 	fullCaps     = flag.String("caps", "400k", "for BenchmarkFullWindow, with -attack")
 	fullSwell    = flag.Int("swell", 0, "for BenchmarkFullWindow, with -attack: the percentage of the state's room that is used first")
+	fullTurns    = flag.Int("turns", 0, "for BenchmarkFullWindow, with -attack: the span of its turns")
 	fullCold     = flag.Bool("cold", false, "for BenchmarkFullWindow: drop the files from the page cache before each step")
 	fullDir      = flag.String("dir", "", "for BenchmarkFullWindow: keep the window here, and use the one that is there")
 )
@@ -46,12 +47,12 @@ const (
 )
 
 // traffic returns what gives each block's frames. A hostile operator first prepares the opening state.
-func traffic(population *workload.Population, opening *state.Store) func() [][]byte {
+func traffic(population *workload.Population, setup exchange.Setup, opening *state.Store) func() [][]byte {
 	txs := *fullBlockTxs
 	if *fullAttack != "" {
 		size := must(genesis.SizeNamed(*fullCaps)).Floor
 		operator := must(attacks.New(attacks.Config{
-			Chain: testChain, Population: population, Setup: workload.Setup(), Attack: attacks.Attack(*fullAttack), Resting: math.MaxInt, Swell: *fullSwell, ForgedEvery: 1,
+			Chain: testChain, Population: population, Setup: setup, Attack: attacks.Attack(*fullAttack), Resting: math.MaxInt, Swell: *fullSwell, ForgedEvery: 1, Turns: *fullTurns,
 		}))
 		must(0, operator.Prepare(context.Background(), opening))
 		return func() [][]byte {
@@ -98,8 +99,10 @@ func (s *stopwatch) report(b *testing.B) {
 // fillWindow times each block from its bytes to the end of its survey.
 func fillWindow(b *testing.B, cfg Config) {
 	population, store := workload.NewPopulation(1, *fullAccounts), state.New()
-	must(exchange.Open(store, workload.Setup(), population.Opening()))
-	next := traffic(population, store)
+	setup := workload.Setup()
+	setup.Width = must(genesis.SizeNamed(*fullCaps)).Width
+	must(exchange.Open(store, setup, population.Opening()))
+	next := traffic(population, setup, store)
 	e := must(Create(cfg, store, Checkpoint{Root: store.Root()}))
 	blocks, txs := &stopwatch{step: "block"}, 0
 	for height := uint64(1); height <= *fullBatches**fullBlocks; height++ {

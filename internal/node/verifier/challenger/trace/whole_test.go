@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,7 +44,7 @@ func move(job *Job, batch, falseStep, width uint64) error {
 	return nil
 }
 
-// BenchmarkWholeDuels plays the last three turns of many duels at once. Each is in a stretch of its own, of those that changed the state.
+// BenchmarkWholeDuels plays the last three turns of many duels at once. They are dealt to the stretches that changed the state.
 func BenchmarkWholeDuels(b *testing.B) {
 	if *windowDir == "" {
 		b.Skip("it needs -dir")
@@ -69,7 +70,7 @@ func BenchmarkWholeDuels(b *testing.B) {
 	}
 	random := rand.New(rand.NewPCG(1, 0))
 	random.Shuffle(len(busy), func(i, j int) { busy[i], busy[j] = busy[j], busy[i] })
-	busy = busy[:min(len(busy), *wholeDuels)]
+	busy = slices.Repeat(busy, 1+*wholeDuels/len(busy))[:*wholeDuels]
 	steps := make([]uint64, len(busy))
 	for i, at := range busy {
 		steps[i] = machine.Position(at.index+random.Uint32N(replay.StretchFrames), random.Uint32N(1<<20))
