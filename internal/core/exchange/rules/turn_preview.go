@@ -5,6 +5,7 @@ package rules
 import (
 	"github.com/tidewell/quayside/internal/core/exchange/decoded"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/hint"
 )
 
 // Width returns how many times its span a turn's work may be. At 1 no frame may have a turn.
@@ -26,6 +27,9 @@ const (
 func (h *Host) TryTurn(f *decoded.Frame, txs []frame.Tx, height, paid uint64, unposted *Unposted, order []int) (_ []int, turn int) {
 	s := &h.scratch
 	s.Frame = f
+	hint.WillRead(f.Entries) // another core has decoded them
+	f.WillRead(Places(0, len(txs)))
+	hint.WillRead(txs)
 	var x exchange
 	x.begin(h, false)
 	x.height, x.paid = height, paid

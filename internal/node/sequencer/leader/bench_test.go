@@ -23,6 +23,7 @@ var (
 	benchTxs      = flag.Int("txs", 20_000_000, "how many transactions it sends")
 	benchRate     = flag.Int("rate", 0, "how many a second; 0 is as fast as they are accepted")
 	benchMix      = flag.String("mix", "exchange", "their mix")
+	benchSkew     = flag.String("skew", "zipf", "their skew")
 	benchWidth    = flag.Uint("width", 1, "the chain's width")
 	benchWork     = flag.Uint64("work", 25_000_000, "a block's cap on work")
 	benchSeed     = flag.Uint64("seed", 1, "the seed of its accounts and traffic")
@@ -52,7 +53,7 @@ func makeRequests(population *workload.Population, chain frame.ChainID, edition 
 	requests := make([]request, txs/txsPerJob)
 	parallel.For(shards, func(shard int) {
 		generator := must(population.NewGenerator(
-			workload.Config{Chain: chain, Mix: mix, Edition: edition, Shard: shard, Shards: shards}))
+			workload.Config{Chain: chain, Mix: mix, Skew: workload.Skew(*benchSkew), Part: workload.Others, Edition: edition, Shard: shard, Shards: shards}))
 		var data, buffer []byte
 		for i := shard; i < len(requests); i += shards {
 			r := request{txs: make([]requestTx, txsPerJob)}

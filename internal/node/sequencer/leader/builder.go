@@ -70,6 +70,10 @@ type builder struct {
 	inbox   uint64 // the last marker
 	settled uint64 // the last doubt whose block the preview agrees with
 
+	// The rules, as of the batch in progress.
+	width     uint32
+	keepsWork bool // for each transaction
+
 	// The chunk in progress.
 	open      bool
 	size      backlog.Size

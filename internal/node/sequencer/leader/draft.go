@@ -30,6 +30,7 @@ type drafts struct {
 	size    int    // which that will have
 	oldKeys uint64 // a frame that names a later key pays for that
 	wide    bool   // they are to have turns, so their order and their bytes are left to the builder
+	ending  bool   // one has a revocation or a grant, which can end orders
 	// completing is waited for before parsed and bytes are read.
 	completing sync.WaitGroup
 }
@@ -49,6 +50,7 @@ func (d *drafts) release() {
 	clear(d.txs)
 	clear(d.parsed)
 	d.txs, d.parsed, d.frames, d.bytes, d.size = d.txs[:0], d.parsed[:0], d.frames[:0], d.bytes[:0], 0
+	d.ending = false
 	idleDrafts.Put(d)
 }
 
@@ -77,6 +79,7 @@ func (d *drafter) add(tx *job.Tx, parsed *frame.Entry) {
 	last := &all.frames[len(all.frames)-1]
 	last.end, last.size, last.newestKey = last.end+1, last.size+size, max(last.newestKey, tx.Key)
 	last.work += work
+	all.ending = all.ending || parsed.Revocations+parsed.Grants > 0
 	all.txs, all.size = append(all.txs, tx), all.size+size
 }
 

@@ -27,24 +27,30 @@ func (b *builder) measure(next batch) {
 	if marks := b.replica.Log().MarksFrom(next.doubt); len(marks) > 0 && b.pen.Agrees(marks[0].Height) {
 		b.settled = next.doubt
 	}
+	b.work, b.width, b.keepsWork = b.work[:0], b.pen.View().Width(), b.pen.ReadsExtras()
 	if d.wide {
 		b.tryTurns(d, next.hurry)
 	} else {
-		b.work = b.pen.Try(b.work[:0], d.parsed, next.hurry)
+		b.work = b.pen.Try(b.work, d.parsed, next.hurry)
+		for _, f := range d.frames {
+			b.writeDraft(d, f, next.doubt > b.settled)
+		}
 	}
-	b.sweeper.due = b.sweeper.due || b.pen.LeftEnded(d.parsed)
-	for _, f := range d.frames {
-		if len(b.entry) >= entryBytes {
-			b.send(nil)
-		}
-		if cap(b.entry)-len(b.entry) <= f.size { // grown once, so that no frame is copied twice
-			b.entry = slices.Grow(b.entry, min(d.size-f.at+len(d.txs)*frame.MaxExtraSize, entryBytes+frame.MaxFrameSize)+len(d.frames)+otherRecordBytes)
-		}
-		for first := f.first; first < f.end; {
-			part := b.nextOf(d, f, first, next.doubt > b.settled)
-			b.write(&part)
-			first += len(part.txs)
-		}
+	b.sweeper.due = b.sweeper.due || d.ending && b.pen.LeftEnded(d.parsed)
+}
+
+// writeDraft writes one that has been run. It does not read the state, on which the next may be running.
+func (b *builder) writeDraft(d *drafts, f draft, apart bool) {
+	if len(b.entry) >= entryBytes {
+		b.send(nil)
+	}
+	if cap(b.entry)-len(b.entry) <= f.size { // grown once, so that no frame is copied twice
+		b.entry = slices.Grow(b.entry, min(d.size-f.at+len(d.txs)*frame.MaxExtraSize, entryBytes+frame.MaxFrameSize)+len(d.frames)+otherRecordBytes)
+	}
+	for first := f.first; first < f.end; {
+		part := b.nextOf(d, f, first, apart)
+		b.write(&part)
+		first += len(part.txs)
 	}
 }
 
@@ -80,14 +86,14 @@ func (b *builder) write(t *tried) {
 	b.pace.ran(t.work, now)
 	b.extras = appendExtras(b.extras[:0], t.parsed, t.each, room)
 	work, extras := t.work+granted(t.wanted, room), b.extras
-	if len(t.txs) == 1 || !b.pen.ReadsExtras() {
+	if len(t.txs) == 1 || !b.keepsWork {
 		extras = nil
 	}
 	turn, span := b.turnOf(t, work, room)
 	b.margins.recent.add(-float64(work-span), now)
 	b.frame = frame.AppendTurn(b.frame[:0], t.data, span, turn, extras)
 
-	joins := turn.Txs == 0 && t.young == 0 && b.pen.ReadsExtras()
+	joins := turn.Txs == 0 && t.young == 0 && b.keepsWork
 	if !joins || !b.parts.take(t, work) {
 		b.join(now)
 	}

@@ -6,32 +6,51 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/execute"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/sequencer/preview"
 )
 
-// tryTurns runs drafts, and puts each in the order that gives it the longest turn. Only
-// then can its signatures be aggregated, which another core does while the next is run.
+// tryTurns runs drafts, and puts each in the order that gives it the longest turn. Only then can its signatures be
+// aggregated. Running is what limits a leader, so another core does all else for a draft while the next is run.
 func (b *builder) tryTurns(d *drafts, hurry bool) {
-	ordered := make(chan draft, len(d.frames))
+	type ran struct {
+		draft
+		order   []int // nil if it has not changed
+		results preview.Results
+	}
+	done := make(chan []ran, len(d.frames))
 	d.completing.Go(func() {
-		for f := range ordered {
-			d.aggregate(f)
+		for some := range done {
+			for _, f := range some {
+				if f.order != nil {
+					putOff(d.txs[f.first:f.end], f.order, f.turn)
+					putOff(d.parsed[f.first:f.end], f.order, f.turn)
+					b.moves = append(b.moves, newMove(b.tickets+1, f.order))
+				}
+				d.aggregate(f.draft)
+				b.work = b.pen.Take(b.work, f.results, d.parsed[f.first:f.end])
+				b.writeDraft(d, f.draft, false)
+			}
 		}
 	})
+	var some []ran
 	plan := execute.Plan{Tried: func(n int, order []int, turn int) {
-		f := &d.frames[n]
+		f := ran{draft: d.frames[n], results: b.pen.Results()}
 		f.turn = turn
 		if !slices.IsSorted(order) {
-			putOff(d.txs[f.first:f.end], order, turn)
-			putOff(d.parsed[f.first:f.end], order, turn)
-			b.moves = append(b.moves, newMove(b.tickets+1+uint64(f.first), order))
+			f.order = slices.Clone(order)
 		}
-		ordered <- *f
+		some = append(some, f)
+		// Waking that core takes a few percent of a draft's time, but it should have little left when the last is run.
+		if len(some) >= min(draftsPerCore, len(d.frames)-1-n) {
+			done <- some
+			some = nil
+		}
 	}}
 	for _, f := range d.frames {
 		plan.Frames = append(plan.Frames, d.parsed[f.first:f.end])
 	}
-	b.work = b.pen.TryTurns(b.work[:0], d.parsed, plan, hurry)
-	close(ordered)
+	b.pen.TryTurns(d.parsed, plan, hurry)
+	close(done)
 	d.completing.Wait()
 }
 
@@ -50,7 +69,7 @@ func putOff[T any](items []T, order []int, turn int) {
 // turnOf returns a frame's turn and what it must then declare. It has none if that would be no less than its serial work.
 // Each market has the spare work of a whole serial frame, or as much as the frame's limit allows.
 func (b *builder) turnOf(t *tried, serial uint32, room float64) (frame.Turn, uint32) {
-	if t.turn < 2 || b.pen.View().Width() == 1 {
+	if t.turn < 2 || b.width == 1 {
 		return frame.Turn{}, serial
 	}
 	b.entries = b.entries[:0]
@@ -59,7 +78,7 @@ func (b *builder) turnOf(t *tried, serial uint32, room float64) (frame.Turn, uin
 		b.entries[i].Extra = b.extras[i]
 	}
 	for turn := (frame.Turn{Txs: t.turn, Spare: granted(maxMargin, room)}); turn.Spare >= minMargin; turn.Spare /= 2 {
-		if span, work := exchange.SpanOf(b.pen.View().Width(), b.entries, turn); work <= frame.MaxFrameWork && span+t.young < serial {
+		if span, work := exchange.SpanOf(b.width, b.entries, turn); work <= frame.MaxFrameWork && span+t.young < serial {
 			return turn, span + t.young
 		}
 	}

@@ -15,7 +15,8 @@ import (
 // from Resign, are for use between Begin and End, and what is tried must be framed before End.
 type Pen struct {
 	p      *Preview
-	tried  []exchange.TxResult // and in no frame yet
+	record *exchange.Recorder
+	tried  []exchange.TxResult // in that, and in no frame yet
 	ticket uint64              // the last that was tried
 }
 
@@ -84,17 +85,23 @@ func (pen *Pen) Try(work []uint32, txs []frame.Tx, hurry bool) []uint32 {
 	pen.ready(txs)
 	r.Try(txs, head.Height+1, head.Paid, hurry)
 	unposted.Add(r.Record.Credits)
-	return pen.appendWork(work, txs)
+	return pen.Take(work, Results{&r.Record}, txs)
 }
 
-// TryTurns is Try for transactions that a plan divides into frames. Its Tried must put each frame of txs in the order that it is given.
-func (pen *Pen) TryTurns(work []uint32, txs []frame.Tx, plan execute.Plan, hurry bool) []uint32 {
+// TryTurns runs transactions that a plan divides into frames. Meanwhile one other
+// goroutine may [Pen.Take] each frame that has been tried, and call Frame and Join for it.
+func (pen *Pen) TryTurns(txs []frame.Tx, plan execute.Plan, hurry bool) {
 	r, head := pen.p.run, pen.p.view.Head()
 	plan.Unposted = r.unposted()
 	pen.ready(txs)
 	r.TryTurns(plan, head.Height+1, head.Paid, hurry)
-	return pen.appendWork(work, txs)
 }
+
+// Results are those of the transactions tried so far. They are good until the next Try or TryTurns.
+type Results struct{ record *exchange.Recorder }
+
+// Results is for a plan's Tried. A record is only appended to, so a copy can be read while it grows.
+func (pen *Pen) Results() Results { return Results{new(pen.p.run.Record)} }
 
 func (pen *Pen) ready(txs []frame.Tx) {
 	r := pen.p.run
@@ -105,17 +112,17 @@ func (pen *Pen) ready(txs []frame.Tx) {
 	}
 }
 
-func (pen *Pen) appendWork(work []uint32, txs []frame.Tx) []uint32 {
-	r := pen.p.run
-	pen.tried = r.Record.Txs
+// Take makes txs, which are the last of some results and in their order, the next to be framed. It appends what Try does.
+func (pen *Pen) Take(work []uint32, from Results, txs []frame.Tx) []uint32 {
+	pen.record, pen.tried = from.record, from.record.Txs[len(from.record.Txs)-len(txs):]
 	for i := range pen.tried {
 		switch result := &pen.tried[i]; {
 		case result.Status != exchange.Executed: // the preview lacks a key or a number that the ledger has
 			work = append(work, max(exchange.FixedWork(&txs[i].Entry), min(frame.TxWork, uint32(txs[i].Ops)*exchange.KeyWork)))
-		case r.stale: // it is known to be wrong about something
-			work = append(work, min(frame.TxWork, exchange.WorkToDeclare(&r.Record, &txs[i].Entry, result)+exchange.FillWork))
+		case pen.p.run.stale: // it is known to be wrong about something
+			work = append(work, min(frame.TxWork, exchange.WorkToDeclare(pen.record, &txs[i].Entry, result)+exchange.FillWork))
 		default:
-			work = append(work, exchange.WorkToDeclare(&r.Record, &txs[i].Entry, result))
+			work = append(work, exchange.WorkToDeclare(pen.record, &txs[i].Entry, result))
 		}
 	}
 	return work
@@ -124,8 +131,8 @@ func (pen *Pen) appendWork(work []uint32, txs []frame.Tx) []uint32 {
 // Frame says which frame holds the next count of the transactions that were last tried.
 func (pen *Pen) Frame(step backlog.Step, count int) {
 	r, txs := pen.p.run, pen.tried[:count]
-	r.prints = append(r.prints, posted.FingerprintOf(step.Frame, &r.Record, txs))
-	pen.p.ahead = append(pen.p.ahead, held{r.position, step, newRecord(step, &r.Record, txs)})
+	r.prints = append(r.prints, posted.FingerprintOf(step.Frame, pen.record, txs))
+	pen.p.ahead = append(pen.p.ahead, held{r.position, step, newRecord(step, pen.record, txs)})
 	r.position++
 	pen.tried = pen.tried[count:]
 }
