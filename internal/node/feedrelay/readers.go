@@ -34,9 +34,6 @@ func (n *node) admit(w http.ResponseWriter, request *http.Request) {
 	if err != nil {
 		return // it has been answered
 	}
-	if accepted, ok := budget.Upgrade(request.Context()).(*net.TCPConn); ok {
-		_ = accepted.SetWriteBuffer(socketBytes) // it fails only if the socket is closed already
-	}
 	go n.hub.Load().serve(r) // so that the call's buffers and deep stack are freed
 }
 
@@ -78,6 +75,9 @@ func (h *hub) greet(r *reader) *refused {
 	}
 	if why := h.readers.enter(r, h.maxReaders); why != nil {
 		return why
+	}
+	if accepted, ok := budget.Upgrade(r.life).(*net.TCPConn); ok {
+		_ = accepted.SetWriteBuffer(socketBytes) // it fails only if the socket is closed already
 	}
 	hello := newDraft("hello", "").text("chainId", h.chain.String()).text("signingId", h.pin.Seen().String())
 	r.send(h.posted.told.add(hello.long("height", h.posted.height)).done())

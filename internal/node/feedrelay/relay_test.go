@@ -3,6 +3,7 @@ package feedrelay
 import (
 	"fmt"
 	"math"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -241,6 +242,11 @@ func TestAFullRelayRefusesAndAStoppingOneSaysSo(t *testing.T) {
 	var visitors []*visitor
 	for range r.status().MaxConnections {
 		visitors = append(visitors, r.visit())
+	}
+	for range 64 { // a crowd at the door must not push readers out
+		idle, err := net.Dial("tcp", r.address)
+		require.NoError(t, err)
+		t.Cleanup(func() { idle.Close() })
 	}
 	r.dial().expectFarewell(full)
 	require.Contains(t, r.status().Problems[0], "it is full")

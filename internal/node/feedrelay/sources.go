@@ -19,7 +19,8 @@ import (
 const (
 	// sourceSilence is when a source, which speaks every second while it is current, is given up.
 	sourceSilence = 3 * time.Second
-	// stuckAfter is how long a stale verifier may bring no block.
+	// stuckAfter is how long a stale verifier may bring no block, and staleAfter how long it may be stale before another is tried.
+	staleAfter     = 5 * time.Second
 	stuckAfter     = 500 * time.Millisecond
 	redialAfter    = 100 * time.Millisecond
 	maxSourceBytes = 32 << 20
@@ -97,7 +98,7 @@ func (h *hub) followVerifier(ctx context.Context, address string) error {
 	if height, started := h.posted.position(); started {
 		request.AfterHeight = &height
 	}
-	moved, hasState := time.Now(), false
+	moved, current, hasState := time.Now(), time.Now(), false
 	return h.receiveBlocks(ctx, address, request, func(n *news) error {
 		height, started := h.posted.position()
 		isNew := started && n.height > height || n.isSnapshot() && n.height >= height
@@ -113,18 +114,19 @@ func (h *hub) followVerifier(ctx context.Context, address string) error {
 		case !started && !isNew:
 			stall = "it has sent no snapshot"
 		}
-		if isNew || stall == "" {
-			moved = time.Now()
-		} else if time.Since(moved) > stuckAfter {
-			return errors.New(stall)
+		if stall == "" {
+			moved, current = time.Now(), time.Now()
+			h.note(&h.health.posted, "")
+		} else {
+			h.note(&h.health.posted, fmt.Sprintf("verifier %s: %s", address, stall))
 		}
-		if stall != "" {
-			stall = fmt.Sprintf("verifier %s: %s", address, stall)
-		}
-		h.note(&h.health.posted, stall)
 		if isNew {
 			h.pin.Keep()
 			h.publish(n)
+			moved = time.Now()
+		}
+		if stall != "" && (time.Since(moved) > stuckAfter || time.Since(current) > staleAfter) {
+			return errors.New(stall)
 		}
 		return nil
 	})

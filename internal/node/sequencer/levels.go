@@ -46,7 +46,9 @@ func (s service) WatchLevels(ctx context.Context, _ *api.WatchLevelsRequest, str
 		case <-s.stopping.Done():
 		case <-ctx.Done():
 		case <-tick:
-			current := books.Whole() && s.preview.Feed.Current() && s.router.Connected() && !s.missesBlocks(ran)
+			// A follower whose log lacks what was posted a heartbeat ago has books that are older than a verifier's.
+			current := books.Whole() && s.preview.Feed.Current() && s.router.Connected() && !s.missesBlocks(ran) &&
+				(ran == nil || s.replica.Log().LastChunk() >= ran.Chunk.Number)
 			stale, ran = stale+1, s.view.Ran()
 			if current {
 				stale, err = 0, stream.Send(&api.WatchLevelsResponse{Ticket: books.Ticket()})

@@ -6,12 +6,11 @@ import { onDeadline, sleep, toError } from "./deadline.js";
 import { DeadlineError, InputError, isDropped, OtherChainError, RefusalError, RestoredError } from "./errors.js";
 import { Refusal_Code } from "./gen/quayside/v1/sequencer_pb.js";
 import type { Spare } from "./hedge.js";
+import { backoffMs, urlOf } from "./nodes.js";
 import type { SigningPin } from "./signing.js";
 
 /** How long one node may be silent, in a call or on a feed, before the next is asked. */
 export const ATTEMPT_MS = 5000;
-const FIRST_BACKOFF_MS = 20;
-const LONGEST_BACKOFF_MS = 500;
 /** Keeps one node from silencing a client for good. */
 const LONGEST_ADVICE_MS = 10_000;
 
@@ -49,14 +48,6 @@ export function advisedWaitMs(error: unknown): number {
 /** Whether every sequencer would refuse alike, so that moving to another only costs it a connection. */
 function isCrowded(error: unknown): boolean {
   return error instanceof RefusalError && [Refusal_Code.OVERLOADED, Refusal_Code.PAUSED].includes(error.refusal.code);
-}
-
-function urlOf(address: string): string {
-  const url = address.includes("://") ? address : `http://${address}`;
-  if (!/^https?:/i.test(url) || !URL.canParse(url)) {
-    throw new InputError(`${JSON.stringify(address)} is not an address such as host:7400 or https://host:7400`);
-  }
-  return url;
 }
 
 /** A failed fetch names the real trouble, such as a refused connection or a certificate, only in its causes. */
@@ -232,8 +223,7 @@ export class Ring<Service extends DescService> {
     if (!signal.aborted) {
       failures.last = `; the last was ${this.#node(turn).address}: ${describe(error)}`;
       this.#turn = Math.max(this.#turn, isCrowded(error) ? turn : turn + 1);
-      const wait = Math.min(FIRST_BACKOFF_MS * 2 ** failures.count++, LONGEST_BACKOFF_MS);
-      await sleep(Math.max((wait * (1 + Math.random())) / 2, advisedWaitMs(error)), signal);
+      await sleep(Math.max(backoffMs(failures.count++), advisedWaitMs(error)), signal);
     }
     if (signal.aborted) {
       const cause = toError(signal.reason);

@@ -149,12 +149,16 @@ func (p *pool) hangUp(c *conn) {
 }
 
 // leastDeserving picks, of a few connections at random, the quietest of the clients
-// that have the most. So a newcomer is all but safe until it has proved its key.
+// that have the most. So a newcomer is all but safe until it has proved its key. An upgraded one is the last resort.
 func (p *pool) leastDeserving() (worst *conn) {
 	const sample, few = 32, 8
 	seen := 0
 	for c := range p.conns {
-		if worst == nil || cmp.Or(cmp.Compare(c.client.conns/few, worst.client.conns/few), worst.heard.Compare(c.heard)) > 0 {
+		if c.upgraded {
+			worst = cmp.Or(worst, c)
+			continue
+		}
+		if worst == nil || worst.upgraded || cmp.Or(cmp.Compare(c.client.conns/few, worst.client.conns/few), worst.heard.Compare(c.heard)) > 0 {
 			worst = c
 		}
 		seen++

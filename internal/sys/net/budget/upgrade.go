@@ -5,8 +5,8 @@ import (
 	"net"
 )
 
-// Upgrade says that a call's connection has left HTTP. It stays counted, but its new owner bounds its memory.
-// It returns the connection as it was accepted.
+// Upgrade says that a call's connection has left HTTP. It stays counted, but its new owner bounds its memory, and must
+// leave some of the pool for others, since it is not closed to make room. Upgrade returns the connection as it was accepted.
 func Upgrade(ctx context.Context) net.Conn {
 	c := connOf(ctx)
 	c.budget.mu.Lock()
