@@ -11,6 +11,9 @@ import (
 	"strconv"
 
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
@@ -74,6 +77,22 @@ func leastMissed(kept []keepsake) (least int) {
 		}
 	}
 	return least
+}
+
+// Aside returns the folders of the histories that restores have lost, the oldest first.
+func (l *Lookout) Aside() []string { return *l.aside.Load() }
+
+// IsBeforeCut reports whether the last restore has kept a block at a greater height.
+func (l *Lookout) IsBeforeCut(height uint64) bool { return height+1 < restoreOf(l.Eras.List()).First }
+
+// StillHas reports whether a state from before the cut is of the ledger's present history. It waits until a ledger node can say.
+func (l *Lookout) StillHas(ctx context.Context, state *ledger.State) bool {
+	for {
+		err := l.CheckState(ctx, state)
+		if !errors.Is(err, ledgerclient.ErrUnreachable) || !clock.Sleep(ctx, lookInterval) {
+			return err == nil
+		}
+	}
 }
 
 // Keepsakes returns as a source those that the node has set aside, if there are any.

@@ -2,7 +2,6 @@ package replay
 
 import (
 	"errors"
-	"fmt"
 	"path/filepath"
 
 	"github.com/tidewell/quayside/internal/sys/disk"
@@ -10,17 +9,18 @@ import (
 
 // Under a long window the last final state is days old. A node that cannot use its last checkpoint goes back to an earlier one instead.
 
-// Earlier returns the checkpoint of a batch in a directory that no engine is using, if one could resume there.
-func Earlier(cfg Config, batch uint64) (Checkpoint, error) {
+// Earlier returns the checkpoint of a batch in a directory that no engine is using, and the last batch that one which resumed there would take for final.
+func Earlier(cfg Config, batch uint64) (at Checkpoint, final uint64, _ error) {
 	d := folder(cfg)
 	first, _, err := d.readLabelled(firstFormat, d.firstPath())
 	if err != nil {
-		return Checkpoint{}, err
+		return at, 0, err
+	} else if batch < first {
+		return at, 0, notHeld(batch)
 	}
-	if r, _, err := d.readBatch(batch); err == nil && r.Final < first {
-		return Checkpoint{}, fmt.Errorf("%s has nothing before batch %d, and at batch %d only %d was final", d.Dir, first, batch, r.Final)
-	}
-	return d.readCheckpoint(batch)
+	r, _, unread := d.readBatch(batch)
+	at, err = d.readCheckpoint(batch)
+	return at, max(first, r.Final), errors.Join(unread, err)
 }
 
 // Rewind deletes what follows a batch that [Earlier] has allowed. After a crash, the directory is rewound in part, or damaged until this is done again.

@@ -40,7 +40,6 @@ func (s *story) goOnFrom(t *testing.T, dir string, batch uint64) {
 func TestARewoundEngineDefendsItsEarlierBatches(t *testing.T) {
 	s, dir := shared(), t.TempDir()
 	s.leaveSix(t, dir, 1)
-	require.Equal(t, blobOf(2), must(Earlier(small(dir), 2)).Blob)
 	check(t, Rewind(small(dir), 2))
 	s.goOnFrom(t, dir, 2)
 }
@@ -48,8 +47,12 @@ func TestARewoundEngineDefendsItsEarlierBatches(t *testing.T) {
 func TestNoEngineGoesBackToBatchesThatItHasDeleted(t *testing.T) {
 	s, dir := shared(), t.TempDir()
 	s.leaveSix(t, dir, 3)
-	require.ErrorContains(t, second(Earlier(small(dir), 4)), "only 0 was final")
-	require.NoError(t, second(Earlier(small(dir), 5)))
+	_, _, err := Earlier(small(dir), 2)
+	require.ErrorIs(t, err, ErrNotHeld)
+	at, final, err := Earlier(small(dir), 4)
+	require.NoError(t, err)
+	require.Equal(t, blobOf(4), at.Blob)
+	require.EqualValues(t, 3, final, "though none was at the time")
 }
 
 func TestAnInheritanceIsWholeOrEmptyAfterAPowerLoss(t *testing.T) {
@@ -62,7 +65,7 @@ func TestAnInheritanceIsWholeOrEmptyAfterAPowerLoss(t *testing.T) {
 		failure := Inherit(heir, old, 4)
 		d.PowerOff()
 		d.PowerOn(rand.New(rand.NewPCG(uint64(changes), 0)))
-		if second(Earlier(heir, 4)) == nil {
+		if _, _, err := Earlier(heir, 4); err == nil {
 			break
 		}
 		require.Error(t, failure)

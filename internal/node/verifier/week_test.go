@@ -3,13 +3,11 @@ package verifier
 import (
 	"context"
 	"flag"
-	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
-	"runtime"
 	"slices"
-	"strconv"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,10 +25,11 @@ var wholeWeek = flag.Bool("week", false, "play the long window's tests at the re
 // shortDay is the blocks in a day without that flag.
 const shortDay = 420
 
-// A gang is beaten on the first day and another on the tenth. Between them a thief duels a verifier that is away for three days.
+// A gang is beaten on the first day and another on the tenth. Between them a thief duels a verifier that is away for three days, in two slices.
 func TestTenDaysOfALongWindow(t *testing.T) {
 	t.Parallel()
 	w := newWeek(t, shortDay)
+	w.sells = true
 	p := w.challenger("honest").start()
 	first := w.attack("first gang", liar.Mixed, w.liars, 1)
 	thief := w.attack("thief", liar.InventedWithdrawal, 1, 2)
@@ -38,11 +37,13 @@ func TestTenDaysOfALongWindow(t *testing.T) {
 
 	w.awaitRoots(p, first)
 	w.restart(p) // in the middle of its duels
-	early := w.measureOnceBeaten(p, first, 1.5)
+	w.awaitBeaten(p, first)
+	w.runTo(1.5)
+	early := w.ledgerBytes()
 
 	period := w.awaitRoots(p, thief)
 	require.Equal(t, 3*w.day, p.status().Challenger.AllowanceBlocks)
-	w.cutOff(p, 3*w.day)
+	w.cutOffInDuel(p, 3*w.day, 2)
 	w.awaitBeaten(p, thief)
 	status := p.until("it warns", func(s *api.GetVerifierStatusResponse) bool {
 		return slices.ContainsFunc(s.Alerts, regexp.MustCompile("can be cut off for only").MatchString)
@@ -54,13 +55,17 @@ func TestTenDaysOfALongWindow(t *testing.T) {
 	withdrawal := must(p.GetWithdrawal(t.Context(), &api.GetWithdrawalRequest{}))
 	require.Equal(t, api.PostedState_POSTED_STATE_CLAIMED, withdrawal.State)
 	require.Zero(t, w.balance("carrier"), "nothing is paid before a window has passed")
+	require.Equal(t, w.forced-1, w.balance("seller"))
+	require.Equal(t, w.forced-1, w.deeds())
 
 	w.runTo(9.4)
 	p.until("two periods are final", func(s *api.GetVerifierStatusResponse) bool { return s.AgreedBatch == period.Number })
 	w.until("their withdrawals are paid", func() bool {
 		escrow := must(p.GetEscrow(t.Context(), &api.GetEscrowRequest{}))
-		return escrow.WithdrawalsFinal == period.Number && w.balance("carrier") == period.Number
+		return escrow.WithdrawalsFinal == 2*period.Number && w.balance("carrier") == period.Number && w.deeds() == w.forced-1-period.Number
 	})
+	require.Equal(t, w.forced-1, w.balance("seller"))
+	require.Equal(t, weekBond+2*period.Number-(w.forced-1)*(1+ledger.PurchaseFee(w.g.Fees.Ledger, 1)), w.balance("provider"))
 	joiner := w.challenger("joiner")
 	joiner.config.Snapshot = []string{p.config.Listen}
 	w.catchUp(joiner.launch())
@@ -71,9 +76,10 @@ func TestTenDaysOfALongWindow(t *testing.T) {
 
 	w.awaitRoots(p, last)
 	w.restart(p)
-	late := w.measureOnceBeaten(p, last, 10.5)
-	t.Logf("after %d blocks\nfirst day: %+v\ntenth day: %+v", w.tip(), early, late)
-	require.Less(t, late.LedgerBytes, 2*early.LedgerBytes+10*(w.liars+3)*100, "a stake's entries are all that the ledger has for each period")
+	w.awaitBeaten(p, last)
+	w.runTo(10.5)
+	w.restart(p)
+	require.Less(t, w.ledgerBytes(), 2*early+10*(w.liars+3)*100, "a stake's entries are all that the ledger has for each period")
 	checkPeriodsAreTold(t, p, thief.batch)
 	require.Zero(t, w.balance("thief")%weekBond, "the invented withdrawal")
 	require.False(t, p.status().Diverged)
@@ -120,40 +126,6 @@ func TestAnOutagePastTheAllowanceLoses(t *testing.T) {
 	w.runTo(8.3)
 	status := p.until("a false root is final", func(s *api.GetVerifierStatusResponse) bool { return s.Diverged })
 	require.Zero(t, status.AgreedBatch, "no batch of that period may be called final")
-}
-
-// figures are what must not grow with the window.
-type figures struct {
-	Restart, Move, LedgerBlock, LedgerCheckpoint time.Duration
-	VerifierKB, LedgerBytes                      int
-}
-
-// measureOnceBeaten waits until a gang is out, and runs on to a day.
-func (w *week) measureOnceBeaten(p *peer, gang *attacker, day float64) (f figures) {
-	w.awaitBeaten(p, gang)
-	_, metrics := p.get("/metrics")
-	metric := func(name string) float64 {
-		return must(strconv.ParseFloat(regexp.MustCompile(fmt.Sprintf(`move_work_seconds_%s (.*)`, name)).FindStringSubmatch(metrics)[1], 64))
-	}
-	f.Move = time.Duration(metric("sum") / metric("count") * float64(time.Second))
-	f.LedgerBlock = w.runTo(day)
-	f.LedgerBytes, f.LedgerCheckpoint = w.checkpoint()
-
-	heap := func() int {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.GC() // which empties the pools
-		runtime.ReadMemStats(&stats)
-		return int(stats.HeapAlloc >> 10)
-	}
-	running := heap()
-	w.stop(p)
-	f.VerifierKB = running - heap()
-	began := time.Now()
-	p.launch().until("it has its state", func(s *api.GetVerifierStatusResponse) bool { return s.Position != nil })
-	f.Restart = time.Since(began)
-	w.catchUp(p)
-	return f
 }
 
 // awaitRoots runs to the end of the period that a gang attacks, and returns that once they and p all back it.
@@ -230,6 +202,28 @@ func TestMovesDoNotWaitForTheBlocksOfAnOutage(t *testing.T) {
 	w.solo.Withheld.Store(0)
 	w.stalled = false
 	w.catchUp(p)
+	w.awaitBeaten(p, thief)
+}
+
+func TestDamageTakesAVerifierBackOnlyToAWaypoint(t *testing.T) {
+	t.Parallel()
+	w := newWeek(t, shortDay)
+	p := w.challenger("honest").start()
+	thief := w.attack("thief", liar.WrongFirstStep, 1, 4)
+	w.runTo(3.8)
+	for _, damage := range []struct{ files, resumes string }{{"checkpoint-*", "batch=256"}, {"waypoint-256", "batch=128"}} {
+		p.until("it has saved a waypoint", func(*api.GetVerifierStatusResponse) bool {
+			return len(must(filepath.Glob(filepath.Join(p.home, "data", "checkpoint-2[6-9]?")))) > 0
+		})
+		w.stop(p)
+		for _, path := range must(filepath.Glob(filepath.Join(p.home, "data", damage.files))) {
+			check(t, os.Truncate(path, 100))
+		}
+		w.catchUp(p.launch())
+		require.Contains(t, p.log(), `going back to an earlier checkpoint" `+damage.resumes)
+	}
+	require.NotContains(t, p.log(), "the last final state")
+	w.awaitRoots(p, thief)
 	w.awaitBeaten(p, thief)
 }
 

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -37,10 +39,11 @@ type week struct {
 	height, forced uint64
 	nodes          map[*peer]*atomic.Pointer[node] // nil while it is down
 	attackers      []*attacker
+	sells          bool // each batch has a second withdrawal, which is sold
 	stalled        bool // the test holds up replay, so blocks do not wait for it
 }
 
-func newWeek(t *testing.T, day uint64, edits ...func(*genesis.Genesis)) *week {
+func newWeek(t testing.TB, day uint64, edits ...func(*genesis.Genesis)) *week {
 	w := &week{day: day, liars: 6, nodes: map[*peer]*atomic.Pointer[node]{}}
 	terms := func(g *genesis.Genesis) {
 		w.terms(g)
@@ -48,7 +51,7 @@ func newWeek(t *testing.T, day uint64, edits ...func(*genesis.Genesis)) *week {
 			edit(g)
 		}
 	}
-	w.world = newWorld(t, setup{genesis: terms, ledger: func(g *genesis.Genesis, keys []ed25519.PrivateKey, opening []byte) (*validatortest.Cluster, *ledgerclient.Client) {
+	w.world = newWorld(t, setup{accounts: *weekAccounts, genesis: terms, ledger: func(g *genesis.Genesis, keys []ed25519.PrivateKey, opening []byte) (*validatortest.Cluster, *ledgerclient.Client) {
 		w.solo = storytest.NewSolo(t, g, keys, opening)
 		addresses := []string{w.solo.Address}
 		up := must(ledgerclient.New(g, addresses))
@@ -70,7 +73,7 @@ func (w *week) terms(g *genesis.Genesis) {
 		g.Game.Tables.Stakes, g.Game.Tables.Seats, g.Game.Clock, g.Game.Long.Round = 64, 10, w.day/12, w.day/2
 	}
 	g.Game.MinBond, g.Balances = weekBond, nil
-	for _, name := range []string{"rich", "honest", "joiner", "thief", "first gang", "last gang"} {
+	for _, name := range []string{"rich", "honest", "joiner", "thief", "first gang", "last gang", "provider"} {
 		g.Balances = append(g.Balances, genesis.Balance{Address: keyfile.Public(validatortest.Key(name)), Amount: weekBond})
 	}
 	g.Balances[4].Amount *= uint64(w.liars)
@@ -97,6 +100,14 @@ func (w *week) cutOff(p *peer, blocks uint64) {
 		w.block()
 	}
 	w.catchUp(p.launch())
+}
+
+// cutOffInDuel spends so many blocks of outage in slices, with only the time for a move or two between.
+func (w *week) cutOffInDuel(p *peer, blocks, cuts uint64) {
+	for range cuts {
+		require.True(w.t, w.duelsRun(w.t.Context()), "the duels ended before the outage did")
+		w.cutOff(p, blocks/cuts)
+	}
 }
 
 func (w *week) catchUp(p *peer) {
@@ -174,8 +185,12 @@ func (w *week) block() (took time.Duration) {
 		w.awaitPool(pooled, time.Second)
 	}
 	if w.height%w.g.Limits.BatchBlocks == 1 {
-		op := frame.Op{Kind: frame.Withdraw, Amount: 1, PublicKey: keyfile.Public(validatortest.Key("carrier"))}
-		forced := frame.Sign(w.people.PrivateKey(1), w.signingID, frame.DomainForced, 1, w.forced, []frame.Op{op})
+		ops := []frame.Op{{Kind: frame.Withdraw, Amount: 1, PublicKey: keyfile.Public(validatortest.Key("carrier"))}}
+		if w.sells {
+			ops = append(ops, frame.Op{Kind: frame.Withdraw, Amount: 2, PublicKey: keyfile.Public(validatortest.Key("seller"))})
+			w.sellTheLast()
+		}
+		forced := frame.Sign(w.people.PrivateKey(1), w.signingID, frame.DomainForced, 1, w.forced, ops)
 		tx := ledger.Sign(validatortest.Key("rich"), w.signingID, &ledger.Inbox{Sequence: w.forced, Forced: [][]byte{forced}})
 		w.submit(tx)
 		w.forced++
@@ -183,6 +198,26 @@ func (w *week) block() (took time.Duration) {
 	_, took = w.solo.Make()
 	w.height++
 	return took
+}
+
+func (w *week) sellTheLast() {
+	if w.forced == 0 {
+		return
+	}
+	seller := validatortest.Key("seller")
+	sale := ledger.Sale{Number: 2*w.forced - 1, To: keyfile.Public(seller), Amount: 2, Price: 1, LastBlock: w.height + 1}
+	sale.Sign(seller, w.signingID)
+	purchase := &ledger.Purchase{Sequence: w.forced - 1, Sales: []ledger.Sale{sale}}
+	w.solo.Read(func(s *ledger.State) { purchase.Basis = s.Hash() })
+	w.submit(ledger.Sign(validatortest.Key("provider"), w.signingID, purchase))
+}
+
+// deeds counts the withdrawals that are sold and not yet paid.
+func (w *week) deeds() (count uint64) {
+	w.solo.Read(func(s *ledger.State) {
+		count = s.Advanced(keyfile.Public(validatortest.Key("provider")), genesis.BondAsset)
+	})
+	return count
 }
 
 func (w *week) submit(tx []byte) {
@@ -247,15 +282,9 @@ func (w *week) balance(name string) (units uint64) {
 	return units
 }
 
-// checkpoint returns the size of the ledger's state, and the least time that encoding it takes.
-func (w *week) checkpoint() (size int, least time.Duration) {
-	least = time.Hour
-	w.solo.Read(func(s *ledger.State) {
-		for range 100 {
-			began := time.Now()
-			size = len(s.Marshal())
-			least = min(least, time.Since(began))
-		}
-	})
-	return size, least
+// ledgerBytes leaves out the deeds, which have a bound of their own.
+func (w *week) ledgerBytes() (size int) {
+	const deedBytes = 56
+	w.solo.Read(func(s *ledger.State) { size = len(s.Marshal()) })
+	return size - deedBytes*int(w.deeds())
 }

@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/ledger"
@@ -27,6 +26,8 @@ const (
 	// QuietBlocks is how often a checkpoint is renewed while no frames come, so
 	// that a restart need not fetch all the empty blocks since the last batch.
 	QuietBlocks = 256
+
+	checkpointPrefix = "checkpoint-"
 )
 
 // CheckpointFormat is that of a checkpoint's file.
@@ -46,9 +47,10 @@ type Checkpoint struct {
 	Truth         disputelog.Truth
 	Agreed        uint64
 	Records       ledger.Records
-	Pages         []uint64 // that have the start of Truth and of Records
+	Waypoint      uint64 // that has the start of Truth and of Records, or 0
 
 	sealed bool // the block sealed Batch, so the engine has not saved it yet
+	long   bool // the window is
 	height uint64
 	// historyDue is when it is saved even if history is not. A crash would then leave a gap in history.
 	historyDue time.Time
@@ -56,12 +58,25 @@ type Checkpoint struct {
 
 // CheckpointPath returns the file of a batch's checkpoint.
 func (r *Replica) CheckpointPath(batch uint64) string {
-	return filepath.Join(r.Data, fmt.Sprintf("checkpoint-%d", batch))
+	return filepath.Join(r.Data, fmt.Sprint(checkpointPrefix, batch))
 }
 
 // WriteCheckpoint replaces that file.
 func (r *Replica) WriteCheckpoint(c *Checkpoint) error {
-	return CheckpointFormat.Write(r.CheckpointPath(c.Batch), func(w io.Writer) error { return gob.NewEncoder(w).Encode(c) })
+	return writeCheckpoint(r.CheckpointPath(c.Batch), c)
+}
+
+func writeCheckpoint(path string, c *Checkpoint) error {
+	return CheckpointFormat.Write(path, func(w io.Writer) error { return gob.NewEncoder(w).Encode(c) })
+}
+
+func readCheckpoint(path string) (*Checkpoint, error) {
+	c := new(Checkpoint)
+	err := CheckpointFormat.Read(path, func(r *bufio.Reader) error { return gob.NewDecoder(r).Decode(c) })
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w: it is missing", path, disk.ErrDamaged)
+	}
+	return c, err
 }
 
 // writeFirstCheckpoint saves a final state, such as the opening one, before its engine is made.
@@ -76,11 +91,9 @@ func (r *Replica) writeFirstCheckpoint(start follow.Start) error {
 
 // ReadCheckpoint returns the one that goes with the engine's. It also deletes any other that a crash left.
 func (r *Replica) ReadCheckpoint(at replay.Checkpoint) (*Checkpoint, error) {
-	c, path := new(Checkpoint), r.CheckpointPath(at.Batch)
-	err := CheckpointFormat.Read(path, func(r *bufio.Reader) error { return gob.NewDecoder(r).Decode(c) })
+	path := r.CheckpointPath(at.Batch)
+	c, err := readCheckpoint(path)
 	switch {
-	case errors.Is(err, os.ErrNotExist):
-		return nil, errMissing(path)
 	case err != nil:
 		return nil, err
 	case c.Change != nil:
@@ -90,16 +103,15 @@ func (r *Replica) ReadCheckpoint(at replay.Checkpoint) (*Checkpoint, error) {
 	case c.Chain == nil: // the released format has it whole
 		c.Chain = at.Blob
 	}
-	if err := r.pageIn(c); err != nil {
+	if err := r.lengthen(c); err != nil {
 		return nil, err
 	}
-	r.pages = c.Pages
 	return c, r.removeUnneeded(c)
 }
 
 // save is the last stage.
 func (r *Replica) save(ctx context.Context) error {
-	atSeal, pages := r.Engine.Resumed().Blob, r.pages
+	atSeal, waypoints := r.Engine.Resumed().Blob, trail{data: r.Data, batches: waypointsIn(r.Data)}
 	return Each(ctx, r.toSave, func(c *Checkpoint) error {
 		if c.sealed {
 			atSeal = c.Chain
@@ -111,7 +123,8 @@ func (r *Replica) save(ctx context.Context) error {
 			return err
 		}
 		r.Pause("save", c.Batch)
-		if err := r.pageOut(c, pages); err != nil {
+		forgotten := c.Truth.First
+		if err := waypoints.shorten(c); err != nil {
 			return err
 		}
 		if err := r.WriteCheckpoint(c); err != nil || !c.sealed {
@@ -122,14 +135,7 @@ func (r *Replica) save(ctx context.Context) error {
 			return err
 		}
 		r.Pause("engine saved", c.Batch)
-		err := disk.Remove(r.CheckpointPath(c.Batch - 1))
-		for _, end := range pages {
-			if !slices.Contains(c.Pages, end) {
-				err = errors.Join(err, disk.Remove(r.pagePath(end)))
-			}
-		}
-		pages = c.Pages
-		return err
+		return errors.Join(disk.Remove(r.CheckpointPath(c.Batch-1)), waypoints.dropThrough(forgotten))
 	})
 }
 

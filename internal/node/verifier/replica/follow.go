@@ -134,7 +134,7 @@ func (f *follower) Execute(ctx context.Context, followed *follow.Block) (err err
 	b.decided = f.publish(view, base, followed.Effects)
 
 	if followed.Save {
-		b.checkpoint = &Checkpoint{Batch: b.Sealed, Chain: base.Marshal(), Records: f.chronicle.Records, sealed: b.Seals}
+		b.checkpoint = &Checkpoint{Batch: b.Sealed, Chain: base.Marshal(), Records: f.chronicle.Records, sealed: b.Seals, long: b.Params.IsLong()}
 		if b.checkpoint.Chronicle, err = f.chronicle.Marshal(); err != nil {
 			return err
 		}

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 
 	"github.com/tidewell/quayside/internal/core/ledger"
@@ -40,17 +42,11 @@ func IsDamage(err error) bool {
 // Resume implements [follow.Machine]. If the node's files are damaged, it goes back to what is left of them.
 func (f *follower) Resume(ctx context.Context) (*ledger.State, error) {
 	if f.rebuild == nil {
-		engine, err := replay.Open(f.EngineConfig(ctx))
+		base, err := f.reopen(ctx)
 		if errors.Is(err, replay.ErrEmpty) {
 			return nil, follow.ErrEmpty
-		} else if err == nil {
-			var base *ledger.State
-			if base, err = f.open(engine); err == nil {
-				return base, nil
-			}
-		}
-		if !IsDamage(err) {
-			return nil, err
+		} else if !IsDamage(err) {
+			return base, err
 		}
 		f.Log.Warn("a file is damaged; going back to the last final state", "error", err)
 		f.rebuild = &rebuild{start: f.salvaged(replay.Salvage(f.EngineConfig(ctx)))}
@@ -61,6 +57,35 @@ func (f *follower) Resume(ctx context.Context) (*ledger.State, error) {
 		return nil, follow.ErrEmpty
 	}
 	return start.Ledger, f.Adopt(ctx, *start)
+}
+
+// reopen starts from the last checkpoint, or else from the last waypoint that will do.
+func (f *follower) reopen(ctx context.Context) (*ledger.State, error) {
+	base, err := f.openSaved(ctx)
+	if errors.Is(err, replay.ErrEmpty) {
+		if found, failure := f.inherit(ctx); failure != nil {
+			f.Log.Warn("cannot use the files from before the restore", "error", failure)
+		} else if found {
+			base, err = f.openSaved(ctx)
+		}
+	}
+	for tried := uint64(math.MaxUint64); IsDamage(err); base, err = f.openSaved(ctx) {
+		var failure error
+		tried, failure = f.rewind(ctx, tried)
+		if tried == 0 || failure != nil {
+			return nil, cmp.Or(failure, err)
+		}
+		f.Log.Warn("a file is damaged; going back to an earlier checkpoint", "batch", tried, "error", err)
+	}
+	return base, err
+}
+
+func (f *follower) openSaved(ctx context.Context) (*ledger.State, error) {
+	engine, err := replay.Open(f.EngineConfig(ctx))
+	if err != nil {
+		return nil, err
+	}
+	return f.open(engine)
 }
 
 // salvaged returns nil if there is nothing left to start from.

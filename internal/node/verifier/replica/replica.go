@@ -57,8 +57,6 @@ type Replica struct {
 
 	chronicleMu sync.RWMutex
 	chronicle   *disputelog.Chronicle
-	// pages are those of the last checkpoint. They belong to the last stage.
-	pages []uint64
 	// stateReads counts reads of the head since the last block came to replay.
 	stateReads atomic.Uint64
 	alarm      alarm
