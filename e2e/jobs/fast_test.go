@@ -40,6 +40,7 @@ func (w *world) fastWithdrawals(t *testing.T) {
 	for _, line := range []string{sell + "fast.key", sell + "fast.key", "withdrawal --wait " + number} {
 		w.run(t, 0, line, "The payee got 997.80 USD", "will pay the whole amount to its buyer")
 	}
+	w.run(t, 2, sell+"0.key", "only the address that a withdrawal pays") // CL92
 	provider.Stop()
 	w.syncVerifiers(t)
 	w.run(t, 0, "balance --key fast.key", "3,599.70 USD")

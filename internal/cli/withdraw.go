@@ -163,12 +163,16 @@ func (w withdrawalCmd) Run(unhurried context.Context, out *Output) error {
 			return err
 		}
 		state, err := lookUp(ctx, c, whetherPosted, func() (*api.GetWithdrawalResponse, error) { return c.Withdrawal(ctx, w.Number) })
+		sale := selling{clusterFlags: w.clusterFlags, fastFlags: w.fastFlags, key: w.Key, wait: w.Wait}
+		payee := state.GetWithdrawal().GetTo()
+		if err == nil && w.Fast && !w.Quote && payee != "" {
+			_, err = sale.keyOf(payee) // even if it is sold, since a restore can give the number to another's withdrawal
+		}
 		switch {
 		case err != nil || hasMoney(state):
 		case w.Quote:
 			return showQuote(ctx, out, c, uint16(state.Withdrawal.GetAsset()), state.Withdrawal.GetAmount())
 		case w.Fast:
-			sale := selling{clusterFlags: w.clusterFlags, fastFlags: w.fastFlags, key: w.Key, wait: w.Wait}
 			return sale.run(unhurried, out, c, state.Withdrawal)
 		case w.Wait:
 			state, err = w.waitPaid(unhurried, out, c, w.Number)
