@@ -90,13 +90,20 @@ func (s *State) postponeDecrees() {
 	if _, on := s.Hold(); !on {
 		return
 	}
-	soonest := s.height + 2*s.Limits().InboxBlocks + postponeMargin
+	soonest := s.soonestPause()
 	if s.upgrade != nil {
 		s.upgrade.Height = max(s.upgrade.Height, soonest)
 	}
 	if s.amendment != nil {
 		s.amendment.Height = max(s.amendment.Height, soonest)
 	}
+}
+
+func (s *State) soonestPause() uint64 { return s.height + 2*s.Limits().InboxBlocks + postponeMargin }
+
+// MayBeDueAt reports whether a pending decree that named one block can now have another, as it does if a hold has put it off.
+func (s *State) MayBeDueAt(named, now uint64) bool {
+	return named == now || !s.PausesLong(nil) && named < now && now <= s.soonestPause()
 }
 
 // endHold ends a hold whose periods are final, and keeps track of those that it has delayed.

@@ -202,7 +202,11 @@ func (l Ledger) inForce(ctx context.Context, o Order, at *api.LedgerGetCursorsRe
 	case ChangeValidators:
 		return o.showsChange(at), nil
 	case Upgrade:
-		return at.UpgradeHeight == o.Height && bytes.Equal(at.UpgradeImage, o.Image[:]) || at.UpgradeHeight == 0 && bytes.Equal(at.Image, o.Image[:]), nil
+		if !bytes.Equal(at.UpgradeImage, o.Image[:]) {
+			return at.UpgradeHeight == 0 && bytes.Equal(at.Image, o.Image[:]), nil
+		} else if at.UpgradeHeight == o.Height {
+			return true, nil
+		}
 	case Cancel:
 		return o.Height != 0 && at.UpgradeHeight == 0 && !bytes.Equal(at.Image, o.Image[:]), nil
 	default: // the cursors cannot tell
@@ -210,6 +214,9 @@ func (l Ledger) inForce(ctx context.Context, o Order, at *api.LedgerGetCursorsRe
 	state, err := l.State(ctx)
 	if err != nil {
 		return false, fmt.Errorf("it may have taken effect, and is safe to send again: %w", err)
+	}
+	if o.Action == Upgrade {
+		return state.MayBeDueAt(o.Height, at.UpgradeHeight), nil
 	}
 	if o.appoints() {
 		return o.showsInCatalog(state.Catalog()), nil
@@ -233,9 +240,12 @@ func (l Ledger) inForce(ctx context.Context, o Order, at *api.LedgerGetCursorsRe
 // it never just says no, since a new draft would replace or cancel that one.
 func (o Order) showsInTerms(state *ledger.State) (bool, error) {
 	scheduled, pending := state.Amendment()
+	if hold, _ := state.Hold(); hold.Amendment != nil {
+		scheduled, pending = *hold.Amendment, true
+	}
 	switched := state.Height() >= o.Height && state.Terms() == o.Terms
 	switch {
-	case pending && scheduled.Height == o.Height && scheduled.Terms == o.Terms && slices.Equal(scheduled.Returns, o.Amendment().Returns):
+	case pending && state.MayBeDueAt(o.Height, scheduled.Height) && scheduled.Terms == o.Terms && slices.Equal(scheduled.Returns, o.Amendment().Returns):
 		return o.Action == Amend, nil
 	case switched && o.Return.Amount > 0: // the terms may never have been others
 		return false, unrecorded("%s has %s in reserve now", o.Return.Address.Checksummed(), inBondAsset(state, state.ReserveOf(o.Return.Address)))
