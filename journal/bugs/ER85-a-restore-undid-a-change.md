@@ -12,3 +12,6 @@ Status: fixed
 
 **Second reading,** on real processes of 86ce690. Homes with no handovers learnt four changes and a restore from the running verifiers, and the ledger went on.
 The founding set also restored while those verifiers were down. The ledger rightly stopped, but `status` called it a rollback and advised `act --lossy`, which the retired set could then sign: its own act had a higher number than the verifiers' era.
+
+**Third reading,** on real processes of 807db0d, after two replacements, with and without a restore that the verifiers knew. `status` gave this advice both times, and following it made the ledger go on.
+It needs the newcomers' homes: with only the founders', `act` refuses for want of votes.

@@ -12,3 +12,5 @@ Status: fixed
 A renewal must read the standing again, and only while the node does not doubt its log.
 
 **Cost.** None.
+
+**Second reading,** of the code only. The node stays bound throughout a renewal, so it is safe. If the standing cannot be read just then, the pledge is still given back for a round. That takes a log cut between two reads.

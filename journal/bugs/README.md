@@ -111,6 +111,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL81](CL81-a-month-saved-over-the-last.md) | a month that was saved over the last had a doubt for each standing amount | fixed |
 | [CL82](CL82-json-clients-could-not-name-0.md) | generated JSON clients could not ask about account 0 or market 0 | fixed |
 | [CL90](CL90-a-catalog-outlived-a-restore.md) | a client could pay in another asset than it named, after a restore | fixed, within a stated limit |
+| [CL91](CL91-a-listed-asset-crashed-released-clients.md) | a listed asset crashed the released `balance` and `pay` | fixed |
+| [CL92](CL92-anothers-withdrawal-was-called-sold.md) | `withdrawal --fast` succeeded on another's withdrawal | fixed |
 | [CM1](CM1-rest-paid-rows-again.md) | `pay --rest` paid rows again | fixed |
 | [CM2](CM2-lapsed-decree-called-enacted.md) | a decree that changed nothing was called enacted | fixed |
 | [CM3](CM3-backup-emptied-the-last.md) | a failed backup emptied the last good one | fixed |
@@ -120,6 +122,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CM11](CM11-advice-that-paid-again.md) | following `pay`'s advice paid rows again | fixed |
 | [CM12](CM12-a-reference-taken-for-a-key.md) | a stranger's reference stopped a statement's export | fixed |
 | [CM13](CM13-a-key-in-a-cell.md) | a private key in a CSV cell was printed | fixed |
+| [CM14](CM14-a-held-decree-was-called-lapsed.md) | a decree that a hold had delayed was not called enacted | fixed |
 | [CN1](CN1-a-block-dated-at-the-end-of-time.md) | one proposal stopped every honest validator | fixed |
 | [CN2](CN2-gossip-spun.md) | a peer could make gossip spin | fixed |
 | [CN3](CN3-a-block-under-anothers-name.md) | a proposer could pass its block off as another validator's | fixed |

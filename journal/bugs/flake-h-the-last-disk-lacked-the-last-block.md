@@ -12,3 +12,6 @@ They wipe the same disks, and assert the same.
 **Wrong guess.** Two nodes never logged that they vote, so it looked like a fault in rejoining. They were waiting for block 7.
 
 **Cost.** Two more blocks in each test.
+
+**Second reading.** As strict: no assertion changed, and the case that is left out is [LE6](LE6-a-block-that-every-holder-has-lost.md)'s.
+The package's other tests that stop all and wipe do not share the assumption. They keep a quorum's disks, wipe every disk, hold the last block by design, or go on by an act.

@@ -41,3 +41,20 @@ A window of 1,260 blocks has periods of 195, where the manual said a seventh. WE
 | a restore's skip by date | The number is now worked out and not copied, but from dates that nothing checked. They are now held to the checker's clock. `restored-ledger` has a third restore, after every node's home has gone back to its founding. |
 
 ORDER-1 checks that an order called `ended` has ended, and not that every such order is announced. Its later `cancelled` is checked.
+
+## A third reading
+
+It was of the code, and no fault was planted.
+
+| change | verdict |
+| --- | --- |
+| ORDER-9 | Right. It leaves out only forced orders and those first sent before the outage, and a missing hold, cancel or trade still fails. |
+| HIST-1 | As strict. The operator's transactions are now compared like any others. |
+| READ-5 | As strict. The book must equal the model's at the highest block named, and READ-8 only renames a failure. |
+| LIST-3, LIST-5 | The change is to the users' folders, and not to a judge. |
+| WEEK-2's allowance | It now needs a duel first, and allows 10 blocks for the liars' move. It would miss an undercount of that much. |
+| WEEK-2's period | Weaker, as the manual now is: nothing bounds a period from above. |
+| the brawl's count of stakes | It excuses more seeds, but only those with more stakes than seats, which is [GM2](../bugs/GM2-crowd-outlasts-the-window.md). |
+| RU84's test | Stricter. The forced order must now trade. |
+| the drill's tests | Stricter, with a case for each limit. The test of when the verifier is killed went, and a whole run counts only that it was, twice. |
+| the store's tests | Each that went has a successor. Power now fails at every write, and damage must be mended, where it only had to be named. |
