@@ -3,9 +3,9 @@ package verifier
 import (
 	"crypto/ed25519"
 	"errors"
-	"math"
 	"net/http"
 
+	"github.com/tidewell/quayside/internal/sys/archive"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
@@ -23,10 +23,14 @@ type Config struct {
 	// named the cluster's verifiers, since a node knows no others. Set it on a long chain, and always on
 	// a pruned ledger. See journal/one-follower.md, and journal/bugs/V2-alarm-switched-off.md for the risk.
 	Snapshot []string `toml:"snapshot,omitempty" comment:"Verifiers to fetch a snapshot from when the disk is empty or damaged, or the ledger has pruned the next block. They need not be trusted. With none, replay starts at genesis."`
-	// A limit saves 72 bytes for each transaction that it drops. It is off because old statements go with
-	// them: 16 GiB lasted 1.5 hours at 40,000 a second. Set it if the disk is shared with another node.
-	// See journal/bugs/H3-history-of-ninety-minutes.md.
-	HistoryMiB uint64 `toml:"history_mib,omitempty" comment:"Most disk for transaction history. The oldest is dropped past it. By default, all is kept while the disk has room."`
+	// A lender gives all history in seconds, where a refill of a year at 40,000 a second takes two months. It is off unless init
+	// has named the cluster's verifiers, since a false lender's history is served until that refill would have reached it. Name
+	// verifiers of your own. See journal/old-history.md.
+	HistoryFrom []string `toml:"history_from,omitempty" comment:"Verifiers to take missing history from. They are trusted until this node has replayed it."`
+	// With no archive, a limit saves 75 bytes for each transaction that it drops. It is off because old statements go
+	// with them. Set it alone only on a node that nobody asks for those. See journal/bugs/H3-history-of-ninety-minutes.md.
+	HistoryMiB uint64         `toml:"history_mib,omitempty" comment:"How much history stays in data/; 4096 by default. If you set it and name no archive, the rest is dropped."`
+	Archive    archive.Config `toml:"archive,omitempty" comment:"Where old history goes. By default, the folder archive in the node's home."`
 	// It keeps every reader from a challenger, and spares it history. It is off unless init or devnet has set it,
 	// since the homes of earlier releases have a key and must serve reads. Set it once other verifiers do. See journal/split-verifier.md.
 	NoReads bool `toml:"no_reads,omitempty" comment:"Only challenge: keep no history, and answer no read but the status."`
@@ -48,11 +52,4 @@ func (c *Config) validate() error {
 		return errors.New("the verifier's configuration lists no `ledger` address")
 	}
 	return nil
-}
-
-func (c *Config) historyBytes() int64 {
-	if c.HistoryMiB == 0 {
-		return math.MaxInt64
-	}
-	return int64(min(c.HistoryMiB, 1<<40)) << 20
 }

@@ -62,7 +62,8 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("arrears_blocks", "What this node has followed and not yet replayed, in blocks at the floor.", float64(followed.Arrears()))
 	if g.historian != nil {
 		recorded := g.historian.Recorded.Get()
-		gauge("history_bytes", "Disk that history takes.", float64(recorded.Bytes()))
+		gauge("history_bytes", "Disk that history takes, without the archive.", float64(recorded.Bytes()))
+		gauge("history_unarchived_bytes", "The part of that which the archive lacks.", float64(recorded.WaitingBytes()))
 		gauge("history_lag_blocks", "Blocks by which history trails replay.", float64(max(a.Head.Height, recorded.End().Height)-recorded.End().Height))
 		gauge("feeds", "Open feeds.", float64(g.service.OpenFeeds.Load()))
 	}

@@ -92,7 +92,12 @@ func newNode(homeDir string, cfg Config, log *slog.Logger) (*node, error) {
 	n := &node{Replica: replica.New(g, up, homeDir, log), cfg: cfg}
 	n.Sources, n.alertsRaised = cfg.Snapshot, newAlertCounter(n.Metrics)
 	if !cfg.NoReads {
-		n.historian = reads.NewHistorian(n.Replica, cfg.historyBytes())
+		keeping, err := n.keeping(homeDir, key)
+		if err != nil {
+			up.Close()
+			return nil, err
+		}
+		n.historian = reads.NewHistorian(n.Replica, keeping)
 		n.service = reads.NewService(n.historian, n.status)
 	}
 	if key != nil {
@@ -111,7 +116,7 @@ func (n *node) run(ctx context.Context) error {
 func (n *node) advise(err error) error {
 	switch {
 	case disk.Full(err):
-		return fmt.Errorf("the disk is full: %w; free some space or lower history_mib, and start again; nothing is lost", err)
+		return fmt.Errorf("the disk is full: %w; free some space, and start again; nothing is lost", err)
 	case errors.Is(err, ledgerclient.ErrStateMismatch):
 		return fmt.Errorf("%w; either this node's release differs from the validators', or the ledger is not the one that it followed. "+
 			"Keep %s, which may be the only copy of its history. %s", err, n.Data, follow.DeclareLoss)

@@ -18,6 +18,8 @@ func (n *node) serve(ctx context.Context) error {
 	path, handler := reads.StatusOnly(n.status)
 	if n.service != nil {
 		path, handler = n.service.Handler()
+		lendingPath, lending := n.service.LendingHandler()
+		server.Service(lendingPath, serve.NameSigningID(lending, n.knownSigningID))
 		if n.cfg.Explorer != nil {
 			server.Mux.Handle("/", n.cfg.Explorer)
 		}

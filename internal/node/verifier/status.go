@@ -51,7 +51,7 @@ type alert struct{ name, text string }
 
 var alertNames = []string{
 	"diverged", "low_safety", "invalid_root", "stale", "unstaked", "low_clock", "spending_allowance", "low_allowance", "slow_link", "low_memory", "too_slow",
-	"short_history", "low_disk", "braking", "barred", "unsurveyed", "no_spare_bond", "history_failed", "rolled_back", "lost_history",
+	"short_history", "low_disk", "braking", "barred", "unsurveyed", "no_spare_bond", "history_failed", "rolled_back", "lost_history", "archive_failed", "false_history",
 }
 
 func (n *node) alerts(a replica.Assessment) (alerts []alert) {
@@ -71,6 +71,9 @@ func (n *node) alerts(a replica.Assessment) (alerts []alert) {
 	if h := n.historian; h != nil {
 		failure := h.History.Failure()
 		add(failure != nil, "history_failed", "history is out of service, and the node goes on without it: %v", failure)
+		failure = h.History.ArchiveFailure()
+		add(failure != nil, "archive_failed", "old history cannot be archived or mended for now: %v", failure)
+		add(h.History.Distrusts() && h.IsRefilling(), "false_history", "history that this node took on trust was false, and so may its answers have been; it is replaying that part itself")
 	}
 	// Until the node has followed the ledger to where it was at the start, the duels that it sees may be long over.
 	current := n.Contact.NotReached(a.View.Height) == ""

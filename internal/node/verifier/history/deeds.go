@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/verifier/history/segmentlog"
@@ -59,8 +60,12 @@ func deedTerms(dst []segmentlog.Term, r *segmentlog.Record) ([]segmentlog.Term, 
 
 // Deed returns who bought a withdrawal, or nil if nobody has. It returns [ErrDropped] if the view may lack the answer.
 func (v View) Deed(number uint64, w frame.Withdrawal) (*ledger.Deed, error) {
+	made, err := v.heightOfWithdrawal(number)
+	if err != nil {
+		return nil, err
+	}
 	term := soldWithdrawals.term(number)
-	for r, err := range v.WithOlder().FindNewest(term, term) {
+	for r, err := range v.WithOlder().Between(max(made, 1)-1, v.End().Height).FindNewest(term, term) {
 		if err != nil {
 			return nil, err
 		} else if r.Kind != deedsRecord {
@@ -78,11 +83,20 @@ func (v View) Deed(number uint64, w frame.Withdrawal) (*ledger.Deed, error) {
 		}
 	}
 	// Silence proves something only if no block is missing since the withdrawal was made.
-	if !v.LacksTransactions() {
-		return nil, nil
+	if made == 0 && v.LacksTransactions() {
+		return nil, ErrDropped
 	}
-	for _, err := range v.FindNewest(withdrawals.term(number), withdrawals.term(number)) {
-		return nil, err
+	return nil, nil
+}
+
+// heightOfWithdrawal returns 0 if the view lacks it.
+func (v View) heightOfWithdrawal(number uint64) (uint64, error) {
+	for p, err := range pages(v.FindNewest(withdrawals.term(number), withdrawals.term(number))) {
+		if err != nil {
+			return 0, err
+		} else if slices.ContainsFunc(p.events, func(e event) bool { return e.Kind == exchange.Withdrew && e.After == number }) {
+			return p.height, nil
+		}
 	}
-	return nil, ErrDropped
+	return 0, nil
 }

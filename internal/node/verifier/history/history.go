@@ -2,8 +2,8 @@
 //
 // The state says what is, and history says how it came to be. None of it is
 // needed to check a root or win a duel, and all of it can be made again from
-// the ledger's blocks. So it is written after replay and apart from it, and
-// only as much is kept as fits a budget of disk.
+// the ledger's blocks. So it is written after replay and apart from it. Only the
+// latest stays on the node's disk, and the rest moves to an archive, as package volumes describes.
 //
 // A block becomes a few records in a [segmentlog.Log]:
 //
@@ -14,12 +14,13 @@
 //
 // A page is indexed by its transactions' ids and sequence numbers, and by the
 // balances that it changed. To find a transaction is to look a short hash of
-// its id up in each segment, read the one page that matches, and hash its bodies.
+// its id up in each index, read the one page that matches, and hash its bodies.
 // Feeds read the same pages in order, so a feed holds no queue: its whole state
 // is the number of the next transaction, which means the same on every node.
 package history
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 
@@ -37,6 +38,9 @@ type Position = segmentlog.Position
 
 // ErrDropped means that what was asked for is older than the oldest block kept.
 var ErrDropped = segmentlog.ErrDropped
+
+// ErrArchived means that a read needs the archive, and that its view is not from [View.WithArchive].
+var ErrArchived = segmentlog.ErrArchived
 
 // The kinds of record, besides [segmentlog.BlockEnd], which holds the summary.
 const (
@@ -63,8 +67,14 @@ type Block struct {
 	Deeds     []ledger.Bought
 }
 
-func (b *Block) before() Position {
-	return Position{Height: b.Summary.Height - 1, Transactions: b.Summary.FirstTransaction}
+func (b *Block) before() Position { return positionBefore(b.Summary) }
+
+func positionBefore(b *api.BlockSummary) Position {
+	return Position{Height: b.Height - 1, Transactions: b.FirstTransaction}
+}
+
+func positionAfter(b *api.BlockSummary) Position {
+	return Position{Height: b.Height, Transactions: b.FirstTransaction + uint64(b.Transactions)}
 }
 
 // encode returns all of a block's records, which last until the next call.
@@ -77,20 +87,28 @@ func (e *blockEncoder) encode(b *Block) ([]segmentlog.Record, error) {
 			summary.Height, summary.Transactions, next-before.Transactions)
 	}
 	var err error
-	add := func(kind segmentlog.Kind, prefix []byte, message proto.Message) {
-		if record := after; err == nil {
-			record.Kind = kind
-			record.Payload, err = proto.MarshalOptions{}.MarshalAppend(prefix, message)
-			records = append(records, record)
+	for _, story := range b.Decided {
+		if records, err = appendStory(records, after, story); err != nil {
+			return nil, err
 		}
 	}
-	for _, story := range b.Decided {
-		add(batchRecord, batchPrefix(story.Batch), Listed(story.Batch))
-		add(disputeRecord, batchPrefix(story.Batch), story)
-	}
 	records = appendDeedRecords(records, after, b.Deeds)
-	add(segmentlog.BlockEnd, nil, summary)
-	return records, err
+	return appendMessage(records, after, segmentlog.BlockEnd, nil, summary)
+}
+
+// appendMessage adds a record at the position of another.
+func appendMessage(records []segmentlog.Record, at segmentlog.Record, kind segmentlog.Kind, prefix []byte, message proto.Message) (_ []segmentlog.Record, err error) {
+	at.Kind = kind
+	at.Payload, err = proto.MarshalOptions{}.MarshalAppend(prefix, message)
+	return append(records, at), err
+}
+
+func appendStory(records []segmentlog.Record, at segmentlog.Record, story *api.GetDisputeResponse) ([]segmentlog.Record, error) {
+	records, err := appendMessage(records, at, batchRecord, batchPrefix(story.Batch), Listed(story.Batch))
+	if err != nil {
+		return nil, err
+	}
+	return appendMessage(records, at, disputeRecord, batchPrefix(story.Batch), story)
 }
 
 // A batch's records start with its number and its count of invalid roots, for the indexer.
@@ -111,4 +129,17 @@ func Listed(b *api.Batch) *api.Batch {
 type View struct {
 	*segmentlog.View
 	chain frame.ChainID
+}
+
+// WithArchive returns a view that may wait for the archive until ctx ends. Any other gives [ErrArchived] in place of that.
+// If before is not nil, it is called first each time, and its error ends the read.
+func (v View) WithArchive(ctx context.Context, before func() error) View {
+	v.View = v.View.WithArchive(ctx, before)
+	return v
+}
+
+// Between returns a view whose reads look only in the blocks after one height and through another.
+func (v View) Between(after, through uint64) View {
+	v.View = v.View.Between(after, through)
+	return v
 }

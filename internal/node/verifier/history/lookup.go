@@ -36,10 +36,21 @@ func (v View) ByNumber(number uint64) (*api.Transaction, error) {
 
 // BySequence returns the transaction that used up a key's sequence number.
 func (v View) BySequence(key, sequence uint64, forced bool) (*api.Transaction, error) {
-	return v.newest(sequenceTerm(key, sequence), func(_ *page, tx *entry) bool {
-		return tx.signed() && tx.effect == api.Effect_EFFECT_APPLIED &&
-			tx.key == key && tx.sequence == sequence && (tx.kind == frame.Forced) == forced
-	})
+	find := func(in *segmentlog.View, term segmentlog.Term) (*api.Transaction, error) {
+		return v.first(in.FindNewest(term, term), func(_ *page, tx *entry) bool {
+			return tx.signed() && tx.effect == api.Effect_EFFECT_APPLIED &&
+				tx.key == key && tx.sequence == sequence && (tx.kind == frame.Forced) == forced
+		})
+	}
+	tx, err := find(v.WithOlder(), sequenceTerm(key, sequence))
+	outdated := v.Outdated()
+	if outdated == nil || !errors.Is(err, ErrNotFound) {
+		return tx, err
+	}
+	if tx, err := find(outdated, releasedSequenceTerm(key, sequence)); !errors.Is(err, ErrNotFound) {
+		return tx, err
+	}
+	return find(outdated, sequenceTerm(key, sequence)) // one may have left for the archive between the two searches
 }
 
 // Deposit returns the deposit that had a number in the ledger's inbox.
@@ -63,7 +74,12 @@ func (v View) ByID(id merkle.Hash) (*api.Transaction, error) {
 }
 
 func (v View) newest(term segmentlog.Term, match func(*page, *entry) bool) (*api.Transaction, error) {
-	for p, err := range pages(v.WithOlder().FindNewest(term, term)) {
+	return v.first(v.WithOlder().FindNewest(term, term), match)
+}
+
+// first returns the last transaction that matches, in the first page that has one.
+func (v View) first(records segmentlog.Records, match func(*page, *entry) bool) (*api.Transaction, error) {
+	for p, err := range pages(records) {
 		if err != nil {
 			return nil, err
 		}
@@ -113,7 +129,7 @@ func (v View) LatestTrades(market uint16, limit int) (trades []*api.Trade, _ err
 
 // Blocks returns the summaries that are kept of the blocks from first to last.
 func (v View) Blocks(first, last uint64) ([]*api.BlockSummary, error) {
-	return messages[api.BlockSummary](v.numbered(heights, first, last), 0, int(last-first+1))
+	return messages[api.BlockSummary](v.Between(max(first, 1)-1, last).numbered(heights, first, last), 0, int(last-first+1))
 }
 
 // Batches returns the newest limit of the final batches from first to last
@@ -123,7 +139,14 @@ func (v View) Batches(first, last uint64, disputed bool, limit int) ([]*api.Batc
 	if disputed {
 		s = disputedBatches
 	}
-	found, err := messages[api.Batch](v.numbered(s, first, last), batchPrefixBytes, limit)
+	// A node and its lender may each have stored a story, in different blocks.
+	seen := map[string]bool{}
+	records := only(v.numbered(s, first, last), func(r *segmentlog.Record) bool {
+		before := len(seen)
+		seen[string(r.Payload[:min(len(r.Payload), 8)])] = true
+		return len(seen) > before
+	})
+	found, err := messages[api.Batch](records, batchPrefixBytes, int(min(uint64(limit), last-first+1)))
 	// A refill can store a story before the block that decided it.
 	slices.SortFunc(found, func(a, b *api.Batch) int { return cmp.Compare(a.Number, b.Number) })
 	return found, err
@@ -147,22 +170,33 @@ func (v View) numbered(s series, first, last uint64) iter.Seq2[*segmentlog.Recor
 	return v.FindNewest(s.term(first), s.term(last))
 }
 
+func only(records segmentlog.Records, wanted func(*segmentlog.Record) bool) segmentlog.Records {
+	return func(yield func(*segmentlog.Record, error) bool) {
+		for r, err := range records {
+			if (err != nil || wanted(r)) && !yield(r, err) {
+				return
+			}
+		}
+	}
+}
+
 // messages decodes up to limit records that come newest first, and returns them oldest first.
 func messages[T any, M interface {
 	*T
 	proto.Message
 }](records iter.Seq2[*segmentlog.Record, error], prefix, limit int) (found []M, _ error) {
 	for r, err := range records {
-		if len(found) >= limit {
-			break
-		} else if err != nil {
+		if err != nil {
 			return nil, err
 		}
 		message := M(new(T))
-		if err := proto.Unmarshal(r.Payload[prefix:], message); err != nil {
+		if err := proto.Unmarshal(r.Payload[min(prefix, len(r.Payload)):], message); err != nil {
 			return nil, fmt.Errorf("history of block %d: %w: %w", r.Height, disk.ErrDamaged, err)
 		}
 		found = append(found, message)
+		if len(found) >= limit { // looking for one more could take the archive
+			break
+		}
 	}
 	slices.Reverse(found)
 	return found, nil

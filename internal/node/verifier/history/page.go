@@ -99,10 +99,7 @@ func errPage(r *segmentlog.Record) error {
 func (p *page) decodeTransactions(r *segmentlog.Record) error {
 	in := cursor{data: r.Payload}
 	p.height, p.first, p.bytes = r.Height, r.First, len(r.Payload)
-	p.timeMs, p.batch, p.signingID = int64(in.uvarint()), in.uvarint(), nil
-	if p.batch == signingIDMark {
-		p.signingID, p.batch = in.take(uint64(len(frame.ChainID{}))), in.uvarint()
-	}
+	p.decodeHead(&in)
 	txs := cursor{data: in.sized()}
 	p.txs, p.events = p.txs[:0], p.events[:0]
 	for len(txs.data) > 0 {
@@ -114,6 +111,13 @@ func (p *page) decodeTransactions(r *segmentlog.Record) error {
 		return errPage(r)
 	}
 	return nil
+}
+
+func (p *page) decodeHead(in *cursor) {
+	p.timeMs, p.batch, p.signingID = int64(in.uvarint()), in.uvarint(), nil
+	if p.batch == signingIDMark {
+		p.signingID, p.batch = in.take(uint64(len(frame.ChainID{}))), in.uvarint()
+	}
 }
 
 // tradesFrom counts the undecoded fills of transaction number from and later.

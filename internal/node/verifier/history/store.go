@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -22,6 +23,10 @@ type Store struct {
 	chain           frame.ChainID
 	budget, reserve int64
 	encoder         blockEncoder
+	archiver        *archiver // nil if old history is dropped
+	chores          []*chore
+	// telling orders what the log is told of the archive.
+	telling sync.Mutex
 
 	log     atomic.Pointer[segmentlog.Log]
 	failure atomic.Pointer[error]
@@ -31,8 +36,21 @@ type Store struct {
 // Open recovers the history in dir, which may take budget bytes. It ends
 // at start or later: if it did not reach so far, there is a gap. It fails only on files of a later release.
 func Open(dir string, chain frame.ChainID, budget int64, start Position) (*Store, error) {
+	return OpenWith(dir, chain, budget, start, nil)
+}
+
+// OpenWith is [Open] for a store that, unless archiving is nil, keeps all history: [Store.Run] moves it to the archive.
+func OpenWith(dir string, chain frame.ChainID, budget int64, start Position, archiving *Archiving) (*Store, error) {
 	s := &Store{dir: dir, chain: chain, budget: budget}
 	s.log.Store(segmentlog.Absent(start))
+	if archiving != nil {
+		library, err := OpenLibrary(dir, chain, *archiving, start, s.tellArchived)
+		if err != nil {
+			return nil, err
+		}
+		s.archiver = &archiver{Archiving: *archiving, store: s, library: library}
+	}
+	s.chores = s.newChores()
 	if err := s.open(start); errors.Is(err, disk.ErrVersion) {
 		return nil, err
 	} else if err != nil {
@@ -48,7 +66,7 @@ func (s *Store) LeaveFree(bytes int64) {
 }
 
 func (s *Store) open(start Position) error {
-	log, err := segmentlog.Open(s.dir, s.budget, start, termsOf(s.chain))
+	log, err := segmentlog.Open(s.dir, s.budget, start, termsOf(s.chain), s.archived())
 	if err != nil {
 		return err
 	}
@@ -56,9 +74,23 @@ func (s *Store) open(start Position) error {
 		return errors.Join(err, log.Close())
 	}
 	s.log.Store(log)
+	s.tellArchived()
 	s.failure.Store(nil)
 	s.retryAt = 0
 	return nil
+}
+
+func (s *Store) archived() segmentlog.Archived {
+	if s.archiver == nil {
+		return segmentlog.Archived{}
+	}
+	return s.archiver.library.Archived()
+}
+
+func (s *Store) tellArchived() {
+	s.telling.Lock()
+	defer s.telling.Unlock()
+	s.log.Load().SetArchived(s.archived())
 }
 
 func (s *Store) suspend(cause error, at Position) {
@@ -78,8 +110,7 @@ func (s *Store) Failure() error {
 // Append adds a block, unless it is already there. Blocks that were left out before it become a gap.
 // The store may still be used after an error.
 func (s *Store) Append(b *Block) error {
-	after := Position{Height: b.Summary.Height, Transactions: b.Summary.FirstTransaction + uint64(b.Summary.Transactions)}
-	return s.advance(b.before(), after, func(log *segmentlog.Log) error {
+	return s.advance(b.before(), positionAfter(b.Summary), func(log *segmentlog.Log) error {
 		if end := log.View().End(); end.Height < b.before().Height {
 			if err := log.Skip(b.before()); err != nil {
 				return err

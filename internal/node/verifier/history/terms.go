@@ -16,10 +16,14 @@ import (
 // A term's top two bits say what it is.
 const (
 	valueBits = segmentlog.TermBits - 2
+	// fineBits tell only hashes apart, since a segment's index ignores them.
+	fineBits = segmentlog.FineBits
+	// runBits make 16 numbers in a row share a hash. That halves their cost in the archive, and a lookup reads up to 16 pages.
+	runBits = 4
 
 	accountTerms  segmentlog.Term = 0 << valueBits // account ‖ 7 bits: an asset's slot, or signerSlot
 	idTerms       segmentlog.Term = 1 << valueBits // the start of an id
-	sequenceTerms segmentlog.Term = 2 << valueBits // a hash of a key and a sequence number that was used up
+	sequenceTerms segmentlog.Term = 2 << valueBits // a hash of a key and a run of sequence numbers, of which one was used up
 	numberTerms   segmentlog.Term = 3 << valueBits // a series ‖ 32 bits of a number in it
 
 	slotBits = 7
@@ -44,11 +48,11 @@ const (
 )
 
 func (s series) term(number uint64) segmentlog.Term {
-	return numberTerms | segmentlog.Term(s)<<32 | segmentlog.Term(uint32(number))
+	return numberTerms | (segmentlog.Term(s)<<32|segmentlog.Term(uint32(number)))<<fineBits
 }
 
 func accountTerm(account uint64, slot uint8) segmentlog.Term {
-	return accountTerms | segmentlog.Term(account<<slotBits|uint64(slot))&(1<<valueBits-1)
+	return accountTerms | segmentlog.Term(account<<slotBits|uint64(slot))<<fineBits&(1<<valueBits-1)
 }
 
 func slotOf(asset uint16) uint8 { return uint8(asset % assetSlots) }
@@ -57,9 +61,14 @@ func idTerm(id merkle.Hash) segmentlog.Term {
 	return idTerms | segmentlog.Term(binary.BigEndian.Uint64(id[:])>>(64-valueBits))
 }
 
-func sequenceTerm(key, sequence uint64) segmentlog.Term {
+func sequenceTerm(key, sequence uint64) segmentlog.Term { return hashedTerm(key, sequence>>runBits) }
+
+// releasedSequenceTerm is what releases before 0.3.0 indexed.
+func releasedSequenceTerm(key, sequence uint64) segmentlog.Term { return hashedTerm(key, sequence) }
+
+func hashedTerm(owner, number uint64) segmentlog.Term {
 	const odd = 0x9e3779b97f4a7c15 // 2^64 divided by the golden ratio
-	mixed := key*odd ^ sequence
+	mixed := owner*odd ^ number
 	return sequenceTerms | segmentlog.Term((mixed^mixed>>32)*odd>>(64-valueBits))
 }
 

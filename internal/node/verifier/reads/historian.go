@@ -19,13 +19,15 @@ import (
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 	"github.com/tidewell/quayside/internal/node/verifier/replica"
 	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/net/call"
 )
 
 // Historian keeps a replica's history, as its [replica.Recorder].
 type Historian struct {
 	*replica.Replica
-	budgetBytes int64
-	History     *history.Store // set before the replica publishes anything
+	keeping Keeping
+	keeper  keeper
+	History *history.Store // set before the replica publishes anything
 
 	Recorded *replica.Latest[history.View]
 	// The last blocks with a checkpoint that history has recorded, and has synced.
@@ -50,18 +52,18 @@ type Historian struct {
 	transactions, operations, trades, shedBlocks prometheus.Counter
 }
 
-// NewHistorian attaches one to a replica. Its history may take so many bytes of the disk.
-func NewHistorian(r *replica.Replica, budgetBytes int64) *Historian {
+// NewHistorian attaches one to a replica.
+func NewHistorian(r *replica.Replica, keeping Keeping) *Historian {
 	h := &Historian{
-		Replica: r, budgetBytes: budgetBytes, Recorded: replica.NewLatest[history.View](), unsynced: replica.NewLatest[uint64](), synced: replica.NewLatest[uint64](),
+		Replica: r, keeping: keeping, Recorded: replica.NewLatest[history.View](), unsynced: replica.NewLatest[uint64](), synced: replica.NewLatest[uint64](),
 		recorders: newRecorders(), QueueBlocks: replica.MaxQueuedBlocks, QueueBytes: historyQueueBytes,
 		transactions: r.Metrics.Counter("transactions_total", "Transactions replayed and recorded."),
 		operations:   r.Metrics.Counter("operations_total", "Operations replayed and recorded."),
 		trades:       r.Metrics.Counter("trades_total", "Trades replayed and recorded."),
 		shedBlocks:   r.Metrics.Counter("history_shed_blocks_total", "Blocks left out of history because the disk was too slow."),
 	}
-	r.Recorder = h
-	r.OnceOpen(h.record, h.syncHistory, h.refill)
+	r.Recorder, h.keeper = h, keeper{h, call.NewClient()}
+	r.OnceOpen(h.record, h.syncHistory, h.refill, h.keeper.run)
 	return h
 }
 
@@ -85,7 +87,9 @@ func (h *Historian) Adopting(start follow.Start) (func() error, error) {
 		}
 	}
 	return func() error {
-		switch seen, _ := h.History.HasDispute(start.Batch); {
+		hurried, cancel := context.WithCancel(context.Background())
+		cancel() // replay does not wait for the archive
+		switch seen, _ := h.History.HasDispute(hurried, start.Batch); {
 		case seen && start.Source != "" && unknown == nil: // an earlier life saw that batch decided; in doubt, it is checked again
 			return h.trustThrough(min(trustedBefore, start.Batch))
 		case !seen && h.History.View().Start().Height < start.Ledger.Height(): // no gap will bring its story, but the check does
@@ -97,7 +101,11 @@ func (h *Historian) Adopting(start follow.Start) (func() error, error) {
 
 // Open implements [replica.Recorder].
 func (h *Historian) Open(base *ledger.State, engine *replay.Engine) (_ uint64, err error) {
-	h.History, err = history.Open(h.historyDir(), h.ID, h.budgetBytes, history.Position{Height: base.Height(), Transactions: base.Posted()})
+	archiving, err := h.keeper.archiving()
+	if err != nil {
+		return 0, err
+	}
+	h.History, err = history.OpenWith(h.historyDir(), h.ID, h.keeping.BudgetBytes, history.Position{Height: base.Height(), Transactions: base.Posted()}, archiving)
 	if err != nil {
 		return 0, err
 	}

@@ -52,7 +52,7 @@ func (s *Service) GetTransaction(ctx context.Context, r *api.GetTransactionReque
 		if by.Deposit == 0 {
 			return nil, refuse(connect.CodeInvalidArgument, "the inbox's items are numbered from 1")
 		}
-		find = func(v history.View) (*api.Transaction, error) { return deposit(v, by.Deposit, h.InboxPlaced) }
+		find = func(v history.View) (*api.Transaction, error) { return deposit(v, by.Deposit, h) }
 	default:
 		return nil, refuse(connect.CodeInvalidArgument, "give one of id, key_sequence, number and deposit")
 	}
@@ -79,7 +79,7 @@ func (s *Service) GetTransaction(ctx context.Context, r *api.GetTransactionReque
 
 // byID says "not found" only if it has searched every block after a height that holds a transaction.
 func (s *Service) byID(view history.View, id merkle.Hash, after uint64) (*api.Transaction, error) {
-	tx, err := view.ByID(id)
+	tx, err := view.Between(after, math.MaxUint64).ByID(id)
 	switch {
 	case !view.LacksTransactions() || view.Start().Height <= after:
 		return tx, err
@@ -98,7 +98,10 @@ func (s *Service) byID(view history.View, id merkle.Hash, after uint64) (*api.Tr
 
 // deposit says "not found" only of one that the ledger has not placed. Even a whole history may
 // not find the others, since earlier releases recorded neither a deposit's number nor a block's count.
-func deposit(view history.View, inboxNumber, placed uint64) (*api.Transaction, error) {
+func deposit(view history.View, inboxNumber uint64, h *replica.Head) (*api.Transaction, error) {
+	if inboxNumber > h.InboxPlaced { // so waiting for one never needs the archive
+		view = view.Between(max(h.Height, 1)-1, math.MaxUint64)
+	}
 	tx, err := view.Deposit(inboxNumber)
 	if !errors.Is(err, history.ErrNotFound) {
 		return tx, err
@@ -107,7 +110,7 @@ func deposit(view history.View, inboxNumber, placed uint64) (*api.Transaction, e
 	switch {
 	case err != nil:
 		return nil, err
-	case len(last) > 0 && inboxNumber > max(placed, last[0].InboxPlaced):
+	case len(last) > 0 && inboxNumber > max(h.InboxPlaced, last[0].InboxPlaced):
 		return nil, history.ErrNotFound
 	case len(last) == 0 || view.LacksTransactions():
 		return nil, history.ErrDropped
@@ -152,14 +155,17 @@ func allowPartial(short, allowed bool) error {
 // bySequence never says "not found" of a number that was used before history
 // starts: a client might take that as leave to send the payment again.
 func (s *Service) bySequence(view history.View, by *api.KeySequence) (*api.Transaction, error) {
+	var key exchange.Key
+	var exists bool
+	h := s.ReadHead(func(v exchange.View) { key, exists = v.Key(by.GetKey()) })
+	if by.GetForced() {
+		key.NextSequence = key.NextForced
+	} else if exists && by.GetSequence() >= key.NextSequence { // so waiting for one never needs the archive
+		view = view.Between(h.Height, math.MaxUint64)
+	}
 	tx, err := view.BySequence(by.GetKey(), by.GetSequence(), by.GetForced())
 	if !errors.Is(err, history.ErrNotFound) || !view.LacksTransactions() {
 		return tx, err
-	}
-	var key exchange.Key
-	h := s.ReadHead(func(v exchange.View) { key, _ = v.Key(by.GetKey()) })
-	if by.GetForced() {
-		key.NextSequence = key.NextForced
 	}
 	if by.GetSequence() >= key.NextSequence {
 		return nil, history.ErrNotFound

@@ -30,7 +30,7 @@ import (
 // A start from a snapshot, a slow disk and damage all leave gaps in history. What
 // a transaction did depends on all that came before it, so they are filled by a
 // second follower, which replays the chain from its opening on a state of its own.
-// It also checks the roots that the node has taken on trust, and runs for those alone if need be.
+// It also checks the roots and the history that the node has taken on trust, and runs for those alone if need be.
 const (
 	// coresPerRefiller leaves most of the cores to replay and duels.
 	coresPerRefiller = 4
@@ -57,15 +57,20 @@ func (h *Historian) refill(ctx context.Context) error {
 	path := filepath.Join(h.Data, "refill")
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
 		pause = h.Genesis.BlockTime()
+		if !h.History.Settled() {
+			continue
+		}
 		gaps := h.History.Gaps()
-		if len(gaps) == 0 && h.trusted.Load() == 0 {
+		if len(gaps) == 0 && !h.trustsAfter(0) {
 			h.refilled.Store(nil)
 			continue
 		}
-		r := &refiller{historian: h, gaps: gaps, filler: h.History.Filler()}
+		r := &refiller{historian: h, gaps: gaps, filler: h.History.Filler(), checker: h.History.Checker()}
 		r.Replica = follow.Replica{Genesis: h.Genesis, Path: path, Cores: max(1, parallel.Cores()/coresPerRefiller)}
 		if err := errors.Join(r.run(ctx), r.filler.Flush()); err != nil && ctx.Err() == nil {
-			if last := h.refilled.Swap(&refillProgress{problem: err}); last == nil || last.problem == nil {
+			if last := h.refilled.Swap(&refillProgress{problem: err}); errors.Is(err, history.ErrFalse) {
+				h.Log.Error("all history that was taken on trust is forgotten", "error", err)
+			} else if last == nil || last.problem == nil {
 				h.Log.Warn("history cannot be refilled for now", "error", err)
 			}
 			pause *= refillRetryBlocks
@@ -75,12 +80,19 @@ func (h *Historian) refill(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// trustsAfter reports whether a refill that has reached a height has anything left to check.
+func (h *Historian) trustsAfter(height uint64) bool {
+	unchecked, _ := h.History.Borrowed()
+	return h.trusted.Load() != 0 || len(unchecked) > 0 && unchecked[len(unchecked)-1].To.Height > height
+}
+
 // refiller is one pass over the chain, as a [follow.Machine].
 type refiller struct {
 	follow.Replica
 	historian *Historian
 	gaps      []history.Gap // that are left
 	filler    *history.Filler
+	checker   *history.Checker
 
 	chronicle *disputelog.Chronicle
 	truth     disputelog.Truth
@@ -183,7 +195,8 @@ func (r *refiller) Execute(ctx context.Context, followed *follow.Block) error {
 		return err
 	}
 	b := replica.NewBlock(followed)
-	if r.inGap(b.Height) && len(b.Frames) > 0 {
+	unchecked, _ := r.historian.History.Borrowed()
+	if (r.inGap(b.Height) || unchecked.Has(b.Height)) && len(b.Frames) > 0 {
 		b.Results = &r.results
 		b.Results.Reset()
 	}
@@ -191,41 +204,48 @@ func (r *refiller) Execute(ctx context.Context, followed *follow.Block) error {
 	if b.Seals {
 		r.truth = r.truth.From(r.chronicle.Floor).With(r.Root())
 	}
-	if err := r.reopenIfUntold(followed.State); err != nil {
+	if err := r.reopenIfUntold(ctx, followed.State); err != nil {
 		return err
 	}
 	decided, err := r.observe(r.chronicle, followed.Effects, followed.State)
 	if err != nil {
 		return err
 	}
+	if unchecked.Has(b.Height) {
+		own := b.Block
+		own.Decided = decided
+		if err := r.checker.Check(ctx, &own); err != nil {
+			return err
+		}
+	}
 	if r.inGap(b.Height) {
 		if err := r.record(ctx, b, decided, followed.State); err != nil {
 			return err
 		}
 	}
-	if len(r.gaps) == 0 && r.historian.trusted.Load() == 0 {
-		return errFilled
+	if len(r.gaps) == 0 && !r.historian.trustsAfter(b.Height) {
+		return cmp.Or(r.checker.Commit(ctx), errFilled)
 	}
 	r.historian.refilled.Store(&refillProgress{height: b.Height, target: r.target()})
 	if followed.Save && !r.historian.NeedsRoom() { // the last of the disk is replay's
-		return r.save(followed)
+		return r.save(ctx, followed)
 	}
 	return nil
 }
 
 // reopenIfUntold makes a gap, for the next pass, of a block that history has without the story of a batch that it decided.
 // A node records such blocks if it was away for the decision, and then started from that batch or a later one.
-func (r *refiller) reopenIfUntold(base *ledger.State) error {
+func (r *refiller) reopenIfUntold(ctx context.Context, base *ledger.State) error {
 	h := r.historian
 	batch := min(base.Final().Batch, h.trusted.Load())
 	if batch <= r.chronicle.Floor || r.inGap(base.Height()) {
 		return nil
 	}
-	if has, err := h.History.HasDispute(batch); has || err != nil {
+	if has, err := h.History.HasDispute(ctx, batch); has || err != nil {
 		return err
 	}
 	defer h.publishHistory()
-	return h.History.Reopen(base.Height())
+	return h.History.Reopen(ctx, base.Height())
 }
 
 // observe returns the stories of the batches that a block made final. It also checks their
@@ -257,7 +277,7 @@ func (r *refiller) record(ctx context.Context, b *replica.Block, decided []*api.
 		decided, r.gaps = append(decided, later...), r.gaps[1:]
 	}
 	for _, story := range decided {
-		if has, err := r.historian.History.HasDispute(story.Batch.Number); err != nil {
+		if has, err := r.historian.History.HasDispute(ctx, story.Batch.Number); err != nil {
 			return err
 		} else if !has {
 			b.Decided = append(b.Decided, story)
@@ -306,13 +326,13 @@ func (r *refiller) decidedLater(ctx context.Context, base *ledger.State) (told [
 	return nil, err
 }
 
-func (r *refiller) save(b *follow.Block) error {
+func (r *refiller) save(ctx context.Context, b *follow.Block) error {
 	chronicle, err := r.chronicle.Marshal()
 	if err != nil {
 		return err
 	}
 	var note bytes.Buffer
-	if err := errors.Join(gob.NewEncoder(&note).Encode(refillNote{Chronicle: chronicle, Truth: r.truth, Records: r.chronicle.Records}), r.filler.Flush()); err != nil {
+	if err := errors.Join(gob.NewEncoder(&note).Encode(refillNote{Chronicle: chronicle, Truth: r.truth, Records: r.chronicle.Records}), r.filler.Flush(), r.checker.Commit(ctx)); err != nil {
 		return err
 	}
 	r.Note = note.Bytes()
@@ -327,8 +347,11 @@ func (h *Historian) IsRefilling() bool {
 
 // Note says what the node lacks of the past, or returns "" if nothing.
 func (h *Historian) Note(recorded *history.View) string {
-	notes := slices.DeleteFunc([]string{h.gapNote(recorded), h.trustNote()}, func(note string) bool { return note == "" })
-	return strings.Join(notes, "; ")
+	return joinNotes(h.gapNote(recorded), h.trustNote(), h.borrowedNote())
+}
+
+func joinNotes(notes ...string) string {
+	return strings.Join(slices.DeleteFunc(notes, func(note string) bool { return note == "" }), "; ")
 }
 
 // gapNote says how far back history reaches and why, or returns "" if it is whole.
@@ -338,11 +361,14 @@ func (h *Historian) gapNote(recorded *history.View) string {
 		return ""
 	}
 	note := fmt.Sprintf("history starts at block %d (transaction %d)", start.Height+1, start.Transactions)
+	if failure := h.History.BorrowFailure(); failure != nil {
+		note = fmt.Sprintf("%v; %s", failure, note)
+	}
 	switch progress := h.refilled.Load(); {
 	case h.History.Failure() != nil:
 		return note + ": its files have failed, and it will be refilled once they work"
 	case len(h.History.Gaps()) == 0:
-		return note + ": there is no room for more; raise history_mib or free some disk, and a restart refills it"
+		return note + ": there is no room for more; free some disk, or raise history_mib if you set it, and a restart refills it"
 	case progress == nil || progress.problem == nil && progress.target == 0:
 		return note + ": it will be refilled from the ledger once the node has time"
 	case progress.problem != nil:

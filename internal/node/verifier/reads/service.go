@@ -1,7 +1,6 @@
 package reads
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +20,7 @@ import (
 	"github.com/tidewell/quayside/internal/node/saleboard"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 	"github.com/tidewell/quayside/internal/node/verifier/replica"
+	"github.com/tidewell/quayside/internal/sys/archive"
 	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/net/budget"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
@@ -46,9 +46,11 @@ type Service struct {
 	board  *saleboard.Board
 	ended  endedOrders
 
-	readers          *budget.Turns
-	feeds, snapshots *budget.Seats
-	exports          *rate.Limiter
+	readers, oldReaders *budget.Turns
+	feeds, snapshots    *budget.Seats
+	exports             *rate.Limiter
+
+	archiveWarnings rate.Sometimes
 
 	OpenFeeds      atomic.Int64
 	droppedReaders prometheus.Counter
@@ -60,6 +62,7 @@ func NewService(h *Historian, status func() *api.GetVerifierStatusResponse) *Ser
 	return &Service{
 		Historian: h, status: status, chain: sync.OnceValues(func() (*api.GetChainResponse, error) { return describeChain(h.Genesis) }),
 		board: saleboard.New(h.Genesis.BlockTime()), readers: budget.NewTurns(parallel.Cores() / coresPerReader),
+		archiveWarnings: rate.Sometimes{Interval: time.Minute}, oldReaders: budget.NewTurns(max(leastOldReaders, parallel.Cores()/coresPerOldReader)),
 		feeds: budget.NewSeats(maxFeeds, "feeds"), snapshots: budget.NewSeats(MaxSnapshotReaders, "downloads of a snapshot"),
 		exports: newExportLimiter(h.Genesis.BlockTime()), FeedLevels: maxLevels,
 		droppedReaders: h.Metrics.Counter("feed_readers_dropped_total", "Feeds ended because their readers stopped reading."),
@@ -163,7 +166,10 @@ func (s *Service) heavy(ctx context.Context, read func() error) error {
 	}
 	defer done()
 	s.readAfterMoves(ctx) // with its turn held, so that few run however many come
-	err = read()
+	return s.refusal(ctx, read())
+}
+
+func (s *Service) refusal(ctx context.Context, err error) error {
 	switch _, coded := errors.AsType[*connect.Error](err); {
 	case err == nil || coded:
 		return err
@@ -171,16 +177,13 @@ func (s *Service) heavy(ctx context.Context, read func() error) error {
 		return refuse(connect.CodeUnavailable, "this node is stopping; ask another verifier")
 	case errors.Is(err, history.ErrDropped):
 		return s.outOfRange()
+	case archive.Failed(err):
+		return s.archiveRefusal(err)
 	case errors.Is(err, disk.ErrDamaged):
 		return s.mend(err)
 	}
 	s.Log.Error("a read failed", "error", err)
 	return refuse(connect.CodeUnavailable, "this node cannot read its disk; ask another verifier")
-}
-
-// withHistory is [Service.heavy] for a read of history. With no view, it takes the latest once its turn has come.
-func (s *Service) withHistory(ctx context.Context, view *history.View, read func(history.View) error) error {
-	return s.heavy(ctx, func() error { return read(*cmp.Or(view, s.Recorded.Get())) })
 }
 
 // limitOf applies a request's limit, which is 0 for the default.

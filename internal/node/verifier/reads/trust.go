@@ -35,14 +35,17 @@ func (h *Historian) trustNote() string {
 	if batch == 0 {
 		return ""
 	}
-	note := fmt.Sprintf("the final roots through batch %d are %s", batch, disputelog.OnTrust)
+	return fmt.Sprintf("the final roots through batch %d are %s%s", batch, disputelog.OnTrust, h.checkNote("their"))
+}
+
+func (h *Historian) checkNote(whose string) string {
 	switch progress := h.refilled.Load(); {
 	case progress == nil:
-		return note
+		return ""
 	case progress.problem != nil:
-		return note + ", and cannot be checked for now"
+		return ", and cannot be checked for now"
 	default:
-		return fmt.Sprintf("%s, and their check is at block %d", note, progress.height)
+		return fmt.Sprintf(", and %s check is at block %d", whose, progress.height)
 	}
 }
 

@@ -56,10 +56,17 @@ func (s *segment) read(use func(*reader) error) error {
 // remove deletes the log first, so that a crash leaves only files that the next start sweeps away.
 func (f *files) remove() error {
 	f.gone.Store(true)
-	for _, extension := range []string{".log", ".meta", ".index"} {
-		if err := disk.Remove(f.path + extension); err != nil && !errors.Is(err, os.ErrNotExist) {
+	for _, extension := range []string{".log", ".meta", firstIndex, secondIndex} {
+		if err := removeIfThere(f.path + extension); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func removeIfThere(path string) error {
+	if err := disk.Remove(path); !errors.Is(err, os.ErrNotExist) {
+		return err
 	}
 	return nil
 }

@@ -6,43 +6,37 @@ import (
 	"slices"
 )
 
-// Gap is a run of blocks that the log lacks.
-type Gap struct{ From, To Position }
-
-// Gaps returns the gaps that are worth filling, oldest first. The one before the
-// oldest segment is not if there is little room, since it would be dropped again.
-func (l *Log) Gaps() (gaps []Gap) {
+// Gaps returns the runs of blocks that are worth filling, oldest first. Those before the
+// oldest segment are not if there is little room, since they would be dropped again.
+func (l *Log) Gaps() Spans {
 	if l.closed.Load() {
 		return nil
 	}
 	v := l.View()
-	var end Position
-	if l.Trimmed() || v.Bytes() > l.budget/4*3 || l.freeIsUnder(2*l.reserve.Load()) {
-		end = v.all[0].start
+	wanted := Span{To: v.End()}
+	if !l.hasRoomForMore(v) {
+		wanted.From = v.all[0].start
 	}
-	for i := range v.all {
-		if s := &v.all[i]; s.start != end {
-			gaps = append(gaps, Gap{From: end, To: s.start})
-		}
-		end = v.all[i].end
-	}
-	return gaps
+	return Spans{wanted}.Without(v.Sound())
 }
 
-// Reopen drops the segment that has a block, or the log's last block if that is earlier, and so leaves a gap.
+// Reopen drops the segments that have any of a span's blocks, and so leaves a gap unless the archive has them.
 // Any goroutine may call it. After an error the log may only be closed.
-func (l *Log) Reopen(height uint64) error {
+func (l *Log) Reopen(span Span) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	height = min(height, l.View().End().Height)
-	s, found, err := l.retire(func(s segment) bool { return s.start.Height < height && height <= s.end.Height })
-	if err != nil || !found {
-		return err
+	for {
+		s, found, err := l.retire(func(s segment) bool { return !s.span().Within(span).IsEmpty() })
+		if err != nil || !found {
+			return err
+		}
+		if err := l.drop(s); err != nil {
+			return err
+		}
 	}
-	return l.drop(s)
 }
 
-// Filler writes the blocks of gaps, beside the log's own writer. A log has one at a time.
+// Filler writes the blocks of gaps, beside the log's own writer. If two fill the same blocks, the later one's are thrown away.
 type Filler struct {
 	log    *Log
 	writer writer
@@ -94,7 +88,7 @@ func (f *Filler) append(before Position, records []Record) error {
 		return err
 	}
 	*f.open = longer
-	if f.log.isFull(f.open) || slices.ContainsFunc(f.log.View().all, func(s segment) bool { return s.start == longer.end }) {
+	if f.log.isFull(f.open) || slices.ContainsFunc(f.log.View().Lasting().parts, func(p part) bool { return p.From == longer.end }) {
 		return f.flush()
 	}
 	return nil
@@ -114,6 +108,9 @@ func (f *Filler) flush() error {
 	}
 	f.log.writing.Lock()
 	defer f.log.writing.Unlock()
+	if len(f.log.View().Sound().Within(s.span())) > 0 {
+		return s.remove()
+	}
 	f.log.put(*s)
 	if err := f.log.awaitSeal(); err != nil {
 		return err

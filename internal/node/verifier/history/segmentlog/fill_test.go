@@ -27,7 +27,7 @@ func (m *model) readAll() error {
 		return err
 	}
 	for _, s := range v.all {
-		if err := s.scan(0, func(*Record, error) bool { return true }); err != nil {
+		if err := s.scan(Everything, func(*Record) bool { return true }); err != nil {
 			return err
 		}
 	}

@@ -14,11 +14,13 @@ import (
 // Terms that are hashes can collide, so a reader checks the records it gets.
 type Term uint64
 
+// TermBits are enough for the archive's largest indexes. A segment's ignores the lowest FineBits of them.
+const TermBits, FineBits = 41, 4
+
 // An index entry is term ‖ offset/alignment, so sorting entries groups each
 // term's records in the order of the log.
 const (
-	TermBits   = 37
-	offsetBits = 64 - TermBits
+	offsetBits = 64 - TermBits + FineBits
 	maxOffset  = int64(alignment << offsetBits)
 	entryBytes = 8
 
@@ -28,14 +30,14 @@ const (
 	fenceEntries = 512
 )
 
-// span is a closed range of entries.
-type span struct{ low, high uint64 }
+// entryRange is a closed range of entries.
+type entryRange struct{ low, high uint64 }
 
-func spanOf(low, high Term) span {
-	return span{uint64(low) << offsetBits, uint64(high)<<offsetBits | (1<<offsetBits - 1)}
+func entriesOf(low, high Term) entryRange {
+	return entryRange{uint64(low>>FineBits) << offsetBits, uint64(high>>FineBits)<<offsetBits | (1<<offsetBits - 1)}
 }
 
-func (s span) collect(offsets []int64, entry uint64) []int64 {
+func (s entryRange) collect(offsets []int64, entry uint64) []int64 {
 	if entry < s.low || entry > s.high {
 		return offsets
 	}
@@ -58,7 +60,7 @@ func (g *growingIndex) add(entries []uint64) {
 	}
 	if len(g.tail) >= runEntries || isRun && len(g.tail) > 0 {
 		// Views still read the old tail, so it is neither sorted in place nor used again.
-		g.runs, g.tail = append(g.runs, sortByTerm(slices.Clone(g.tail))), nil
+		g.runs, g.tail = append(g.runs, SortAbove(offsetBits, slices.Clone(g.tail))), nil
 	}
 	if isRun {
 		g.runs = append(g.runs, entries)
@@ -66,10 +68,10 @@ func (g *growingIndex) add(entries []uint64) {
 }
 
 func (g *growingIndex) sorted() []uint64 {
-	return sortByTerm(slices.Concat(append(slices.Clip(g.runs), g.tail)...))
+	return SortAbove(offsetBits, slices.Concat(append(slices.Clip(g.runs), g.tail)...))
 }
 
-func (g *growingIndex) find(offsets []int64, s span) []int64 {
+func (g *growingIndex) find(offsets []int64, s entryRange) []int64 {
 	for _, run := range g.runs {
 		i, _ := slices.BinarySearch(run, s.low)
 		for ; i < len(run) && run[i] <= s.high; i++ {
@@ -82,12 +84,12 @@ func (g *growingIndex) find(offsets []int64, s span) []int64 {
 	return offsets
 }
 
-// sortByTerm is a stable radix sort, which is several times faster here than
-// comparing. Equal terms are already in the order of their offsets. It spoils entries.
-func sortByTerm(entries []uint64) []uint64 {
-	const digitBits = 10
+// SortAbove sorts entries by all but their lowest bits, and spoils them. It is a stable radix sort, which
+// is several times faster here than comparing. Equal terms are already in the order of the log.
+func SortAbove(lowest int, entries []uint64) []uint64 {
+	const digitBits = 11
 	spare := make([]uint64, len(entries))
-	for shift := offsetBits; shift < 64; shift += digitBits {
+	for shift := lowest; shift < 64; shift += digitBits {
 		var starts [1 << digitBits]int
 		for _, entry := range entries {
 			starts[entry>>shift%(1<<digitBits)]++
@@ -108,8 +110,10 @@ func sortByTerm(entries []uint64) []uint64 {
 
 // sealedIndex is an index on disk. Its format's version is in the meta file.
 type sealedIndex struct {
-	entries int
-	fences  []fence
+	extension string
+	edition   int // of its terms
+	entries   int
+	fences    []fence
 }
 
 // fence is the last entry of a block of fenceEntries, and the block's checksum.
@@ -118,10 +122,10 @@ type fence struct {
 	Sum  uint32
 }
 
-func writeIndex(path string, entries []uint64) (*sealedIndex, error) {
+func writeIndex(path, extension string, entries []uint64) (*sealedIndex, error) {
 	const blocksPerWrite = 64
-	index := &sealedIndex{entries: len(entries)}
-	err := disk.Replace(path, 0o644, func(w io.Writer) error {
+	index := &sealedIndex{extension: extension, edition: termsEdition, entries: len(entries)}
+	err := disk.Replace(path+extension, 0o644, func(w io.Writer) error {
 		var data []byte
 		for part := range slices.Chunk(entries, blocksPerWrite*fenceEntries) {
 			data = data[:0]
@@ -141,8 +145,8 @@ func writeIndex(path string, entries []uint64) (*sealedIndex, error) {
 	return index, err
 }
 
-func (x *sealedIndex) find(of *files, s span) (offsets []int64, _ error) {
-	file, err := of.open(".index")
+func (x *sealedIndex) find(of *files, s entryRange) (offsets []int64, _ error) {
+	file, err := of.open(x.extension)
 	if err != nil {
 		return nil, err
 	}

@@ -26,7 +26,7 @@ func (l *Log) load(start Position) error {
 			kept = append(kept, s)
 		}
 	}
-	l.view.Store(newView(kept))
+	l.view.Store(newView(kept, l.View().archived))
 	if err == nil { // before anything is written, since the disk may be full
 		err = l.trim()
 		kept = l.View().all
@@ -39,7 +39,7 @@ func (l *Log) load(start Position) error {
 			err = s.seal()
 		}
 	}
-	l.view.Store(newView(kept))
+	l.view.Store(newView(kept, l.View().archived))
 	if err != nil || goesOn {
 		return err
 	}

@@ -2,6 +2,7 @@ package segmentlog
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -18,7 +19,8 @@ const markBytes = 64 << 10
 // A log file starts with a record whose position is the segment's start and
 // whose payload is logMagic. The version there covers the records' payloads too.
 const (
-	logMagic       = "quayside reel 1\n"
+	logMagic       = "quayside reel 2\n"
+	releasedMagic  = "quayside reel 1\n" // which has fewer kinds of record
 	logHeaderBytes = recordHeaderBytes + int64(len(logMagic))
 )
 
@@ -49,6 +51,9 @@ type meta struct {
 	Marks   []mark
 	Entries int
 	Fences  []fence
+	// Index is the extension of the index, and Terms its edition. Releases before 0.3.0 wrote neither.
+	Index string
+	Terms int
 }
 
 func segmentPath(dir string, number uint64) string {
@@ -71,7 +76,7 @@ func openLog(path string) (disk.File, Position, error) {
 		return nil, Position{}, err
 	}
 	var header Record
-	if _, err = (&reader{file: openFile{File: file}, limit: logHeaderBytes}).read(0, &header); err == nil && string(header.Payload) != logMagic {
+	if _, err = (&reader{file: openFile{File: file}, limit: logHeaderBytes}).read(0, &header); err == nil && string(header.Payload) != logMagic && string(header.Payload) != releasedMagic {
 		err = fmt.Errorf("%s: %w: it starts with %q, and this release reads %q", file.Name(), disk.ErrVersion, header.Payload, logMagic)
 	}
 	if err != nil {
@@ -87,7 +92,10 @@ func (l *Log) open(number uint64) (s segment, err error) {
 	}
 	s.end = s.start
 	if s.readMeta() {
-		return s, s.close()
+		if s.sealed.extension != firstIndex {
+			err = removeIfThere(s.path + firstIndex)
+		}
+		return s, errors.Join(err, s.close())
 	}
 	if err := errors.Join(unseal(s.path), l.rescan(&s)); err != nil {
 		return s, errors.Join(err, s.log.Close())
@@ -104,13 +112,16 @@ func (s *segment) readMeta() bool {
 	if info, err := s.log.Stat(); err != nil || info.Size() < m.Size {
 		return false
 	}
-	if _, err := os.Stat(s.path + ".index"); err != nil {
+	m.Index = cmp.Or(m.Index, firstIndex)
+	if _, err := os.Stat(s.path + m.Index); err != nil {
 		return false
 	}
 	s.end, s.size, s.marks = m.End, m.Size, m.Marks
-	s.sealed = &sealedIndex{entries: m.Entries, fences: m.Fences}
+	s.sealed = &sealedIndex{extension: m.Index, edition: m.Terms, entries: m.Entries, fences: m.Fences}
 	return true
 }
+
+func (s *segment) span() Span { return Span{s.start, s.end} }
 
 func (s *segment) isEmpty() bool { return s.start == s.end }
 
@@ -144,16 +155,22 @@ func (s *segment) seal() error {
 	if err := s.log.Sync(); err != nil {
 		return err
 	}
-	index, err := writeIndex(s.path+".index", s.growing.sorted())
-	if err != nil {
+	sealed := *s
+	var err error
+	if sealed.sealed, err = writeIndex(s.path, firstIndex, s.growing.sorted()); err != nil {
 		return err
 	}
-	m := meta{End: s.end, Size: s.size, Marks: s.marks, Entries: index.entries, Fences: index.fences}
-	if err := metaFormat.Write(s.path+".meta", func(w io.Writer) error { return gob.NewEncoder(w).Encode(m) }); err != nil {
+	if err := sealed.writeMeta(); err != nil {
 		return err
 	}
-	s.growing, s.sealed = growingIndex{}, index
+	s.growing, s.sealed = growingIndex{}, sealed.sealed
 	return s.close()
+}
+
+func (s *segment) writeMeta() error {
+	x := s.sealed
+	m := meta{End: s.end, Size: s.size, Marks: s.marks, Entries: x.entries, Fences: x.fences, Index: x.extension, Terms: x.edition}
+	return metaFormat.Write(s.path+".meta", func(w io.Writer) error { return gob.NewEncoder(w).Encode(m) })
 }
 
 // bytes is the disk that the segment takes, or will once it is sealed.

@@ -1,5 +1,5 @@
 // Package segmentlog is an append-only log of records with an inverted index, which
-// drops its oldest part to stay within a budget of disk.
+// stays within a budget of disk by leaving its oldest part to an [Archive], or else by dropping it.
 //
 // History is written once, in order, at hundreds of thousands of entries a
 // second, and read rarely. So nothing here is ever rewritten or compacted. The
@@ -83,12 +83,12 @@ type Log struct {
 
 // Open recovers the log in dir. The caller will append the blocks after start
 // that it lacks, so it ends there or later.
-func Open(dir string, budget int64, start Position, indexer Indexer) (*Log, error) {
+func Open(dir string, budget int64, start Position, indexer Indexer, archived Archived) (*Log, error) {
 	if err := disk.MkdirAll(dir); err != nil {
 		return nil, err
 	}
 	l := &Log{dir: dir, budget: budget, writer: writer{indexer: indexer}}
-	l.view.Store(new(View))
+	l.view.Store(newView(nil, archived))
 	if err := l.load(start); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
@@ -99,7 +99,7 @@ func Open(dir string, budget int64, start Position, indexer Indexer) (*Log, erro
 func Absent(at Position) *Log {
 	l := new(Log)
 	l.closed.Store(true)
-	l.view.Store(newView([]segment{{files: new(files), start: at, end: at}}))
+	l.view.Store(newView([]segment{{files: new(files), start: at, end: at}}, Archived{}))
 	return l
 }
 
@@ -131,13 +131,13 @@ func (l *Log) put(s segment) {
 	for i > 0 && all[i-1].start.Height > s.start.Height {
 		i--
 	}
-	l.view.Store(newView(slices.Insert(all, i, s)))
+	l.view.Store(newView(slices.Insert(all, i, s), l.View().archived))
 }
 
 // drop takes a segment out of the view, and deletes it.
 func (l *Log) drop(s segment) error {
 	l.mu.Lock()
-	l.view.Store(newView(without(l.View().all, s.number)))
+	l.view.Store(newView(without(l.View().all, s.number), l.View().archived))
 	l.mu.Unlock()
 	return errors.Join(s.close(), s.remove())
 }
@@ -222,17 +222,6 @@ func (l *Log) begin(start Position) error {
 		l.put(s)
 	}
 	return err
-}
-
-// trim drops the oldest segments while there is no room. It spares the open one and the one that is being sealed.
-func (l *Log) trim() error {
-	for v := l.View(); len(v.all) > 2 && (v.Bytes() > l.budget || l.freeIsUnder(l.reserve.Load())); v = l.View() {
-		l.trimmed.Store(true)
-		if err := l.drop(v.all[0]); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // Sync makes every block appended so far survive a power loss. Any goroutine may call it.

@@ -55,7 +55,7 @@ func (m *model) reopen() {
 		_ = m.log.Close() // a test may have closed it already
 	}
 	var err error
-	m.log, err = Open(m.dir, m.budget, m.start, payloadTerms)
+	m.log, err = Open(m.dir, m.budget, m.start, payloadTerms, Archived{})
 	m.check(err)
 }
 
@@ -129,7 +129,7 @@ func TestReadsMatchAPlainList(t *testing.T) {
 				m.verify()
 			}
 		}
-		if len(m.log.View().segments) < 3 {
+		if len(m.log.View().all) < 3 {
 			t.Errorf("seed %d filled too few segments to test them", seed)
 		}
 	}
@@ -178,11 +178,11 @@ func (m *model) files(pattern string) []string {
 func TestPowerLossLeavesWholeBlocks(t *testing.T) {
 	for seed := range uint64(20) {
 		m := newModel(t, seed, 1<<20)
-		for len(m.log.View().segments) < 3 || m.random.IntN(10) > 0 {
+		for len(m.log.View().all) < 3 || m.random.IntN(10) > 0 {
 			m.append()
 		}
 		m.check(m.log.Close())
-		segments := m.log.View().segments
+		segments := m.log.View().all
 		torn := segments[len(segments)-1-int(seed%2)]
 		_ = os.Remove(torn.path + ".meta") // the last has none
 		m.check(os.Truncate(torn.path+".log", logHeaderBytes+m.random.Int64N(torn.size-logHeaderBytes+1)))
@@ -203,7 +203,7 @@ func TestPowerLossLeavesWholeBlocks(t *testing.T) {
 
 func TestAnyDamageToASealedSegmentIsNoticed(t *testing.T) {
 	m := newModel(t, 1, 1<<20)
-	for len(m.log.View().segments) < 2 {
+	for len(m.log.View().all) < 2 {
 		m.append()
 	}
 	m.start = m.log.View().End()
@@ -233,11 +233,11 @@ func TestAnyDamageToASealedSegmentIsNoticed(t *testing.T) {
 
 func TestNewerVersionIsRefused(t *testing.T) {
 	dir := t.TempDir()
-	header := Record{Payload: []byte("quayside reel 2\n")}
+	header := Record{Payload: []byte("quayside reel 3\n")}
 	if err := os.WriteFile(segmentPath(dir, 0)+".log", header.append(nil), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Open(dir, 1<<20, Position{}, payloadTerms); !errors.Is(err, disk.ErrVersion) {
+	if _, err := Open(dir, 1<<20, Position{}, payloadTerms, Archived{}); !errors.Is(err, disk.ErrVersion) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -247,12 +247,12 @@ func TestAViewStartsAfterSkippedBlocks(t *testing.T) {
 	for range 200 {
 		m.append()
 	}
-	gap := Gap{From: m.log.View().End(), To: Position{Height: 500, Transactions: 9000}}
+	gap := Span{From: m.log.View().End(), To: Position{Height: 500, Transactions: 9000}}
 	m.check(m.log.Skip(gap.To))
 	m.records, m.start = nil, gap.To
 	m.append()
 	m.reopen()
-	if m.log.View().Start() != gap.To || !slices.Equal(m.log.Gaps(), []Gap{gap}) {
+	if m.log.View().Start() != gap.To || !slices.Equal(m.log.Gaps(), Spans{gap}) {
 		t.Errorf("it starts at %v, with gaps %v", m.log.View().Start(), m.log.Gaps())
 	}
 	m.verify()
@@ -289,7 +289,7 @@ func TestReadersSeeGapFreeRunsWhileItIsWritten(t *testing.T) {
 
 func TestLogGivesWayOnADiskThatIsNearlyFull(t *testing.T) {
 	m := newModel(t, 1, 1<<20)
-	for len(m.log.View().segments) < 5 {
+	for len(m.log.View().all) < 5 {
 		m.append()
 	}
 	if start := m.log.View().Start(); start != (Position{}) {
@@ -299,7 +299,7 @@ func TestLogGivesWayOnADiskThatIsNearlyFull(t *testing.T) {
 	for last := m.log.View().last().number; m.log.View().last().number == last; {
 		m.append()
 	}
-	if kept := len(m.log.View().segments); kept != 2 {
+	if kept := len(m.log.View().all); kept != 2 {
 		t.Errorf("%d segments are kept, want the last 2", kept)
 	}
 	m.verify()

@@ -57,11 +57,11 @@ func (w *writer) index(records []Record, offsets []int64) (entries []uint64, err
 			entries = make([]uint64, 0, len(terms)*len(records)*9/8)
 		}
 		for _, term := range terms {
-			entries = append(entries, uint64(term)<<offsetBits|uint64(offsets[i]/alignment))
+			entries = append(entries, uint64(term>>FineBits)<<offsetBits|uint64(offsets[i]/alignment))
 		}
 	}
 	if len(entries) >= runEntries {
-		return sortByTerm(entries), nil
+		return SortAbove(offsetBits, entries), nil
 	}
 	return entries, nil
 }

@@ -1,0 +1,342 @@
+package history
+
+import (
+	"context"
+	"io/fs"
+	"iter"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/lab/workload"
+	"github.com/tidewell/quayside/internal/node/verifier/history/segmentlog"
+	"github.com/tidewell/quayside/internal/sys/archive"
+)
+
+// tinyBudget makes a segment of each block, and a volume of every two.
+const tinyBudget = 48 << 10
+
+// chain is some blocks, as the ledger has them. Each makes final the batch of the block two before it.
+type chain struct {
+	*source
+	blocks []*Block
+	whole  *Store // has them all on its own disk
+}
+
+func newChain(t testing.TB, blocks int) *chain {
+	c := &chain{source: newSource(50, workload.Exchange), whole: open(t, 1<<30)}
+	return c.grow(t, blocks, 0)
+}
+
+func (c *chain) grow(t testing.TB, blocks int, lateMs int64) *chain {
+	for range blocks {
+		b := c.block(1)
+		b.Summary.TimeMs, b.Summary.FinalBatch = int64(c.at.Height)*2000+lateMs, max(c.at.Height, 2)-2
+		if b.Summary.FinalBatch > 0 {
+			b.Decided = []*api.GetDisputeResponse{{Batch: &api.Batch{Number: b.Summary.FinalBatch, FinalRoot: "true"}}}
+		}
+		c.blocks = append(c.blocks, b)
+		add(t, c.whole, copyOf(b))
+	}
+	return c
+}
+
+func copyOf(b *Block) *Block {
+	b = new(*b)
+	b.Summary = proto.CloneOf(b.Summary)
+	return b
+}
+
+func (*chain) SigningID() frame.ChainID            { return testChain }
+func (c *chain) StoredBatch() uint64               { return c.at.Height - 2 }
+func (*chain) GiveWay(ctx context.Context) error   { return ctx.Err() }
+func (*chain) RoomInArchive(context.Context) error { return nil }
+
+func (c *chain) OnChain(_ context.Context, b *api.BlockSummary, _ frame.ChainID) (bool, error) {
+	return b.TimeMs == c.blocks[b.Height-1].Summary.TimeMs, nil
+}
+
+// keeper is a store with an archive, whose background work the test does. It is also a [Lender].
+type keeper struct {
+	*Store
+	t *testing.T
+}
+
+func newFolder(t testing.TB) *archive.Archive {
+	return must(archive.Open(archive.Config{}, t.TempDir()))
+}
+
+// keeper returns one with an empty disk, which starts after a block.
+func (c *chain) keeper(t *testing.T, folder *archive.Archive, after int, lenders ...Lender) keeper {
+	store := must(OpenWith(t.TempDir(), testChain, tinyBudget, c.blocks[after].before(),
+		&Archiving{Archive: folder, Secret: []byte{byte(len(lenders))}, Lenders: lenders, Node: c, Fanout: 3}))
+	t.Cleanup(func() { _ = store.Close() })
+	return keeper{store, t}
+}
+
+// tend does all the background work that is due, and returns the first failure.
+func (k keeper) tend() error {
+	for busy := true; busy; {
+		busy = false
+		for _, c := range k.chores {
+			more, err := k.step(k.t.Context(), c)
+			busy = busy || more && err == nil
+		}
+	}
+	return k.ArchiveFailure()
+}
+
+// follow appends blocks as a node does that starts with the first: it cannot tell the stories of earlier batches.
+func (k keeper) follow(blocks []*Block) keeper {
+	for _, b := range blocks {
+		if b = copyOf(b); b.Summary.FinalBatch < blocks[0].Summary.Height {
+			b.Decided = nil
+		}
+		add(k.t, k.Store, b)
+		_ = k.tend() // the test judges how it ends
+	}
+	return k
+}
+
+func (k keeper) Catalog(context.Context) (Catalog, error) { return k.Store.Catalog(), nil }
+
+func (k keeper) Story(ctx context.Context, batch uint64) (*api.GetDisputeResponse, error) {
+	return k.View().WithArchive(ctx, nil).Dispute(batch)
+}
+
+func (k keeper) Blocks(ctx context.Context, span Gap) iter.Seq2[segmentlog.Record, error] {
+	return func(yield func(segmentlog.Record, error) bool) {
+		for r, err := range k.View().WithArchive(ctx, nil).Records(span) {
+			var own segmentlog.Record
+			if err == nil {
+				own, own.Payload = *r, slices.Clone(r.Payload)
+			}
+			if !yield(own, err) {
+				return
+			}
+		}
+	}
+}
+
+// readAll tries every kind of read. It returns the errors of those that fail, and fails the test if any answer is wrong.
+func (c *chain) readAll(t *testing.T, store *Store) (failures []error) {
+	t.Helper()
+	got, want := store.View().WithArchive(t.Context(), nil), c.whole.View()
+	same := func(read func(View) (proto.Message, error)) {
+		t.Helper()
+		wanted, _ := read(want)
+		answer, err := read(got)
+		if err != nil && err != ErrNotFound { //nolint:errorlint // it is not wrapped
+			failures = append(failures, err)
+		} else if !proto.Equal(wanted, answer) {
+			t.Fatalf("want %.300v\ngot %.300v", wanted, answer)
+		}
+	}
+	for number := uint64(0); number < c.at.Transactions; number += 67 {
+		var id merkle.Hash
+		tx := must(want.ByNumber(number))
+		require.NoError(t, id.UnmarshalText([]byte(tx.Id)))
+		same(func(v View) (proto.Message, error) { return v.ByNumber(number) })
+		same(func(v View) (proto.Message, error) { return v.ByID(id) })
+		same(func(v View) (proto.Message, error) { return v.ByID(merkle.Hash{byte(number)}) })
+		same(func(v View) (proto.Message, error) { return v.BySequence(tx.Key, tx.Sequence, false) })
+		same(func(v View) (proto.Message, error) { return v.Statement(c.holdings(tx.Account), number, 20) })
+		same(func(v View) (proto.Message, error) { return v.Outcomes(number, true) })
+	}
+	same(func(v View) (proto.Message, error) {
+		blocks, err := v.Blocks(1, c.at.Height)
+		return &api.ListBlocksResponse{Blocks: blocks}, err
+	})
+	same(func(v View) (proto.Message, error) {
+		batches, err := v.Batches(1, c.at.Height, false, 1000)
+		return &api.ListBatchesResponse{Batches: batches}, err
+	})
+	return failures
+}
+
+func (s *source) holdings(account uint64) Holdings {
+	now, _ := exchange.NewView(s.host.State).Account(account)
+	h := Holdings{Account: account, At: s.at.Transactions, Amounts: make([]uint64, workload.Setup().Assets)}
+	for _, b := range now.Balances {
+		h.Amounts[b.Asset] = b.Total()
+	}
+	return h
+}
+
+func (c *chain) check(k keeper) error {
+	checker := k.Checker()
+	for _, b := range c.blocks {
+		if err := checker.Check(k.t.Context(), b); err != nil {
+			return err
+		}
+	}
+	return checker.Commit(k.t.Context())
+}
+
+func TestOldHistoryLeavesTheDiskAndStillAnswers(t *testing.T) {
+	t.Parallel()
+	c := newChain(t, 40)
+	k := c.keeper(t, newFolder(t), 0).follow(c.blocks)
+	require.NoError(t, k.tend())
+	require.Less(t, k.View().Bytes(), int64(2*tinyBudget))
+	require.Empty(t, c.readAll(t, k.Store))
+	require.Equal(t, 2, k.Store.Catalog().Refs[0].Level)
+	_, err := k.View().ByNumber(0)
+	require.ErrorIs(t, err, ErrArchived)
+}
+
+func TestAViewOutlivesItsSegments(t *testing.T) {
+	t.Parallel()
+	c := newChain(t, 20)
+	k := c.keeper(t, newFolder(t), 0).follow(c.blocks[:1])
+	early := k.View().WithArchive(t.Context(), nil)
+	k.follow(c.blocks)
+	require.True(t, proto.Equal(must(c.whole.View().ByNumber(7)), must(early.ByNumber(7))))
+}
+
+func TestAnArchiveThatIsAwayCostsOnlyOldReadsAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	c, folder := newChain(t, 40), newFolder(t)
+	k, dir := c.keeper(t, folder, 0).follow(c.blocks[:15]), folder.String()
+	require.NoError(t, os.Rename(dir, dir+".away"))
+	require.NoError(t, os.WriteFile(dir, nil, 0o600))
+	require.ErrorIs(t, k.follow(c.blocks).tend(), archive.ErrDown)
+	failures := c.readAll(t, k.Store)
+	require.NotEmpty(t, failures)
+	for _, err := range failures {
+		require.ErrorIs(t, err, archive.ErrDown)
+	}
+	must(k.View().ByNumber(c.blocks[15].Summary.FirstTransaction))
+
+	require.NoError(t, os.Remove(dir))
+	require.NoError(t, os.Rename(dir+".away", dir))
+	require.NoError(t, k.tend())
+	k.LeaveFree(0)
+	require.Less(t, k.View().Bytes(), int64(2*tinyBudget))
+	require.Empty(t, c.readAll(t, k.Store))
+}
+
+func TestANewcomerHasAllHistoryWithoutReplayAndThenChecksIt(t *testing.T) {
+	t.Parallel()
+	c, shared := newChain(t, 40), newFolder(t)
+	lender := c.keeper(t, shared, 0).follow(c.blocks)
+	for after, folder := range map[int]*archive.Archive{13: newFolder(t), 36: shared} {
+		k := c.keeper(t, folder, after, lender).follow(c.blocks[after:])
+		require.NoError(t, k.tend())
+		require.Empty(t, k.Gaps())
+		require.Empty(t, c.readAll(t, k.Store))
+		unchecked, uncopied := k.Borrowed()
+		require.Equal(t, segmentlog.Spans{{To: c.blocks[after].before()}}, unchecked)
+		require.Empty(t, uncopied)
+
+		require.NoError(t, c.check(k))
+		unchecked, _ = k.Borrowed()
+		require.Empty(t, unchecked)
+	}
+	require.Empty(t, c.readAll(t, lender.Store))
+}
+
+func TestALendersLieIsFoundAndAllThatItLentIsForgotten(t *testing.T) {
+	t.Parallel()
+	c := newChain(t, 12)
+	for name, lie := range map[string]func(*Block){
+		"an amount":  func(b *Block) { b.Results.Events[5].Amount++ },
+		"an outcome": func(b *Block) { b.Results.Outcomes[9]++ },
+		"a time":     func(b *Block) { b.Summary.TimeMs++ },
+		"a root":     func(b *Block) { b.Decided[0].Batch.FinalRoot = "false" },
+	} {
+		told := newChain(t, 12)
+		lie(told.blocks[4])
+		k := c.keeper(t, newFolder(t), 10, c.keeper(t, newFolder(t), 0).follow(told.blocks)).follow(c.blocks[10:])
+		require.ErrorIs(t, c.check(k), ErrFalse, name)
+		require.NoError(t, k.tend())
+		require.True(t, segmentlog.Spans(k.Gaps()).Covers(Gap{To: c.blocks[10].before()}), name)
+	}
+}
+
+func TestAnEmptiedNodeRecallsItsArchiveAsFarAsARestoreKeptIt(t *testing.T) {
+	t.Parallel()
+	for _, after := range []int{0, 9, 25} {
+		lost, folder := newChain(t, 30), newFolder(t)
+		require.NoError(t, lost.keeper(t, folder, 0).follow(lost.blocks).tend())
+
+		const cut = 15
+		c := newChain(t, cut)
+		c.traffic.Frame(7) // from here on the transactions differ
+		c.grow(t, 20, 1)
+		k := c.keeper(t, folder, after).follow(c.blocks[after:])
+		unchecked, _ := k.Borrowed()
+		require.Equal(t, segmentlog.Spans{{To: c.blocks[cut].before()}}, unchecked)
+		filler := k.Filler()
+		for _, b := range c.blocks[cut:max(cut, after)] {
+			require.NoError(t, filler.Append(copyOf(b)))
+		}
+		require.NoError(t, filler.Flush())
+		require.Empty(t, k.Gaps())
+		for number := uint64(0); number < c.at.Transactions; number += 100 {
+			require.True(t, proto.Equal(must(c.whole.View().ByNumber(number)), must(k.View().WithArchive(t.Context(), nil).ByNumber(number))))
+		}
+		require.NoError(t, c.check(k))
+	}
+}
+
+func TestALostVolumeIsBorrowedAgain(t *testing.T) {
+	t.Parallel()
+	c, folder := newChain(t, 20), newFolder(t)
+	k := c.keeper(t, folder, 0, keeper{c.whole, t}).follow(c.blocks)
+	require.NoError(t, os.Remove(must(filepath.Glob(filepath.Join(folder.String(), "history/*/0/1-*-0-0.*")))[0]))
+	require.ErrorIs(t, c.readAll(t, k.Store)[0], archive.ErrMissing)
+	_ = k.tend() // which finds the gap
+	require.NoError(t, k.tend())
+	k.LeaveFree(0)
+	require.Empty(t, c.readAll(t, k.Store))
+}
+
+func folderBytes(dir string) (sum int64) {
+	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, _ error) error { // the sum shows a failure
+		sum += must(entry.Info()).Size()
+		return nil
+	})
+	return sum
+}
+
+// BenchmarkArchive moves one full volume to a folder, and looks transactions up in it: blocks of 80,000, among 3 million accounts.
+func BenchmarkArchive(b *testing.B) {
+	for _, mix := range []workload.Mix{workload.Transfers, workload.Exchange} {
+		b.Run(string(mix), func(b *testing.B) {
+			c, folder := &chain{source: newSource(3_000_000, mix)}, newFolder(b)
+			store := must(OpenWith(b.TempDir(), testChain, 16<<30, Position{}, &Archiving{Archive: folder, Node: c}))
+			defer store.Close()
+			for store.View().Bytes() < VolumeBytes {
+				add(b, store, c.block(800))
+			}
+			all, library := Gap{To: c.at}, store.archiver.library
+			b.Run("move", func(b *testing.B) {
+				for b.Loop() {
+					require.NoError(b, library.Add(b.Context(), all, store.View().Records(all)))
+				}
+				b.ReportMetric(float64(c.at.Transactions)*float64(b.N)/b.Elapsed().Seconds(), "tx/s")
+				b.ReportMetric(float64(store.View().Bytes())/float64(c.at.Transactions), "local-B/tx")
+				b.ReportMetric(float64(folderBytes(folder.String()))/float64(c.at.Transactions), "B/tx")
+			})
+			require.NoError(b, store.log.Load().Reopen(all))
+			b.Run("find", func(b *testing.B) {
+				view := store.View().WithArchive(b.Context(), nil)
+				for b.Loop() {
+					var id merkle.Hash
+					_ = id.UnmarshalText([]byte(must(view.ByNumber(rand.Uint64N(c.at.Transactions))).Id))
+					must(view.ByID(id))
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,162 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/node/verifier/history/segmentlog"
+	"github.com/tidewell/quayside/internal/node/verifier/history/volumes"
+	"github.com/tidewell/quayside/internal/sys/archive"
+)
+
+// adoptedTransactions make a gap worth a lender's files, which come whole. A smaller one is sent block by block.
+const adoptedTransactions = 100_000_000
+
+// Lender is another verifier, whose word is taken for history until a [Checker] has computed the same.
+type Lender interface {
+	volumes.Peer
+	Catalog(context.Context) (Catalog, error)
+	// Blocks yields the records of a span's first blocks, of at least one. They belong to the caller.
+	Blocks(context.Context, Gap) iter.Seq2[segmentlog.Record, error]
+	// Story returns a final batch's, as history has it.
+	Story(ctx context.Context, batch uint64) (*api.GetDisputeResponse, error)
+}
+
+// Catalog is what a lender has: some blocks, and the files of its archive that have the older ones.
+type Catalog struct {
+	Held segmentlog.Spans
+	Refs []volumes.Ref
+}
+
+// Catalog returns what the store can lend.
+func (s *Store) Catalog() Catalog {
+	c := Catalog{Held: s.View().Held()}
+	if s.archiver != nil {
+		c.Refs = s.archiver.library.Own()
+	}
+	return c
+}
+
+// ReadFile reads from one of the files that a catalog leads to.
+func (s *Store) ReadFile(ctx context.Context, f archive.File, offset, size int64) ([]byte, error) {
+	if s.archiver == nil {
+		return nil, volumes.ErrForeign
+	}
+	return s.archiver.library.ReadFile(ctx, f, offset, size)
+}
+
+// borrow fills some of the gaps from the first lender that can.
+func (a *archiver) borrow(ctx context.Context) (bool, error) {
+	a.borrowing.Lock()
+	defer a.borrowing.Unlock()
+	if len(a.Lenders) == 0 || len(a.store.Gaps()) == 0 || a.library.Distrusts() {
+		return false, nil
+	}
+	var failure error
+	for _, lender := range a.Lenders {
+		more, err := a.borrowFrom(ctx, lender)
+		if err != nil {
+			failure = fmt.Errorf("history cannot be had from %v: %w", lender, err)
+		} else if more {
+			return true, nil
+		}
+	}
+	return false, failure
+}
+
+func (a *archiver) borrowFrom(ctx context.Context, lender Lender) (bool, error) {
+	offered, err := lender.Catalog(ctx)
+	if err != nil {
+		return false, err
+	}
+	for _, gap := range a.store.Gaps() {
+		for _, span := range offered.Held.Within(gap) {
+			if adopted, err := a.adopt(ctx, offered.Refs, span); adopted || err != nil {
+				return true, err
+			}
+			filler := a.store.log.Load().Filler()
+			return true, errors.Join(a.fetch(ctx, lender, span, filler), filler.Flush())
+		}
+	}
+	return false, nil
+}
+
+// adopt takes those of a lender's files that have a span's blocks. It leaves out the last block, which is to carry stories.
+func (a *archiver) adopt(ctx context.Context, refs []volumes.Ref, span Gap) (bool, error) {
+	if span.From.Height > 0 && span.To.Transactions-span.From.Transactions < adoptedTransactions {
+		return false, nil
+	}
+	refs = volumes.Within(refs, segmentlog.Spans{span}.Without(a.library.Archived().Spans))
+	if len(refs) > 0 && refs[len(refs)-1].To == span.To {
+		last, err := a.summaryIn(ctx, refs[len(refs)-1], span.To.Height)
+		if err != nil {
+			return false, err
+		}
+		refs = volumes.Within(refs, segmentlog.Spans{{To: positionBefore(last)}})
+	}
+	if len(refs) == 0 {
+		return false, nil
+	}
+	return true, a.library.Adopt(refs)
+}
+
+// fetch fills in the first blocks of a span.
+func (a *archiver) fetch(ctx context.Context, lender Lender, span Gap, filler *segmentlog.Filler) error {
+	if err := a.library.Trust(span); err != nil {
+		return err
+	}
+	at, next := span.From, span.From.Transactions
+	var block []segmentlog.Record
+	for r, err := range lender.Blocks(ctx, span) {
+		if err != nil {
+			return err
+		}
+		ends := r.Kind == segmentlog.BlockEnd
+		last := ends && r.Height == span.To.Height
+		if !span.Has(r.Height) || r.Height != at.Height+1 || r.First != next || r.Next() > span.To.Transactions || ends && r.Count > 0 || last && next != span.To.Transactions {
+			return fmt.Errorf("its block %d does not fit between %+v and %+v", r.Height, at, span.To)
+		}
+		if last {
+			if block, err = a.appendUntold(ctx, block, lender, r); err != nil {
+				return err
+			}
+		}
+		block, next = append(block, r), r.Next()
+		if ends {
+			if err := filler.Append(at, block); err != nil {
+				return err
+			}
+			at, block = Position{Height: r.Height, Transactions: next}, block[:0]
+		}
+	}
+	if at == span.From {
+		return errors.New("it sent no block")
+	}
+	return a.Node.GiveWay(ctx)
+}
+
+// appendUntold adds the stories of batches that were sealed in a gap and became final after it, which a node that started there cannot tell.
+func (a *archiver) appendUntold(ctx context.Context, block []segmentlog.Record, lender Lender, end segmentlog.Record) ([]segmentlog.Record, error) {
+	var summary api.BlockSummary
+	if err := proto.Unmarshal(end.Payload, &summary); err != nil {
+		return nil, err
+	}
+	for batch := summary.FinalBatch + 1; batch <= a.Node.StoredBatch(); batch++ {
+		if has, err := a.store.HasDispute(ctx, batch); has || err != nil {
+			return block, err
+		}
+		story, err := lender.Story(ctx, batch)
+		if err == nil {
+			block, err = appendStory(block, end, story)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return block, nil
+}

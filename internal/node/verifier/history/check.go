@@ -1,0 +1,179 @@
+package history
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/node/verifier/history/segmentlog"
+	"github.com/tidewell/quayside/internal/node/verifier/history/volumes"
+	"github.com/tidewell/quayside/internal/sys/disk"
+)
+
+// ErrFalse means that history which was taken on another's word is not what replay gives. None of it is then read any more.
+var ErrFalse = errors.New("history that was taken on trust is false")
+
+// Checker compares the blocks that a store has on another's word with a replay of them, for one goroutine.
+type Checker struct {
+	store   *Store
+	encoder blockEncoder
+	checked segmentlog.Spans // since the last commit
+}
+
+// Checker returns a checker. A store may have one at a time.
+func (s *Store) Checker() *Checker { return &Checker{store: s} }
+
+// Distrusts reports whether history that was taken on trust has ever proved false. The store then takes no more.
+func (s *Store) Distrusts() bool { return s.archiver != nil && s.archiver.library.Distrusts() }
+
+// Check compares a block, if that is on trust.
+func (c *Checker) Check(ctx context.Context, b *Block) error {
+	span, view := Gap{From: positionBefore(b.Summary), To: positionAfter(b.Summary)}, c.store.View().WithArchive(ctx, nil)
+	if unchecked, _ := c.store.Borrowed(); !unchecked.Covers(span) {
+		return nil
+	}
+	b = new(*b)
+	b.Summary = proto.CloneOf(b.Summary) // encoding adds to its counts
+	records, err := c.encoder.encode(b)
+	if err != nil {
+		return err
+	}
+	own, err := digestOf(func(yield func(*segmentlog.Record, error) bool) {
+		for i := 0; i < len(records) && yield(&records[i], nil); {
+			i++
+		}
+	})
+	if err != nil {
+		return err
+	}
+	stored, err := digestOf(view.Records(span))
+	if err == nil && !stored.matches(own) {
+		err = fmt.Errorf("%w: block %d differs", ErrFalse, span.To.Height)
+	}
+	for i := 0; i < len(b.Decided) && err == nil; i++ {
+		err = view.checkStory(b.Decided[i].Batch)
+	}
+	if err != nil {
+		return c.fail(err)
+	}
+	c.checked = c.checked.With(span)
+	return nil
+}
+
+// checkStory compares only a batch's roots, since each node tells the rest from its own side.
+func (v View) checkStory(own *api.Batch) error {
+	told, err := v.Dispute(own.Number)
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	} else if err == nil && (told.GetBatch().GetFinalRoot() != own.FinalRoot || told.GetBatch().GetInvalidRoots() != own.InvalidRoots) {
+		return fmt.Errorf("%w: batch %d differs", ErrFalse, own.Number)
+	}
+	return err
+}
+
+// Commit checks the indexes of the blocks that have been compared, and takes them off trust.
+func (c *Checker) Commit(ctx context.Context) error {
+	checked := c.checked
+	c.checked = nil
+	if len(checked) == 0 {
+		return nil
+	}
+	return c.fail(c.store.archiver.library.Checked(ctx, checked))
+}
+
+// fail disowns all that is on trust, if an error is the lender's fault.
+func (c *Checker) fail(err error) error {
+	if errors.Is(err, volumes.ErrMalformed) {
+		err = fmt.Errorf("%w: %w", ErrFalse, err)
+	} else if errors.Is(err, disk.ErrDamaged) {
+		err = errors.Join(err, c.store.Mend(err))
+	}
+	if !errors.Is(err, ErrFalse) {
+		return err
+	}
+	a := c.store.archiver
+	a.borrowing.Lock()
+	defer a.borrowing.Unlock()
+	c.checked = nil
+	for _, span := range a.library.Unchecked() {
+		if failure := c.store.beside(func(log *segmentlog.Log) error { return log.Reopen(span) }); failure != nil {
+			return errors.Join(err, failure)
+		}
+	}
+	return errors.Join(err, a.library.Disown())
+}
+
+// digest is what a block's records say, however they are cut into pages.
+type digest struct {
+	summary *api.BlockSummary
+	// later is of what the first releases did not record, and is zero if the block has none of that.
+	core, later [sha256.Size]byte
+}
+
+func (d digest) matches(own digest) bool {
+	if d.later == [sha256.Size]byte{} {
+		d.later = own.later
+	}
+	if d.summary.InboxPlaced == 0 {
+		d.summary.InboxPlaced = own.summary.InboxPlaced
+	}
+	return d.core == own.core && d.later == own.later && proto.Equal(d.summary, own.summary)
+}
+
+func digestOf(records segmentlog.Records) (digest, error) {
+	d, core, later := digest{summary: new(api.BlockSummary)}, sha256.New(), sha256.New()
+	var p page
+	var old, recent []byte
+	for r, err := range records {
+		if err != nil {
+			return d, err
+		}
+		old, recent = old[:0], recent[:0]
+		switch r.Kind {
+		case segmentlog.BlockEnd:
+			err = proto.Unmarshal(r.Payload, d.summary)
+			d.summary.LagBlocks, d.summary.ReplayMs = 0, 0
+		case pageRecord:
+			err = p.decode(r)
+			old, recent = p.appendFacts(old, recent)
+		case deedsRecord:
+			old = append(old, r.Payload...)
+		}
+		if err != nil {
+			return d, fmt.Errorf("%w: a record of block %d does not decode", ErrFalse, r.Height)
+		}
+		core.Write(old)
+		if len(recent) > 0 {
+			later.Write(recent)
+			later.Sum(d.later[:0])
+		}
+	}
+	core.Sum(d.core[:0])
+	return d, nil
+}
+
+func (p *page) appendFacts(core, later []byte) (_, _ []byte) {
+	for i := range p.txs {
+		tx := &p.txs[i]
+		events := p.eventsOf(tx)
+		for _, n := range [...]uint64{
+			p.first + uint64(i), uint64(p.timeMs), p.batch, uint64(tx.kind), uint64(tx.effect), tx.account,
+			uint64(len(p.signingID)), uint64(len(tx.body)), uint64(len(tx.outcomes)), uint64(len(events)),
+		} {
+			core = binary.AppendUvarint(core, n)
+		}
+		core = append(append(append(core, p.signingID...), tx.body...), tx.outcomes...)
+		for j := range events {
+			core = appendEvent(core, 0, &events[j].Event)
+		}
+		if tx.signatureTag != nil || tx.inboxNumber != 0 {
+			later = append(binary.AppendUvarint(binary.AppendUvarint(later, p.first+uint64(i)), tx.inboxNumber), tx.signatureTag...)
+		}
+	}
+	return core, later
+}

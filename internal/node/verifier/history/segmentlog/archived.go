@@ -1,0 +1,104 @@
+package segmentlog
+
+import (
+	"context"
+	"errors"
+	"slices"
+)
+
+// ErrArchived means that a read needs the archive, and that its view may not wait for that.
+var ErrArchived = errors.New("that part of history is in the archive")
+
+// Archive reads blocks that are kept elsewhere. It gives [ErrDropped] unless it has every block between the bounds' heights.
+type Archive interface {
+	Scan(context.Context, Bounds) Records
+	Find(context.Context, Query) Records
+}
+
+// Archived says what a log's archive has. The zero value is no archive.
+type Archived struct {
+	Archive Archive
+	Spans   Spans
+	// Damaged blocks are still read from the archive, for what is left of them, but are otherwise a gap.
+	Damaged Spans
+}
+
+func (a Archived) sound() Spans { return a.Spans.Without(a.Damaged) }
+
+// SetArchived tells the log what its archive has now. Any goroutine may call it.
+func (l *Log) SetArchived(archived Archived) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.view.Store(newView(l.View().all, archived))
+}
+
+// Unarchived returns the oldest run of sealed blocks that is ripe for the archive, or an empty span.
+//
+// A run is ripe once it takes a quarter of the budget, or so many bytes. A shorter one is if it can
+// never grow, or if it lies before a gap while more than the budget waits.
+func (l *Log) Unarchived(most int64) Span {
+	v := l.View()
+	sound := v.archived.sound()
+	crowded := v.WaitingBytes() > l.budget
+	var run Span
+	var bytes int64
+	for i := range v.all {
+		s := &v.all[i]
+		for _, rest := range (Spans{s.span()}).Without(sound) {
+			if rest.From != run.To {
+				if crowded && !run.IsEmpty() {
+					return run
+				}
+				run.From, bytes = rest.From, 0
+			}
+			if s.sealed == nil {
+				return Span{}
+			}
+			run.To, bytes = rest.To, bytes+s.bytes()
+			if bytes >= min(l.budget/4, most) || slices.ContainsFunc(sound, func(next Span) bool { return next.From.Height == run.To.Height }) {
+				return run
+			}
+		}
+	}
+	return Span{}
+}
+
+// WaitingBytes returns the disk taken by segments that the archive lacks.
+func (v *View) WaitingBytes() (sum int64) {
+	sound := v.archived.sound()
+	for i := range v.all {
+		if s := &v.all[i]; !sound.Covers(s.span()) {
+			sum += s.bytes()
+		}
+	}
+	return sum
+}
+
+// trim drops segments while there is no room: first those that the archive has, and then the oldest.
+// With an archive, only a full disk costs it a segment that is nowhere else.
+// It spares the open one and the one that is being sealed.
+func (l *Log) trim() error {
+	for v := l.View(); len(v.all) > 2; v = l.View() {
+		full := l.freeIsUnder(l.reserve.Load())
+		if !full && v.Bytes() <= l.budget {
+			break
+		}
+		sound := v.archived.sound()
+		i := slices.IndexFunc(v.all[:len(v.all)-2], func(s segment) bool { return sound.Covers(s.span()) })
+		if i < 0 && !full && v.archived.Archive != nil {
+			break
+		} else if i < 0 {
+			l.trimmed.Store(true)
+		}
+		if err := l.drop(v.all[max(i, 0)]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasRoomForMore reports whether blocks older than every segment would be kept, if they were filled in.
+func (l *Log) hasRoomForMore(v *View) bool {
+	withinBudget := !l.Trimmed() && v.Bytes() <= l.budget/4*3
+	return (withinBudget || v.archived.Archive != nil) && !l.freeIsUnder(2*l.reserve.Load())
+}
