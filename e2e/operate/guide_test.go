@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 )
 
@@ -46,56 +47,6 @@ func (s *site) follow(heading, functions string) (output string, _ error) {
 	return string(text), err
 }
 
-// backUpBlocks follows the guide on a node that has these files under data/blocks.
-func (s *site) backUpBlocks(files string) (output string, _ error) {
-	s.shell("rm -rf machines; mkdir -p machines/ledger0/data/blocks; cd machines/ledger0/data/blocks; "+
-		"mkdir -p 0 chunks/0; touch ../checkpoint chunks/0/1 %s", files)
-	return s.follow("Back up", onThisMachine)
-}
-
-func TestABackupThatLacksBlocksKeepsTheLastOne(t *testing.T) {
-	s := &site{t: t, ctx: t.Context(), dir: t.TempDir(), binary: "true"}
-	_, err := s.backUpBlocks("0/2 0/3")
-	require.Error(t, err, "even a first backup needs block 1")
-	_, err = s.backUpBlocks("0/1 0/2 0/3")
-	require.NoError(t, err)
-	for name, files := range map[string]string{"pruned": "0/4 0/5 0/6 0/7", "a gap": "0/1 0/2 0/3 0/10", "behind": "0/1 0/2", "empty": ""} {
-		s.shell("cp ledger.tar good.tar")
-		output, err := s.backUpBlocks(files)
-		require.Error(t, err, name)
-		require.Contains(t, output, "lacks blocks", name)
-		s.shell("cmp ledger.tar good.tar")
-	}
-	_, err = s.backUpBlocks("$(seq -f 0/%g 12)")
-	require.NoError(t, err)
-	s.shell("tar -tf ledger.tar | grep blocks/0/12")
-}
-
-func TestAFailedBackupKeepsTheLastOne(t *testing.T) {
-	s := &site{t: t, ctx: t.Context(), dir: t.TempDir(), binary: "true"}
-	_, err := s.backUpBlocks("0/1")
-	require.NoError(t, err)
-	good, err := os.ReadFile(filepath.Join(s.dir, "ledger.tar"))
-	require.NoError(t, err)
-	require.Contains(t, string(good), "blocks/0/1")
-
-	_, _ = s.follow("Back up", "\non() { case $2 in *'tar -C'*) echo half; return 255;; esac; }\n") // the link breaks
-	kept, err := os.ReadFile(filepath.Join(s.dir, "ledger.tar"))
-	require.NoError(t, err)
-	require.Equal(t, good, kept)
-}
-
-func TestADamagedBackupKeepsTheLastOne(t *testing.T) {
-	s := &site{t: t, ctx: t.Context(), dir: t.TempDir(), binary: "true"}
-	_, err := s.backUpBlocks("0/1")
-	require.NoError(t, err)
-	s.shell("cp ledger.tar good.tar")
-	s.binary = devnettest.Binary(t) // which finds the empty files damaged
-	output, _ := s.backUpBlocks("0/1 0/2")
-	require.Contains(t, output, "file is damaged")
-	s.shell("cmp ledger.tar good.tar")
-}
-
 // Empty ledger nodes that are all up would found the chain again, and post what the restore then discards.
 func TestAWholeRestoreInstallsNewMachinesAndStartsNone(t *testing.T) {
 	s := &site{t: t, ctx: t.Context(), dir: t.TempDir(), binary: "true"}
@@ -108,12 +59,29 @@ func TestAWholeRestoreInstallsNewMachinesAndStartsNone(t *testing.T) {
 	require.NotRegexp(t, "start|enable", string(output), "not even at a reboot")
 }
 
-func TestABackupThatLacksAChunkIsRefused(t *testing.T) {
+func TestABadBackupIsRefusedAndKeepsTheLastOne(t *testing.T) {
 	devnettest.Parallel(t)
 	s := found(t, 1)
 	s.pay().finish()
 	s.backUp("ledger.tar")
 	s.run("check-backup", "ledger.tar")
-	s.shell(`tar --delete -f ledger.tar --wildcards './blocks/chunks/0/1-*'`)
-	s.refuses("it lacks chunk 1, which block", "check-backup", "ledger.tar")
+	for lost, cause := range map[string]string{"chunks/0/1-*": "it lacks chunk 1, which block", "0/1": "it lacks blocks before 2", "0/3": "it lacks blocks before 4"} {
+		s.shell(`cp ledger.tar bad.tar; tar --delete -b 1 -f bad.tar --wildcards './blocks/%s'`, lost)
+		s.refuses(cause, "check-backup", "bad.tar")
+	}
+	require.Contains(t, s.run("check-archive", "--home", "machines/ledger0", "--mend", "--json"), `"faults":[]`)
+
+	keeps := func(file, cause string) {
+		s.shell("cp %s before", file)
+		s.refuses(cause, "backup", file)
+		s.shell("cmp %s before", file)
+	}
+	s.shell("cp ledger.tar later.tar; mkdir -p blocks/99; touch blocks/99/999999; tar -b 1 -rf later.tar ./blocks")
+	s.refuses("file is damaged", "check-backup", "later.tar")
+	keeps("later.tar", "the last backup ends at block 999999")
+	keeps("cluster/genesis.json", "was not replaced")
+	for _, n := range s.Of(deploy.Ledger) {
+		n.Stop()
+	}
+	keeps("ledger.tar", "no ledger node shows a block")
 }

@@ -118,13 +118,9 @@ func (s *site) decreeOperator() {
 	s.retireKey(public)
 }
 
-func (s *site) backUp(archive string) {
-	n := s.node("ledger0")
-	n.Stop()
-	s.shell("cd %s; mkdir backup; cp -al data/blocks data/checkpoint backup", n.Home)
-	s.start(n)
-	s.shell("tar -C %[1]s/backup -cf %[2]s .; rm -r %[1]s/backup", n.Home, archive)
+func (s *site) backUp(file string) {
 	s.settle()
+	s.run("backup", file)
 }
 
 func (s *site) prune() {

@@ -2,29 +2,142 @@ package cli
 
 import (
 	"bufio"
+	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tidewell/quayside/internal/node/validator"
+	"github.com/tidewell/quayside/internal/sys/archive"
+	"github.com/tidewell/quayside/internal/user/outfile"
 )
 
-type checkBackupCmd struct {
-	Archive string `arg:"" type:"path" help:"A tar archive of a ledger node's blocks and checkpoint."`
+// backupFlags name a backup.
+type backupFlags struct {
+	networkFlag
+	File    string `arg:"" type:"path" help:"The backup: a tar file of the ledger's blocks and checkpoint."`
+	Archive string `placeholder:"FOLDER|URL" help:"Where the backup's old blocks are kept, in place of the file. A store's keys come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
 }
+
+// open returns a backup whose client the caller must close.
+func (f backupFlags) open(out *Output) (b validator.Backup, _ error) {
+	n, err := f.load()
+	if err != nil {
+		return b, err
+	}
+	b.Genesis, b.Progress = n.Genesis, blockProgress(out)
+	if f.Archive != "" {
+		if b.Archive, err = archive.Open(archive.Config{Location: f.Archive}, "."); err != nil {
+			return b, exitError{err, exitUsage}
+		}
+	}
+	b.Ledger, err = dialLedger(n)
+	return b, err
+}
+
+// blockProgress says now and then how far a long job has got.
+func blockProgress(out *Output) func(height uint64) {
+	reports := rate.Sometimes{Interval: 10 * time.Second}
+	reports.Do(func() {})
+	return func(height uint64) { reports.Do(func() { out.Progress("At block %d.", height) }) }
+}
+
+type backupCmd struct {
+	backupFlags
+	Recheck bool `help:"Read all that the archive has, and fetch again what is damaged."`
+}
+
+func (backupCmd) Help() string {
+	return "It reads the ledger as any client does, and checks each block's signatures. The file is replaced only by a whole backup that ends no earlier.\n\n" +
+		"Examples:\n\n  quayside backup ledger.tar\n  quayside backup ledger.tar --archive old-blocks    # copies each old block only once"
+}
+
+func (c backupCmd) Run(ctx context.Context, out *Output) error {
+	if c.Recheck && c.Archive == "" {
+		return exitError{errors.New("--recheck needs --archive"), exitUsage}
+	}
+	b, err := c.open(out)
+	if err != nil {
+		return err
+	}
+	defer b.Ledger.Close()
+	b.Recheck = c.Recheck
+	if b.AtLeast, err = lastBackedUp(c.File); err != nil {
+		return fmt.Errorf("%s was not replaced: %w", c.File, err)
+	}
+	var made validator.Contents
+	if err := outfile.Write(c.File, func(file io.Writer) error {
+		w := bufio.NewWriterSize(file, 1<<20)
+		if made, err = b.Write(ctx, w); err != nil {
+			return err
+		}
+		return w.Flush()
+	}); err != nil {
+		return fmt.Errorf("no backup was made: %w", err)
+	}
+	return out.Result(made, "%s", c.describe(made))
+}
+
+// lastBackedUp returns 0 unless there is a file at path.
+func lastBackedUp(path string) (uint64, error) {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return 0, nil //nolint:nilerr // writing reports any trouble
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	last, err := validator.LastInBackup(file)
+	if err == nil && last == 0 {
+		return 0, errors.New("it is no backup of a ledger")
+	}
+	return last, err
+}
+
+func (f backupFlags) describe(c validator.Contents) string {
+	if c.First > 1 {
+		return fmt.Sprintf("%s has blocks %d to %d, and %s has all the earlier ones. A restore needs both.", f.File, c.First, c.Last, f.Archive)
+	}
+	return fmt.Sprintf("%s has blocks 1 to %d.", f.File, c.Last)
+}
+
+type checkBackupCmd struct{ backupFlags }
 
 func (checkBackupCmd) Help() string {
-	return "It checks each file's checksum, and that no block lacks a chunk. The steps in docs/operating.md also look for missing blocks.\n\nExample:\n\n  quayside check-backup ledger.tar"
+	return "It checks each file's checksum, and that no block or chunk is missing. No node need run.\n\nExample:\n\n  quayside check-backup ledger.tar"
 }
 
-func (c checkBackupCmd) Run(out *Output) error {
-	file, err := os.Open(c.Archive)
+func (c checkBackupCmd) Run(ctx context.Context, out *Output) error {
+	file, err := os.Open(c.File)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	files, err := validator.CheckBackup(bufio.NewReader(file))
-	if err != nil {
-		return fmt.Errorf("%s: %w; keep the last backup, and back up another unpruned node", c.Archive, err)
+	found, err := validator.CheckBackup(bufio.NewReader(file))
+	if err == nil && found.First != 1 {
+		err = c.checkEarlier(ctx, out, found)
 	}
-	return out.Result(map[string]int{"files": files}, "None of its %d files is damaged, and no block lacks a chunk.", files)
+	if err != nil {
+		return fmt.Errorf("%s: %w; keep the last good backup, and make another with `quayside backup`", c.File, err)
+	}
+	return out.Result(found, "None of its %d files is damaged, and no block lacks a chunk.\n%s", found.Files, c.describe(found))
+}
+
+func (c checkBackupCmd) checkEarlier(ctx context.Context, out *Output, found validator.Contents) error {
+	if found.First == 0 {
+		return errors.New("it holds no block")
+	} else if c.Archive == "" {
+		return fmt.Errorf("it lacks blocks before %d, and no --archive was named for them", found.First)
+	}
+	b, err := c.open(out)
+	if err != nil {
+		return err
+	}
+	defer b.Ledger.Close()
+	return b.CheckArchive(ctx, found)
 }

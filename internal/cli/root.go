@@ -36,16 +36,18 @@ type root struct {
 	Provide   provideCmd   `cmd:"" group:"Run" help:"Buy withdrawals for a fee, so that their payees need not wait."`
 	Verifier  verifierCmd  `cmd:"" group:"Run" help:"Run a verifier."`
 
-	Init        initCmd        `cmd:"" group:"Operate" help:"Found a chain, and write each machine's folder."`
-	Configure   configureCmd   `cmd:"" group:"Operate" help:"Move a node to another host, or renew the certificates."`
-	Status      statusCmd      `cmd:"" group:"Operate" help:"Show the whole cluster, and what is stuck and why."`
-	Asset       assetCmd       `cmd:"" group:"Operate" help:"List an asset, issue it or redeem it."`
-	Market      marketCmd      `cmd:"" group:"Operate" help:"List a market, halt, reopen or close it, or set its fees."`
-	CheckBackup checkBackupCmd `cmd:"" group:"Operate" help:"Look for damaged files and missing chunks in a backup of the ledger."`
-	Act         actCmd         `cmd:"" group:"Operate" help:"Let a stopped ledger go on: after a restore, a lost block or a lost key."`
-	Rotate      rotateCmd      `cmd:"" group:"Operate" help:"Replace the key with which the sequencers post."`
-	Decree      decreeCmd      `cmd:"" group:"Operate" help:"Have the validators change the rules, the game, the caps or the posting key."`
-	Version     versionCmd     `cmd:"" group:"Operate" help:"Print the release, and the hash of its guest image."`
+	Init         initCmd         `cmd:"" group:"Operate" help:"Found a chain, and write each machine's folder."`
+	Configure    configureCmd    `cmd:"" group:"Operate" help:"Move a node to another host, or renew the certificates."`
+	Status       statusCmd       `cmd:"" group:"Operate" help:"Show the whole cluster, and what is stuck and why."`
+	Asset        assetCmd        `cmd:"" group:"Operate" help:"List an asset, issue it or redeem it."`
+	Market       marketCmd       `cmd:"" group:"Operate" help:"List a market, halt, reopen or close it, or set its fees."`
+	Backup       backupCmd       `cmd:"" group:"Operate" help:"Back up the ledger while it runs."`
+	CheckBackup  checkBackupCmd  `cmd:"" group:"Operate" help:"Look for damaged files and missing chunks in a backup of the ledger."`
+	CheckArchive checkArchiveCmd `cmd:"" group:"Operate" help:"Read every old block in a ledger node's archive, and mend it."`
+	Act          actCmd          `cmd:"" group:"Operate" help:"Let a stopped ledger go on: after a restore, a lost block or a lost key."`
+	Rotate       rotateCmd       `cmd:"" group:"Operate" help:"Replace the key with which the sequencers post."`
+	Decree       decreeCmd       `cmd:"" group:"Operate" help:"Have the validators change the rules, the game, the caps or the posting key."`
+	Version      versionCmd      `cmd:"" group:"Operate" help:"Print the release, and the hash of its guest image."`
 
 	Liar  liarCmd  `cmd:"" group:"Measure" help:"Back false roots on a devnet, and defend them."`
 	Load  loadCmd  `cmd:"" group:"Measure" help:"Load a running cluster on a fixed schedule, and check every answer."`

@@ -22,8 +22,8 @@ import (
 // chunksPerDir keeps directories small.
 const chunksPerDir = 10_000
 
-// A chunk's file holds its label and its frames.
-var chunkFormat = disk.Format{Name: "ledgerchunk", Version: 1}
+// ChunkFormat is that of a chunk's file, which holds its label and its frames.
+var ChunkFormat = disk.Format{Name: "ledgerchunk", Version: 1}
 
 // Files keeps each chunk in a file of its own, which is written once and never moved.
 // A file is named by number and hash, so rivals for one number are just two files.
@@ -57,19 +57,24 @@ func (f *Files) Write(label ledger.Label, d *ledger.Data) error {
 	writer := &f.writers[d.Number%uint64(len(f.writers))]
 	writer.Lock()
 	defer writer.Unlock()
-	return chunkFormat.Write(f.Path(d.Number, d.Hash), func(w io.Writer) error {
+	return ChunkFormat.Write(f.Path(d.Number, d.Hash), ChunkBody(label, d))
+}
+
+// ChunkBody writes what a chunk's file holds.
+func ChunkBody(label ledger.Label, d *ledger.Data) func(io.Writer) error {
+	return func(w io.Writer) error {
 		for _, piece := range append([][]byte{label.Append(nil)}, d.Pieces()...) {
 			if _, err := w.Write(piece); err != nil {
 				return err
 			}
 		}
 		return nil
-	})
+	}
 }
 
 // Stream checks a chunk's file, and passes its frames to use. A missing one gives [os.ErrNotExist].
 func (f *Files) Stream(number uint64, hash merkle.Hash, use func(size int, frames io.Reader) error) error {
-	return chunkFormat.Read(f.Path(number, hash), func(r *bufio.Reader) error {
+	return ChunkFormat.Read(f.Path(number, hash), func(r *bufio.Reader) error {
 		var label [ledger.LabelSize]byte
 		if _, err := io.ReadFull(r, label[:]); err != nil {
 			return fmt.Errorf("%w: it has no label", disk.ErrDamaged)
@@ -92,7 +97,7 @@ func (f *Files) Load(labels []ledger.Label) ([]*ledger.Data, error) {
 }
 
 func (f *Files) load(path string) (ledger.Label, *ledger.Data, error) {
-	body, err := chunkFormat.ReadBytes(path)
+	body, err := ChunkFormat.ReadBytes(path)
 	if err != nil {
 		return ledger.Label{}, nil, err
 	}
@@ -101,7 +106,7 @@ func (f *Files) load(path string) (ledger.Label, *ledger.Data, error) {
 
 // CheckCopy checks a copy of the file at path.
 func (f *Files) CheckCopy(path string, file io.Reader, size int64) error {
-	body, err := chunkFormat.ReadCopy(file, size)
+	body, err := ChunkFormat.ReadCopy(file, size)
 	if err == nil {
 		_, _, err = f.open(path, body)
 	}

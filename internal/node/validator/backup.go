@@ -3,6 +3,7 @@ package validator
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,33 +15,81 @@ import (
 
 	"github.com/tidewell/quayside/internal/data"
 	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/validator/oldblocks"
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
-// CheckBackup checks a tar archive of a node's blocks and checkpoint: that each file is what its name says, that every chunk
-// which a block names is there, and that the blocks reach the checkpoint. It returns how many files there are.
-// A node checks an old file only when it is read, so it can lack one, or hold a damaged one, for long.
-func CheckBackup(archive io.Reader) (files int, _ error) {
+// Contents describes a backup.
+type Contents struct {
+	Files int `json:"files"`
+	// It has every block from First to Last.
+	First uint64 `json:"first_block"`
+	Last  uint64 `json:"last_block"`
+
+	parent oldblocks.Link // of First
+	eras   []byte
+}
+
+// CheckBackup checks a tar file of a node's blocks and checkpoint: that each file is what its name says, that every chunk
+// which a block names is there, and that the blocks reach the checkpoint.
+func CheckBackup(backup io.Reader) (c Contents, _ error) {
 	found := inventory{seed: maphash.MakeSeed()}
-	for r := tar.NewReader(archive); ; {
+	err := eachFile(backup, func(name string, file io.Reader, size int64) error {
+		c.Files++
+		return found.add(name, file, size)
+	})
+	if err != nil {
+		return c, err
+	} else if c.Files == 0 {
+		return c, errors.New("it holds no file")
+	}
+	slices.SortFunc(found.blocks, func(a, b heldBlock) int { return cmp.Compare(a.height, b.height) })
+	for _, b := range found.blocks {
+		if c.Last == 0 || b.height > c.Last+1 {
+			c.First, c.parent = b.height, b.parent
+		}
+		c.Last = b.height
+	}
+	if c.Last < found.saved {
+		return c, fmt.Errorf("its blocks end at %d, and its checkpoint is of block %d", c.Last, found.saved)
+	}
+	c.eras = found.eras
+	return c, found.checkChunks()
+}
+
+// LastInBackup returns the highest block of a backup. It reads only the names.
+func LastInBackup(backup io.Reader) (last uint64, _ error) {
+	err := eachFile(backup, func(name string, _ io.Reader, _ int64) error {
+		height, _ := blockNamed(name)
+		last = max(last, height)
+		return nil
+	})
+	return last, err
+}
+
+func eachFile(backup io.Reader, use func(name string, file io.Reader, size int64) error) error {
+	for r := tar.NewReader(backup); ; {
 		entry, err := r.Next()
 		switch {
-		case errors.Is(err, io.EOF) && files == 0:
-			return 0, errors.New("it holds no file")
-		case errors.Is(err, io.EOF) && found.last < found.saved:
-			return 0, fmt.Errorf("its blocks end at %d, and its checkpoint is of block %d", found.last, found.saved)
 		case errors.Is(err, io.EOF):
-			return files, found.checkChunks()
+			return nil
 		case err != nil:
-			return 0, fmt.Errorf("it is not a whole tar archive: %w", err)
+			return fmt.Errorf("it is not a whole tar archive: %w", err)
 		case entry.Typeflag != tar.TypeReg || path.Ext(entry.Name) == ".tmp": // a write that a crash cut off
 			continue
 		}
-		if err := found.add(path.Clean(entry.Name), r, entry.Size); err != nil {
-			return 0, fmt.Errorf("%s: %w", entry.Name, err)
+		if err := use(path.Clean(entry.Name), r, entry.Size); err != nil {
+			return fmt.Errorf("%s: %w", entry.Name, err)
 		}
-		files++
 	}
+}
+
+func blockNamed(name string) (height uint64, isBlock bool) {
+	height, err := strconv.ParseUint(path.Base(name), 10, 63)
+	if err != nil || path.Base(path.Dir(name)) == catalogDir {
+		return 0, false
+	}
+	return height, true
 }
 
 // inventory is what an archive holds, in any order. It keeps hashes of paths, since a long chain has tens of millions.
@@ -48,20 +97,30 @@ type inventory struct {
 	seed   maphash.Seed
 	chunks []uint64
 	named  []namedChunk
-	// last is the highest block, and saved is the checkpoint's.
-	last, saved uint64
+	blocks []heldBlock
+	saved  uint64 // the checkpoint's height
+	eras   []byte
+}
+
+type heldBlock struct {
+	height uint64
+	parent oldblocks.Link
 }
 
 type namedChunk struct{ path, number, height uint64 }
 
 func (v *inventory) add(name string, file io.Reader, size int64) error {
-	height, notBlock := strconv.ParseUint(path.Base(name), 10, 63)
+	height, isBlock := blockNamed(name)
 	switch chunks := path.Join(name, "../.."); {
-	case notBlock == nil && path.Base(path.Dir(name)) != catalogDir:
+	case isBlock:
 		return v.addBlock(name, height, file, size)
 	case path.Base(chunks) == chunksDir:
 		v.chunks = append(v.chunks, maphash.String(v.seed, name))
 		return data.NewFiles(chunks).CheckCopy(name, file, size)
+	case name == root.erasFile():
+		body, err := erasFormat.ReadCopy(file, size)
+		v.eras = body
+		return err
 	case name == storage(path.Dir(name)).checkpoint():
 		body, err := checkpointFormat.ReadCopy(file, size)
 		v.saved = ledgerclient.CheckpointHeight(body[min(binary.Size(checkpointHead{}), len(body)):])
@@ -79,10 +138,11 @@ func (v *inventory) addBlock(name string, height uint64, file io.Reader, size in
 	if err != nil || record.size > len(body) {
 		return fmt.Errorf("%w: it holds no block", disk.ErrDamaged)
 	}
-	if _, err := record.decode(int64(height)); err != nil {
+	decoded, err := record.decode(int64(height))
+	if err != nil {
 		return err
 	}
-	v.last = max(v.last, height)
+	v.blocks = append(v.blocks, heldBlock{height, oldblocks.ParentOf(decoded)})
 	chunks := data.NewFiles(path.Join(name, "../..", chunksDir))
 	for _, label := range record.labels {
 		v.named = append(v.named, namedChunk{maphash.String(v.seed, chunks.Path(label.Number, label.Hash)), label.Number, height})

@@ -57,9 +57,9 @@ func TestABackupWithADamagedFileIsRefused(t *testing.T) {
 	block := filepath.Join(dir, "1")
 	require.NoError(t, blockFormat.WriteBytes(block, firstBlock(t)))
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "2.tmp"), []byte("torn"), 0o600))
-	files, err := CheckBackup(bytes.NewReader(pack()))
+	found, err := CheckBackup(bytes.NewReader(pack()))
 	require.NoError(t, err)
-	require.Equal(t, 1, files)
+	require.Equal(t, Contents{Files: 1, First: 1, Last: 1}, found)
 	_, err = CheckBackup(bytes.NewReader(pack()[:520]))
 	require.Error(t, err, "cut off within the block")
 

@@ -54,13 +54,17 @@ type checkpointHead struct {
 }
 
 func (d storage) save(id frame.ChainID, s savedState) error {
-	return checkpointFormat.Write(d.checkpoint(), func(w io.Writer) error {
+	return checkpointFormat.Write(d.checkpoint(), s.body(id))
+}
+
+func (s savedState) body(id frame.ChainID) func(io.Writer) error {
+	return func(w io.Writer) error {
 		if err := binary.Write(w, binary.LittleEndian, checkpointHead{id, s.oldest, int64(len(s.encoded))}); err != nil {
 			return err
 		}
 		_, err := w.Write(s.encoded)
 		return err
-	})
+	}
 }
 
 func (d storage) readSaved(id frame.ChainID, use func(oldest int64, size int, encoded io.Reader) error) error {

@@ -44,16 +44,33 @@ type keeper struct {
 	mended                   atomic.Uint64 // volumes
 }
 
-func (s *setup) newKeeper(loose *blockStore, eras func() era.List, saved *ledger.State) (*keeper, error) {
+func (s *setup) newKeeper(loose *blockStore, eras func() era.List) (*keeper, error) {
 	store, err := oldblocks.Open(oldblocks.Options{
 		Archive: s.archive, Dir: s.disk.catalog(), Genesis: s.genesis, Eras: eras, Writer: s.self, Span: cmp.Or(s.hooks.Span, oldblocks.Span),
 	})
 	if err != nil {
 		return nil, err
 	}
-	k := &keeper{Store: store, loose: loose, chunks: data.NewFiles(s.disk.chunks()), log: s.log, pause: s.timing.Block}
-	k.release(neededFrom(saved))
-	return k, nil
+	return &keeper{Store: store, loose: loose, chunks: data.NewFiles(s.disk.chunks()), log: s.log, pause: s.timing.Block}, nil
+}
+
+// idleKeeper is for a home that this process does not run.
+func (s *setup) idleKeeper() (*keeper, error) {
+	eras, err := s.disk.loadEras(s.genesis)
+	if err != nil {
+		return nil, err
+	}
+	return s.newKeeper(newBlockStore(s.disk.blocks(), 1, true), func() era.List { return eras })
+}
+
+// meetPeers gives a keeper a client of its own.
+func (s *setup) meetPeers(k *keeper) (*peers, error) {
+	p, err := s.newPeers()
+	if err == nil && p.Client != nil {
+		p.teach(k.Eras())
+		k.peers = p.Client
+	}
+	return p, err
 }
 
 // neededFrom returns the first block that must not depend on the archive, given a checkpoint of state.
@@ -119,13 +136,11 @@ func (n *node) keepOldBlocks(ctx context.Context) error {
 	}
 	var chores sync.WaitGroup
 	defer chores.Wait()
-	peers, err := n.newPeers()
+	peers, err := n.meetPeers(k)
 	if err != nil {
 		return err
 	}
 	if peers.Client != nil {
-		peers.teach(n.eras.list())
-		k.peers = peers.Client
 		chores.Go(func() {
 			defer peers.close()
 			peers.FindValidators(ctx)

@@ -106,7 +106,7 @@ func (k *keeper) mend(ctx context.Context) error {
 			k.mending.wake.Notify()
 			break
 		}
-		if err := k.Cover(ctx, oldblocks.Want{From: e.From, Through: e.Through, End: e.End, Source: k.peers, Thorough: true}); err != nil {
+		if err := k.Mend(ctx, e, k.peers); err != nil {
 			return err
 		}
 		mended[e] = true

@@ -220,9 +220,10 @@ func (n *node) open(ctx context.Context) error {
 	if err := errors.Join(n.store.skipPruned(int64(checkpoint.Oldest())), n.openEras()); err != nil {
 		return err
 	}
-	if n.keeper, err = n.newKeeper(n.store, n.eras.list, checkpoint.State); err != nil {
+	if n.keeper, err = n.newKeeper(n.store, n.eras.list); err != nil {
 		return err
 	}
+	n.keeper.release(neededFrom(checkpoint.State))
 	n.peers.teach(n.eras.list())
 	n.app = &app{timing: n.timing, keepBlocks: n.cfg.KeepBlocks, metrics: n.metrics, log: n.log, fail: n.fail, censor: n.hooks.Censor}
 	n.app.awaited = func() []bool { return n.engine().InStep() }

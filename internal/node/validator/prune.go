@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/data"
 )
@@ -66,14 +65,11 @@ func (s *setup) makeRoom(ctx context.Context) bool {
 // archiveAWhile leaves the rest to the running node.
 func (s *setup) archiveAWhile(ctx context.Context, saved *ledger.State) (moved bool, _ error) {
 	const aWhile = 10 * time.Second
-	eras, err := s.disk.loadEras(s.genesis)
+	k, err := s.idleKeeper()
 	if err != nil {
 		return false, err
 	}
-	k, err := s.newKeeper(newBlockStore(s.disk.blocks(), 1, true), func() era.List { return eras }, saved)
-	if err != nil {
-		return false, err
-	}
+	k.release(neededFrom(saved))
 	began := time.Now()
 	err = k.moveDue(ctx, func() bool {
 		moved = true

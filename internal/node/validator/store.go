@@ -67,10 +67,8 @@ func (s *blockStore) path(height int64) string {
 	return filepath.Join(s.dir, strconv.FormatInt(height/blocksPerDir, 10), strconv.FormatInt(height, 10))
 }
 
-// write puts a record on disk, after its length. If it names chunks, a length of 0 and the
-// list of their labels come first, so that it can be served without being decoded.
 func (s *blockStore) write(b comet.Block) error {
-	height, record, labels := b.Height, b.Record, ledger.References(b.Txs)
+	height := b.Height
 	s.folders.Lock()
 	err := disk.MkdirAll(filepath.Dir(s.path(height)))
 	s.folders.Unlock()
@@ -80,7 +78,14 @@ func (s *blockStore) write(b comet.Block) error {
 	writer := &s.writers[height%int64(len(s.writers))]
 	writer.Lock()
 	defer writer.Unlock()
-	return blockFormat.Write(s.path(height), func(w io.Writer) error {
+	return blockFormat.Write(s.path(height), blockBody(b))
+}
+
+// blockBody writes a record, after its length. If it names chunks, a length of 0 and the
+// list of their labels come first, so that it can be served without being decoded.
+func blockBody(b comet.Block) func(io.Writer) error {
+	record, labels := b.Record, ledger.References(b.Txs)
+	return func(w io.Writer) error {
 		var head []byte
 		if len(labels) > 0 {
 			head = le.AppendUint32(le.AppendUint32(head, 0), uint32(len(labels)))
@@ -93,7 +98,7 @@ func (s *blockStore) write(b comet.Block) error {
 		}
 		_, err := w.Write(record)
 		return err
-	})
+	}
 }
 
 // read checks a block's file, and passes its record to use.

@@ -53,20 +53,27 @@ func (f Format) header() []byte {
 
 // Write replaces the file at path with the body that write produces.
 func (f Format) Write(path string, write func(io.Writer) error) error {
-	return Replace(path, 0o644, func(file io.Writer) error {
-		sum := crc32.New(castagnoli)
-		w := bufio.NewWriterSize(io.MultiWriter(file, sum), bufferBytes)
-		if _, err := w.Write(f.header()); err != nil {
-			return err
-		}
-		if err := write(w); err != nil {
-			return err
-		}
-		if err := w.Flush(); err != nil {
-			return err
-		}
-		return binary.Write(file, binary.LittleEndian, sum.Sum32())
-	})
+	return Replace(path, 0o644, func(file io.Writer) error { return f.write(file, bufferBytes, write) })
+}
+
+// WriteCopy writes such a file to memory.
+func (f Format) WriteCopy(file *bytes.Buffer, write func(io.Writer) error) error {
+	return f.write(file, headerBytes, write)
+}
+
+func (f Format) write(file io.Writer, buffered int, write func(io.Writer) error) error {
+	sum := crc32.New(castagnoli)
+	w := bufio.NewWriterSize(io.MultiWriter(file, sum), buffered)
+	if _, err := w.Write(f.header()); err != nil {
+		return err
+	}
+	if err := write(w); err != nil {
+		return err
+	}
+	if err := w.Flush(); err != nil {
+		return err
+	}
+	return binary.Write(file, binary.LittleEndian, sum.Sum32())
 }
 
 // WriteBytes replaces the file at path with body.

@@ -154,6 +154,9 @@ func (s *Store) Check(ctx context.Context, e Entry) error {
 			return b.blame(err)
 		}
 	}
+	if !e.End.admits(found.volume.Tip) {
+		return s.blame(ctx, v, fmt.Errorf("its block %d is of another history", e.Through))
+	}
 	index, err := s.index(ctx, v)
 	if err == nil && (!v.beginsWith(found.volume) || !slices.Equal(found.index, index[:found.Blocks()])) {
 		err = errors.New("its name or its index does not describe its blocks")

@@ -1,0 +1,86 @@
+package validator_test
+
+import (
+	"bytes"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/node/validator"
+	"github.com/tidewell/quayside/internal/sys/archive"
+)
+
+func (w *world) backup(a *archive.Archive) validator.Backup {
+	return validator.Backup{Genesis: w.Genesis, Ledger: w.Client(), Archive: a, Span: testSpan, Progress: func(uint64) {}}
+}
+
+// The node's own archive outlasts the restore, with the lost blocks in it.
+func TestABackupOfARunningLedgerRestoresIt(t *testing.T) {
+	t.Parallel()
+	w := newArchivingWorld(t, 1)
+	w.StartAll()
+	c := chunker{id: w.state.ID()}
+	old := w.age(&c)
+	w.awaitArchived(0)
+	var whole, recent bytes.Buffer
+	require.Equal(t, uint64(1), must(w.backup(nil).Write(t.Context(), &whole)).First)
+	copies := must(archive.Open(archive.Config{}, t.TempDir()))
+	made := must(w.backup(copies).Write(t.Context(), &recent))
+	require.Greater(t, made.First, old.Height)
+
+	found := must(validator.CheckBackup(bytes.NewReader(recent.Bytes())))
+	damage(volumesWith(copies.String(), old.Height)[0])
+	require.ErrorIs(t, w.backup(copies).CheckArchive(t.Context(), found), archive.ErrDamaged)
+	again := w.backup(copies)
+	again.Recheck = true
+	must(again.Write(t.Context(), io.Discard))
+	require.NoError(t, w.backup(copies).CheckArchive(t.Context(), found))
+
+	w.age(&c)
+	w.awaitArchived(0)
+	for _, restore := range []struct {
+		backup   []byte
+		location string
+	}{{recent.Bytes(), ""}, {recent.Bytes(), copies.String()}, {whole.Bytes(), "new"}} {
+		w.Wipe(0)
+		w.Nodes[0].Config.Archive.Location = restore.location
+		must(validator.Unpack(w.Nodes[0].Home, bytes.NewReader(restore.backup)))
+		w.Act(era.Restore, nil)
+		w.StartAll()
+		w.readAfresh()
+		w.awaitArchiveProblem(0, "")
+		w.advance(2)
+		w.awaitArchived(0)
+		w.replaysFromGenesis(0)
+	}
+
+	w.Nodes[0].Config.Archive.Location, w.Nodes[0].Config.KeepBlocks = "", 1
+	w.Stop(0)
+	w.StartAll()
+	_, err := w.backup(nil).Write(t.Context(), io.Discard)
+	require.ErrorContains(t, err, "it lacks blocks from 1 on")
+}
+
+func TestCheckingAnArchiveFindsDamageThatNoReadHas(t *testing.T) {
+	t.Parallel()
+	w := newArchivingWorld(t, 2)
+	w.StartAll()
+	old := w.age(&chunker{id: w.state.ID()})
+	w.awaitArchived(0, 1)
+	n := w.Nodes[0]
+	faults := func(mend bool) []validator.ArchiveFault {
+		return must(validator.CheckArchive(t.Context(), n.Home, n.Config, n.Hooks, mend, func(uint64) {})).Faults
+	}
+	require.Empty(t, faults(false))
+	damage(volumesWith(w.archiveOf(0), old.Height)[0])
+	for _, mend := range []bool{false, true} {
+		found := faults(mend)
+		require.Len(t, found, 1)
+		require.Equal(t, old.Height/testSpan*testSpan, found[0].From)
+		require.Equal(t, mend, found[0].Mended)
+	}
+	require.Empty(t, faults(false))
+	w.replaysFromGenesis(0)
+}
