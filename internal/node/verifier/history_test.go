@@ -13,6 +13,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 )
 
 func byID(id string) *api.GetTransactionRequest {
@@ -59,6 +62,27 @@ func TestShortHistoryNeverPassesForNothing(t *testing.T) {
 	refill.open()
 	requireWhole(t, source, p, end)
 	require.Equal(t, api.Effect_EFFECT_APPLIED, must(p.GetTransaction(ctx, byID(first.Id))).Transaction.Effect)
+}
+
+func TestShortHistoryDoesNotDenyADatedTransaction(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: shortWindow})
+	source := w.challenger().start()
+	signed := frame.Sign(w.people.PrivateKey(maker), w.signingID, frame.DomainForced, maker, frame.Dated+1, []frame.Op{{Kind: frame.CancelAll}})
+	w.land(ledger.Sign(validatortest.Key("rich"), w.signingID, &ledger.Inbox{Forced: [][]byte{signed}}))
+	dated := func(date uint64) *api.GetTransactionRequest {
+		return &api.GetTransactionRequest{By: &api.GetTransactionRequest_KeySequence{KeySequence: &api.KeySequence{Key: maker, Sequence: frame.Dated + date, Forced: true}}}
+	}
+	source.settle(w.trade(2))
+	must(source.GetTransaction(t.Context(), dated(1)))
+	must(source.ProveBalance(t.Context(), &api.ProveBalanceRequest{}))
+
+	p := w.watcher()
+	p.config.Snapshot = []string{source.config.Listen}
+	p.gateAt("refill").shut(t)
+	p.start()
+	requireCode(t, "out_of_range", second(p.GetTransaction(t.Context(), dated(1))))
+	requireCode(t, "not_found", second(p.GetTransaction(t.Context(), dated(2))))
 }
 
 // requireWhole waits until p has all of history, and checks that it tells it as the reference does.

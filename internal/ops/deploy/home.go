@@ -145,7 +145,7 @@ func (p Plan) addressVerifier(node *Node, config *verifier.Config) {
 	addressClientPort(node, &config.Config)
 	config.Ledger = p.reach(node, Ledger)
 	if p.Services { // a replaced machine need not replay the chain's whole life
-		config.Snapshot = p.reach(node, Verifier)
+		config.Snapshot, config.HistoryFrom = p.reach(node, Verifier), p.reach(node, Verifier)
 	}
 }
 

@@ -104,6 +104,14 @@ func (v View) Key(index uint64) (Key, bool) {
 	return read[keyCell](v, keyRegion|index).view(index), true
 }
 
+// NextDated returns the lowest dated number that a key has not used or passed over.
+func (v View) NextDated(index uint64) uint64 {
+	if index >= v.KeyCount() {
+		return frame.Dated
+	}
+	return frame.Dated + uint64(read[keyCell](v, keyRegion|index).dated) + 1
+}
+
 // PublicKey returns the bytes of a key below KeyCount, in place. They are good
 // until the store is next written.
 func (v View) PublicKey(index uint64) *[32]byte {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 	"github.com/tidewell/quayside/internal/node/verifier/replica"
@@ -155,24 +156,35 @@ func allowPartial(short, allowed bool) error {
 // bySequence never says "not found" of a number that was used before history
 // starts: a client might take that as leave to send the payment again.
 func (s *Service) bySequence(view history.View, by *api.KeySequence) (*api.Transaction, error) {
-	var key exchange.Key
-	var exists bool
-	h := s.ReadHead(func(v exchange.View) { key, exists = v.Key(by.GetKey()) })
-	if by.GetForced() {
-		key.NextSequence = key.NextForced
-	} else if exists && by.GetSequence() >= key.NextSequence { // so waiting for one never needs the archive
+	var unused bool
+	h := s.ReadHead(func(v exchange.View) { unused = isUnused(v, by) })
+	if unused { // so waiting for one never needs the archive
 		view = view.Between(h.Height, math.MaxUint64)
 	}
 	tx, err := view.BySequence(by.GetKey(), by.GetSequence(), by.GetForced())
 	if !errors.Is(err, history.ErrNotFound) || !view.LacksTransactions() {
 		return tx, err
 	}
-	if by.GetSequence() >= key.NextSequence {
+	if unused {
 		return nil, history.ErrNotFound
 	} else if h.Transactions > view.End().Transactions {
 		return nil, refuse(connect.CodeUnavailable, "that sequence number is used, and this node has not yet recorded by what; retry")
 	}
 	return nil, history.ErrDropped
+}
+
+// isUnused is false in doubt, as of the operator's key, which has no cell.
+func isUnused(v exchange.View, by *api.KeySequence) bool {
+	key, _ := v.Key(by.GetKey())
+	switch {
+	case by.GetKey() == frame.OperatorKey:
+		return false
+	case !by.GetForced():
+		return by.GetSequence() >= key.NextSequence
+	case by.GetSequence() < frame.Dated:
+		return by.GetSequence() >= key.NextForced
+	}
+	return by.GetSequence() >= v.NextDated(by.GetKey())
 }
 
 // GetWithdrawal implements the API.
