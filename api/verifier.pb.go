@@ -744,7 +744,9 @@ type GetVerifierStatusResponse struct {
 	// If the ledger is held to its floor, and so takes fewer transactions than usual: why, in words.
 	Slowed string `protobuf:"bytes,25,opt,name=slowed,proto3" json:"slowed,omitempty"`
 	// After the move of an old chain, nobody can back a root before this block. Otherwise 0.
-	BackingFrom   uint64 `protobuf:"varint,26,opt,name=backing_from,json=backingFrom,proto3" json:"backing_from,omitempty"`
+	BackingFrom uint64 `protobuf:"varint,26,opt,name=backing_from,json=backingFrom,proto3" json:"backing_from,omitempty"`
+	// Somebody has backed the last true root that there has been time to back.
+	Backed        bool `protobuf:"varint,40,opt,name=backed,proto3" json:"backed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +954,13 @@ func (x *GetVerifierStatusResponse) GetBackingFrom() uint64 {
 		return x.BackingFrom
 	}
 	return 0
+}
+
+func (x *GetVerifierStatusResponse) GetBacked() bool {
+	if x != nil {
+		return x.Backed
+	}
+	return false
 }
 
 // A verifier's own part in the game.
@@ -10774,7 +10783,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\rblocks_behind\x18\x02 \x01(\x04R\fblocksBehind\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12)\n" +
 	"\x10catalog_revision\x18\x04 \x01(\x04R\x0fcatalogRevision\"\x1a\n" +
-	"\x18GetVerifierStatusRequest\"\xd1\a\n" +
+	"\x18GetVerifierStatusRequest\"\xe9\a\n" +
 	"\x19GetVerifierStatusResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12\x19\n" +
@@ -10807,7 +10816,8 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\fhistory_note\x18\x16 \x01(\tR\vhistoryNote\x121\n" +
 	"\bovertime\x18\x18 \x01(\v2\x15.quayside.v1.OvertimeR\bovertime\x12\x16\n" +
 	"\x06slowed\x18\x19 \x01(\tR\x06slowed\x12!\n" +
-	"\fbacking_from\x18\x1a \x01(\x04R\vbackingFromJ\x04\b\x17\x10\x18\"\xfd\x02\n" +
+	"\fbacking_from\x18\x1a \x01(\x04R\vbackingFrom\x12\x16\n" +
+	"\x06backed\x18( \x01(\bR\x06backedJ\x04\b\x17\x10\x18\"\xfd\x02\n" +
 	"\n" +
 	"Challenger\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +

@@ -61,7 +61,7 @@ func TestAWholeRestoreInstallsNewMachinesAndStartsNone(t *testing.T) {
 
 func TestABadBackupIsRefusedAndKeepsTheLastOne(t *testing.T) {
 	devnettest.Parallel(t)
-	s := found(t, 1)
+	s := foundSplit(t, nil, 1)
 	s.pay().finish()
 	s.backUp("ledger.tar")
 	s.run("check-backup", "ledger.tar")

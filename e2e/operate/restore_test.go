@@ -36,7 +36,7 @@ const withServices = `
 install_node() { on $1 "systemctl ${2-restart} quayside-$1" </dev/null; }
 nodes() { (cd cluster && ls -d ${1:-ledger* sequencer* verifier*} 2>/dev/null); }
 on() { sh -c "$(printf %s "$2" | sed -E "s|/var/lib/quayside|$PWD/machines|g
-  s/systemctl ([a-z]+) quayside-([a-z0-9]+)/{ echo \1 \2 >\&3; read done <\&4; }/g")"; }
+  s/systemctl ([a-z]+) quayside-([a-z0-9-]+)/{ echo \1 \2 >\&3; read done <\&4; }/g")"; }
 `
 
 // afterAct follows the guide's last steps under a heading, which need the functions of a restore.
@@ -113,7 +113,7 @@ func (s *site) ledger() *ledgerclient.Client {
 // A carrier opens an account after the backup and is paid, and the posting key is replaced twice.
 func TestNothingOfTheLostBlocksCountsAfterARestore(t *testing.T) { // OP32
 	devnettest.Parallel(t)
-	s := found(t, 1)
+	s := foundSplit(t, nil, 1)
 	payer := s.newAccount("payer.key", "1000")
 	s.backUp("ledger.tar")
 	kept := s.settle().Height
@@ -129,11 +129,11 @@ func TestNothingOfTheLostBlocksCountsAfterARestore(t *testing.T) { // OP32
 	for _, n := range s.Of(deploy.Ledger) {
 		require.NoError(t, n.Wipe())
 	}
-	s.node("verifier0").Stop()
+	s.node("verifier-challenger0").Stop()
 	restore, _, _ := strings.Cut(s.steps("Restore")[2], " && quayside status")
-	s.operate(s.steps("Restore")[1]+restore, "verifier0")
+	s.operate(s.steps("Restore")[1]+restore, "verifier-challenger0")
 	s.status(7, "waits until a challenger stands at its last block")
-	s.start(s.node("verifier0"))
+	s.start(s.node("verifier-challenger0"))
 	require.Equal(t, posting, s.settle().Operator)
 
 	stranger := s.newAccount("stranger.key", "1")

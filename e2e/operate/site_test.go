@@ -57,6 +57,12 @@ func found(t *testing.T, verifiers int, more ...string) *site {
 // foundWith is found with more flags for init.
 func foundWith(t *testing.T, flags []string, verifiers int, more ...string) *site {
 	t.Helper()
+	return foundSplit(t, append([]string{"--no-split"}, flags...), verifiers, more...)
+}
+
+// foundSplit leaves init its default of a challenger beside each verifier. Otherwise verifiers hold the stakes, as in earlier releases' homes.
+func foundSplit(t *testing.T, flags []string, verifiers int, more ...string) *site {
+	t.Helper()
 	s := &site{t: t, ctx: t.Context(), dir: t.TempDir(), binary: devnettest.Binary(t)}
 	usual := []string{"init", "cluster", "--ledger", hosts(t, 5), "--sequencers", hosts(t, 3), "--verifiers", hosts(t, verifiers),
 		"--block-time", blockTime.String(), "--set", strings.Join(append(more, parameters), ","), "--load-accounts", "100", "--seed", fmt.Sprint(loadSeed)}

@@ -16,7 +16,9 @@ type configureCmd struct {
 	AddLedger       []string          `placeholder:"HOST" help:"Make homes for more ledger nodes. Each only follows until a decree makes it a validator."`
 	AddGateways     []string          `placeholder:"HOST" help:"Make homes for more gateways. The sequencers admit them once they are restarted."`
 	AddRelays       []string          `placeholder:"HOST" help:"Make homes for more relays. No other node needs a restart."`
-	AddVerifiers    []string          `placeholder:"HOST" help:"Make homes for more verifiers. Each challenges once its key has been sent a bond."`
+	AddVerifiers    []string          `placeholder:"HOST" help:"Make homes for more verifiers. Each also challenges once its key has been sent a bond."`
+	ReadsOnly       bool              `help:"With --add-verifiers: give them no key."`
+	AddChallengers  []string          `placeholder:"HOST" help:"Make homes for more challengers, which serve no reads. Send each one's key a bond."`
 	CloseSequencers bool              `xor:"group" help:"Have the sequencers accept nothing more once they are restarted, and post the rest."`
 	Sequencers      []string          `xor:"group" placeholder:"HOST" help:"Replace the closed sequencers with a new group, of any size."`
 	Remove          []string          `placeholder:"NODE" help:"Take nodes out of every list. A ledger node must have left the validators by decree."`
@@ -55,7 +57,8 @@ func (c configureCmd) Run(ctx context.Context, out *Output) error {
 	up.Statuses(asking)
 	nodes, err := deploy.Configure(c.Dir, n, deploy.Changes{
 		Moves: c.Move, Remove: c.Remove, CloseSequencers: c.CloseSequencers, Eras: up.Eras.List(),
-		Add: deploy.Hosts{Ledger: c.AddLedger, Sequencers: c.Sequencers, Verifiers: c.AddVerifiers, Gateways: c.AddGateways, Relays: c.AddRelays},
+		ReadsOnly: c.ReadsOnly,
+		Add:       deploy.Hosts{Ledger: c.AddLedger, Sequencers: c.Sequencers, Verifiers: c.AddVerifiers, Challengers: c.AddChallengers, Gateways: c.AddGateways, Relays: c.AddRelays},
 	})
 	if err != nil {
 		return err

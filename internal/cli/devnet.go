@@ -16,9 +16,10 @@ import (
 const defaultDevnet = ".quayside"
 
 type devnetCmd struct {
-	Dir       string `default:"${devnet}" help:"Where the devnet is kept. The flags below shape a new one only."`
-	Ledger    int    `default:"5" help:"Ledger nodes."`
-	Verifiers int    `default:"2" help:"Verifiers."`
+	Dir         string `default:"${devnet}" help:"Where the devnet is kept. The flags below shape a new one only."`
+	Ledger      int    `default:"5" help:"Ledger nodes."`
+	Verifiers   int    `default:"2" help:"Verifiers, which serve reads."`
+	Challengers uint   `default:"1" help:"Challengers, which serve none. With 0, each verifier challenges too."`
 	// Off by default: see sequencer.Config.GatewayKeys for what they gain and when, and journal/gateways.md.
 	Gateways  int           `help:"Gateways, which take clients for the sequencers."`
 	Relays    int           `help:"Relays, which serve feeds over WebSocket."`
@@ -32,7 +33,7 @@ func (devnetCmd) Help() string {
 
 func (c devnetCmd) Run(ctx context.Context, out *Output) error {
 	file, faucet := filepath.Join(c.Dir, network.FileName), filepath.Join(c.Dir, devnet.FaucetFile)
-	options := devnet.Options{Dir: c.Dir, Ledgers: c.Ledger, Verifiers: c.Verifiers, Gateways: c.Gateways, Relays: c.Relays, Provider: true, Genesis: devnet.Sample(c.BlockTime)}
+	options := devnet.Options{Dir: c.Dir, Ledgers: c.Ledger, Verifiers: c.Verifiers, Challengers: int(c.Challengers), Gateways: c.Gateways, Relays: c.Relays, Provider: true, Genesis: devnet.Sample(c.BlockTime)}
 	if _, err := os.Stat(file); err != nil {
 		if err := c.use(options.Genesis, c.Ledger); err != nil {
 			return err
@@ -54,8 +55,11 @@ func (c devnetCmd) Run(ctx context.Context, out *Output) error {
 	}
 	explorer := serve.URL(cluster.Verifiers[0])
 	var others string
+	if len(cluster.Challengers) > 0 {
+		others = "\n  challengers " + strings.Join(cluster.Challengers, " ")
+	}
 	if len(cluster.Gateways) > 0 {
-		others = "\n  gateways    " + strings.Join(cluster.Gateways, " ")
+		others += "\n  gateways    " + strings.Join(cluster.Gateways, " ")
 	}
 	if len(cluster.Relays) > 0 {
 		others += "\n  relays      " + strings.Join(cluster.Relays, " ")

@@ -84,6 +84,7 @@ func bondAmount(g *genesis.Genesis, flag, text string) (uint64, error) {
 // describeNetwork adds a new chain's id and its nodes' addresses to a command's JSON fields.
 func describeNetwork(n *network.Network, fields map[string]any) map[string]any {
 	fields["chain_id"], fields["ledger"], fields["sequencers"], fields["verifiers"] = n.Genesis.ID(), n.Ledger, n.Sequencers, n.Verifiers
+	fields["challengers"] = append([]string{}, n.Challengers...)
 	fields["gateways"] = append([]string{}, n.Gateways...) // a list, even of none
 	fields["relays"] = append([]string{}, n.Relays...)
 	return fields

@@ -42,7 +42,7 @@ func (f clusterFlags) govern(ctx context.Context, use func(context.Context, gove
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
 	verifiers := func(ctx context.Context) []*health.Answer {
-		return health.Take(ctx, &network.Network{Genesis: n.Genesis, Names: n.Names, Verifiers: n.Verifiers}).Nodes
+		return health.Take(ctx, &network.Network{Genesis: n.Genesis, Names: n.Names, Verifiers: n.Verifiers, Challengers: n.Challengers}).Nodes
 	}
 	return use(ctx, govern.Ledger{Genesis: n.Genesis, Client: up, Verifiers: verifiers})
 }

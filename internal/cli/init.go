@@ -25,9 +25,13 @@ import (
 type initCmd struct {
 	Dir string `arg:"" type:"path" help:"A new folder for the cluster's files."`
 
-	Ledger     []string `required:"" placeholder:"HOST" help:"The ledger nodes' machines, as HOST or HOST:PORT. Ports 7100 and 7101 by default."`
-	Sequencers []string `required:"" placeholder:"HOST" help:"The sequencers' machines. Ports 7200 and 7201 by default."`
-	Verifiers  []string `required:"" placeholder:"HOST" help:"The verifiers' machines. Port 7400 by default."`
+	Ledger      []string `required:"" placeholder:"HOST" help:"The ledger nodes' machines, as HOST or HOST:PORT. Ports 7100 and 7101 by default."`
+	Sequencers  []string `required:"" placeholder:"HOST" help:"The sequencers' machines. Ports 7200 and 7201 by default."`
+	Verifiers   []string `required:"" placeholder:"HOST" help:"The machines of the verifiers, which serve reads. Port 7400 by default."`
+	Challengers []string `placeholder:"HOST" xor:"split" help:"The machines of the challengers, which hold the stakes and serve no reads. Port 7401 by default. Without it, one runs beside each verifier."`
+	// It saves a process and its copies of the state on each machine. It is off because readers then share a process with the stake.
+	// Turn it on for a rehearsal on small machines. See journal/split-verifier.md.
+	NoSplit bool `xor:"split" help:"Lay out no challengers: each verifier holds a stake, and serves reads too."`
 	// Off by default: see sequencer.Config.GatewayKeys for what they gain and when, and journal/gateways.md.
 	Gateways []string `placeholder:"HOST" help:"Machines that take clients and check signatures for the sequencers. Port 7300 by default."`
 	Relays   []string `placeholder:"HOST" help:"Machines that serve feeds over WebSocket. Port 7500 by default."`
@@ -38,7 +42,7 @@ type initCmd struct {
 	BlockTime time.Duration     `default:"2s" help:"Time between ledger blocks."`
 	Caps      string            `placeholder:"NAME" help:"The caps and floor of this name, such as 110k. docs/sizing.md lists them."`
 	Set       map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Set a parameter of the genesis, such as game.clock=200."`
-	Bonds     int               `default:"2" help:"Each verifier's money, in bonds. It stakes one, and another if that is put out."`
+	Bonds     int               `default:"2" help:"Each challenger's money, in bonds. It stakes one, and another if that is put out."`
 	InUse     string            `placeholder:"AMOUNT" help:"How much of the first asset everyone may have together; the bond is 1/20,480 of it, or under a long window 1/2,048. The treasury's excess is reserved. By default, the whole supply."`
 
 	// It lets the test tools run; that was not measured. It is off because anyone can derive the development
@@ -75,6 +79,10 @@ func (c *initCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	g, assets := n.Genesis, amount.Of(n.Genesis.Assets)
+	var shared string
+	if c.sharesMachines() {
+		shared = "Each verifier's machine also runs a challenger, which needs as much again. --challengers gives those their own machines.\n"
+	}
 	challengerGB, ledgerGB := diskGB(g.Terms())
 	return out.Result(describeNetwork(n, map[string]any{
 		"dir": c.Dir, "devnet": g.Devnet, "accounts": g.Opening.Accounts, "bond": g.Game.MinBond, "memory_gb": g.MemoryUnder(g.Terms()),
@@ -84,13 +92,15 @@ func (c *initCmd) Run(ctx context.Context, out *Output) error {
 		"%sNodes that may be down at once: %d of the ledger's, and %d of the sequencers.\n"+
 		"Copy each node's folder to its machine. Keep this folder safe and off them: it holds every key.",
 		g.ID(), c.Dir, g.Opening.Accounts, assets.Format(genesis.BondAsset, g.Game.MinBond), assets.Format(genesis.BondAsset, g.InUse()),
-		g.MemoryUnder(g.Terms()), describeWindow(g.Terms(), g.BlockTime())+listHomes(plan.Nodes), len(n.Ledger)-g.Quorum(), (len(n.Sequencers)-1)/2)
+		g.MemoryUnder(g.Terms()), shared+describeWindow(g.Terms(), g.BlockTime())+listHomes(plan.Nodes), len(n.Ledger)-g.Quorum(), (len(n.Sequencers)-1)/2)
 }
+
+func (c *initCmd) sharesMachines() bool { return len(c.Challengers) == 0 && !c.NoSplit }
 
 func listHomes(nodes []*deploy.Node) string {
 	var list strings.Builder
 	for _, node := range nodes {
-		fmt.Fprintf(&list, "  %-11s %s\n", node.Name, node.Client.Address)
+		fmt.Fprintf(&list, "  %-20s %s\n", node.Name, node.Client.Address)
 	}
 	return list.String()
 }
@@ -100,7 +110,13 @@ func (c *initCmd) plan(out *Output) (plan deploy.Plan, err error) {
 	if err := deploy.CheckPorts(slices.Concat(c.Ledger, c.Sequencers, c.Verifiers, c.Gateways, c.Relays)...); err != nil {
 		return plan, err
 	}
-	hosts := deploy.Hosts{Ledger: c.Ledger, Sequencers: c.Sequencers, Verifiers: c.Verifiers, Gateways: c.Gateways, Relays: c.Relays}
+	hosts := deploy.Hosts{Ledger: c.Ledger, Sequencers: c.Sequencers, Verifiers: c.Verifiers, Challengers: c.Challengers, Gateways: c.Gateways, Relays: c.Relays}
+	if c.sharesMachines() {
+		hosts.Challengers, err = hosts.BesideVerifiers()
+		if err != nil {
+			return plan, err
+		}
+	}
 	if plan.Nodes, err = hosts.Nodes(c.TLS); err != nil {
 		return plan, err
 	}
@@ -128,10 +144,12 @@ func (c *initCmd) plan(out *Output) (plan deploy.Plan, err error) {
 		return plan, err
 	}
 	if c.Bonds < 1 || c.Bonds >= g.Game.Tables.Stakes {
-		return plan, fmt.Errorf("--bonds is %d; a verifier needs at least one, and the supply holds under %d", c.Bonds, g.Game.Tables.Stakes)
+		return plan, fmt.Errorf("--bonds is %d; a challenger needs at least one, and the supply holds under %d", c.Bonds, g.Game.Tables.Stakes)
 	}
-	for _, node := range plan.Nodes[len(c.Ledger)+len(c.Sequencers):][:len(c.Verifiers)] {
-		node.Bonds = c.Bonds
+	for _, node := range plan.Nodes {
+		if node.Role == deploy.Challenger || node.Role == deploy.Verifier && c.NoSplit {
+			node.Bonds = c.Bonds
+		}
 	}
 	plan.Treasury = new(deploy.Treasury)
 	if c.InUse != "" {

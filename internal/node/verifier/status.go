@@ -31,6 +31,7 @@ func (n *node) status() *api.GetVerifierStatusResponse {
 	out.Diverged, out.AgreedBatch = a.Head.Diverged(), a.Head.Agreed
 	out.SafetyBlocks, out.InvalidRoots, out.UncheckedRoots = a.BlocksLeft, uint32(a.Invalid), uint32(a.Unchecked)
 	out.Duels, out.Overtime = uint32(a.View.Duels), a.View.Overtime.Tell(a.View.Height, n.Genesis.BlockTime())
+	out.Backed = n.Backed()
 	out.Slowed, out.BackingFrom = a.View.Slowed.String(), a.View.BackingFrom
 	if n.defender != nil {
 		out.Challenger = n.defender.Describe()

@@ -29,6 +29,8 @@ type Changes struct {
 	Moves  map[string]string // new hosts, by node
 	Add    Hosts
 	Remove []string // by name; the other nodes keep theirs
+	// ReadsOnly gives the verifiers that are added no key.
+	ReadsOnly bool
 	// CloseSequencers makes them accept nothing more. Add.Sequencers then replaces them all, since their group is fixed for the life of its log.
 	CloseSequencers bool
 	// Eras is what is known of the chain's validators. Every home and the description then pin it.
@@ -57,6 +59,9 @@ func Configure(dir string, n *network.Network, c Changes) ([]*Node, error) {
 	}
 	plan := Plan{Genesis: n.Genesis, Nodes: nodes, Services: true}
 	for _, node := range added {
+		if node.Role != Relay && (node.Role != Verifier || !c.ReadsOnly) {
+			node.key = newKey()
+		}
 		if err := plan.addHome(dir, node, operator); err != nil {
 			return nil, err
 		}
@@ -168,7 +173,7 @@ func (c Changes) open(dir string, n *network.Network, node *Node) (err error) {
 	if _, err := os.Stat(homeDir); errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%s lists %s, which has no home: take it out, and add it with a flag of configure", network.FileName, node.Name)
 	}
-	if node.Role != Verifier && node.Role != Relay {
+	if node.Role.RunsAs() != Verifier && node.Role != Relay {
 		node.public, err = publicKey(dir, n, node.Name)
 	}
 	if err == nil && node.Role == Sequencer && c.CloseSequencers {
@@ -212,9 +217,6 @@ func (p Plan) addHome(dir string, node *Node, operator ed25519.PrivateKey) error
 	homeDir := filepath.Join(dir, node.Name)
 	if _, err := os.Stat(filepath.Join(homeDir, home.KeyFile)); err == nil {
 		return nil
-	}
-	if node.Role != Relay {
-		node.key = newKey()
 	}
 	return p.furnish(homeDir, node, operator, filepath.Join(dir, p.Nodes[0].Name, home.OpeningFile))
 }

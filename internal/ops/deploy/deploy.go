@@ -5,7 +5,8 @@
 //	ledger0/ ...                  node.toml, node.key, genesis.json, opening.bin
 //	sequencer0/ ...               node.toml, node.key, genesis.json, operator.key
 //	gateway0/ ...                 node.toml, node.key, genesis.json
-//	verifier0/ ...                node.toml, node.key, genesis.json
+//	verifier0/ ...                node.toml, genesis.json, and node.key if it also challenges
+//	verifier-challenger0/ ...     node.toml, node.key, genesis.json
 //	relay0/ ...                   node.toml, genesis.json
 //
 // With TLS there are also ca.pem and ca.key, and each home has ca.pem, tls.pem and tls.key.
@@ -41,7 +42,7 @@ const (
 // CAKeyFile lies in the cluster's folder, and signs the nodes' certificates. No node needs it.
 const CAKeyFile = "ca.key"
 
-// Role is a kind of node, and the command that runs it.
+// Role is a kind of node.
 type Role string
 
 // The roles.
@@ -51,7 +52,17 @@ const (
 	Verifier  Role = "verifier"
 	Gateway   Role = "gateway"
 	Relay     Role = "relay"
+	// Challenger is a verifier that serves no reads. Its name starts as theirs, so that scripts that install `verifier*` install it too.
+	Challenger Role = "verifier-challenger"
 )
+
+// RunsAs returns the role whose command runs this one's nodes, and whose API they answer.
+func (r Role) RunsAs() Role {
+	if r == Challenger {
+		return Verifier
+	}
+	return r
+}
 
 // hasPeerPort reports whether nodes of this role are dialled by their own kind.
 func (r Role) hasPeerPort() bool { return r == Ledger || r == Sequencer }
@@ -71,7 +82,7 @@ type Node struct {
 	// TLSHost, if set, turns on TLS at the client port, with a certificate for this name.
 	TLSHost string
 
-	// Bonds is a verifier's money on the ledger. With none, it gets no key and only watches.
+	// Bonds is a challenger's or a verifier's money on the ledger. With none, it gets no key and only watches.
 	Bonds int
 
 	key    ed25519.PrivateKey // of a node whose home is yet to be made

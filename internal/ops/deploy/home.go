@@ -53,7 +53,7 @@ func (p Plan) configure(dir string, ca *authority) (*network.Network, error) {
 			err = amend(home, node, p.addressGateway)
 		case Relay:
 			err = amend(home, node, p.addressRelay)
-		case Verifier:
+		case Verifier, Challenger:
 			err = amend(home, node, p.addressVerifier)
 		}
 		if err == nil && ca != nil {
@@ -97,7 +97,7 @@ func (p Plan) addressLedger(node *Node, config *validator.Config) {
 	config.PeerListen, config.Peers = node.Peer.Listen, nil
 	config.Advertise = node.Client.Address
 	if p.Services { // only a lasting cluster is restored from a backup
-		config.Verifiers = p.reach(node, Verifier)
+		config.Verifiers = append(p.reach(node, Verifier), p.reach(node, Challenger)...)
 	}
 	for _, peer := range p.Nodes {
 		if peer.Role == Ledger && peer != node {
@@ -144,6 +144,7 @@ func (p Plan) addressRelay(node *Node, config *feedrelay.Config) {
 func (p Plan) addressVerifier(node *Node, config *verifier.Config) {
 	addressClientPort(node, &config.Config)
 	config.Ledger = p.reach(node, Ledger)
+	config.NoReads = node.Role == Challenger
 	if p.Services { // a replaced machine need not replay the chain's whole life
 		config.Snapshot, config.HistoryFrom = p.reach(node, Verifier), p.reach(node, Verifier)
 	}

@@ -12,12 +12,12 @@ import (
 // Hosts lists the machines of a cluster, one entry for each node. An entry is a
 // name or an IP address, with a client port unless the role's usual one will do.
 // The port for peers is always the next one.
-type Hosts struct{ Ledger, Sequencers, Verifiers, Gateways, Relays []string }
+type Hosts struct{ Ledger, Sequencers, Verifiers, Challengers, Gateways, Relays []string }
 
 const httpsPrefix = "https://"
 
 var (
-	usualPort = map[Role]int{Ledger: 7100, Sequencer: 7200, Gateway: 7300, Verifier: 7400, Relay: 7500}
+	usualPort = map[Role]int{Ledger: 7100, Sequencer: 7200, Gateway: 7300, Verifier: 7400, Challenger: 7401, Relay: 7500}
 	hostName  = regexp.MustCompile(`^[a-z0-9]([a-z0-9.-]{0,251}[a-z0-9])?$`)
 )
 
@@ -39,7 +39,29 @@ func CheckPorts(entries ...string) error {
 }
 
 func (h *Hosts) of(role Role) *[]string {
-	return map[Role]*[]string{Ledger: &h.Ledger, Sequencer: &h.Sequencers, Verifier: &h.Verifiers, Gateway: &h.Gateways, Relay: &h.Relays}[role]
+	return map[Role]*[]string{Ledger: &h.Ledger, Sequencer: &h.Sequencers, Verifier: &h.Verifiers, Challenger: &h.Challengers, Gateway: &h.Gateways, Relay: &h.Relays}[role]
+}
+
+// BesideVerifiers returns an entry on each verifier's machine, at the next port that is free there.
+func (h Hosts) BesideVerifiers() (entries []string, _ error) {
+	nodes, err := h.Nodes(false)
+	taken := map[string]bool{}
+	for _, node := range nodes {
+		taken[node.Client.Address], taken[node.Peer.Address] = true, true
+	}
+	for _, node := range nodes {
+		if node.Role != Verifier {
+			continue
+		}
+		entry := node.Client.Address
+		host, port, _ := splitEntry(entry, 0) // it has been checked
+		for taken[entry] {
+			port++
+			entry = net.JoinHostPort(host, strconv.Itoa(port))
+		}
+		taken[entry], entries = true, append(entries, entry)
+	}
+	return entries, err
 }
 
 // Nodes returns a node for each entry. With secure, their client ports use TLS.
@@ -50,7 +72,7 @@ func (h Hosts) named(secure bool, names []string) ([]*Node, error) {
 	var nodes []*Node
 	taken := make(map[string]string) // by address, the node that listens there
 	for _, role := range roles {
-		if len(*h.of(role)) == 0 && role != Gateway && role != Relay {
+		if len(*h.of(role)) == 0 && (role.hasPeerPort() || role == Verifier) {
 			return nil, fmt.Errorf("a cluster needs at least one %s node", role)
 		}
 		for i, entry := range *h.of(role) {

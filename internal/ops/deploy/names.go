@@ -7,10 +7,10 @@ import (
 	"github.com/tidewell/quayside/internal/user/network"
 )
 
-var roles = []Role{Ledger, Sequencer, Verifier, Gateway, Relay}
+var roles = []Role{Ledger, Sequencer, Verifier, Challenger, Gateway, Relay}
 
 func addressesOf(n *network.Network, role Role) *[]string {
-	return map[Role]*[]string{Ledger: &n.Ledger, Sequencer: &n.Sequencers, Verifier: &n.Verifiers, Gateway: &n.Gateways, Relay: &n.Relays}[role]
+	return map[Role]*[]string{Ledger: &n.Ledger, Sequencer: &n.Sequencers, Verifier: &n.Verifiers, Challenger: &n.Challengers, Gateway: &n.Gateways, Relay: &n.Relays}[role]
 }
 
 // Listed gives the name and the client address of each node of a role.

@@ -28,16 +28,23 @@ PrivateTmp=yes
 ProtectHome=yes
 ProtectSystem=strict
 ReadWritePaths=/var/lib/quayside/%[1]s
-
+%[4]s
 [Install]
 WantedBy=multi-user.target
 `
+
+// goesFirst lets a challenger share its machine: the kernel starves or kills anything else before it.
+const goesFirst = "CPUWeight=10000\nIOWeight=10000\nOOMScoreAdjust=-900\n"
 
 func writeUnit(home string, node *Node) error {
 	files := 1 << 16
 	if node.Role == Gateway || node.Role == Relay {
 		files = 1 << 18
 	}
-	unit := fmt.Appendf(nil, unitText, node.Name, node.Role, files)
+	var first string
+	if node.Role == Challenger {
+		first = goesFirst
+	}
+	unit := fmt.Appendf(nil, unitText, node.Name, node.Role.RunsAs(), files, first)
 	return disk.ReplaceBytes(filepath.Join(home, "quayside-"+node.Name+".service"), 0o644, unit)
 }

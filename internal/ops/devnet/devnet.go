@@ -41,6 +41,7 @@ type Options struct {
 	Binary string // the quayside command; by default, this process's own
 
 	Ledgers, Sequencers, Verifiers int // 7, 3 and 3 by default
+	Challengers                    int // verifiers that serve no reads. With none, the Verifiers have keys and challenge too
 	Watchers                       int // verifiers with no key, numbered after the others
 	Gateways, Relays               int
 	VerifierBonds                  int // of each; 10 by default
@@ -162,10 +163,10 @@ func (c *Cluster) newNode(name string, role deploy.Role, address string) *Node {
 
 // Adopt takes a newer description of the cluster, and returns the nodes that are new in it, which are not started. Their homes must be in Dir.
 func (c *Cluster) Adopt(described *network.Network) (added []*Node) {
-	for _, role := range []deploy.Role{deploy.Ledger, deploy.Sequencer, deploy.Verifier, deploy.Gateway, deploy.Relay} {
+	for _, role := range []deploy.Role{deploy.Ledger, deploy.Sequencer, deploy.Verifier, deploy.Challenger, deploy.Gateway, deploy.Relay} {
 		for name, address := range deploy.Listed(described, role) {
 			if !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.Name == name }) {
-				added = append(added, c.newNode(name, role, address))
+				added = append(added, c.newNode(name, role.RunsAs(), address))
 			}
 		}
 	}
@@ -226,13 +227,16 @@ func (o Options) nodes() (nodes []*deploy.Node, err error) {
 	for i := range cmp.Or(o.Sequencers, 3) {
 		nodes = append(nodes, &deploy.Node{Name: deploy.Sequencer.Name(i), Role: deploy.Sequencer, Client: port(), Peer: port()})
 	}
-	challengers := cmp.Or(o.Verifiers, 3)
-	for i := range challengers + o.Watchers {
+	verifiers := cmp.Or(o.Verifiers, 3)
+	for i := range verifiers + o.Watchers {
 		node := &deploy.Node{Name: deploy.Verifier.Name(i), Role: deploy.Verifier, Client: port()}
-		if i < challengers {
+		if i < verifiers && o.Challengers == 0 {
 			node.Bonds = cmp.Or(o.VerifierBonds, defaultBonds)
 		}
 		nodes = append(nodes, node)
+	}
+	for i := range o.Challengers {
+		nodes = append(nodes, &deploy.Node{Name: deploy.Challenger.Name(i), Role: deploy.Challenger, Client: port(), Bonds: cmp.Or(o.VerifierBonds, defaultBonds)})
 	}
 	for i := range o.Gateways {
 		nodes = append(nodes, &deploy.Node{Name: deploy.Gateway.Name(i), Role: deploy.Gateway, Client: port()})

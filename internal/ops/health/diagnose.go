@@ -438,6 +438,13 @@ func (s Survey) unguarded() string {
 	if len(s.names(deploy.Verifier, able)) > 0 {
 		return ""
 	}
+	// A client's description lists no challenger, so only the ledger shows that one works.
+	mayChallenge := func(a *Answer) bool {
+		return strings.HasPrefix(a.Name, string(deploy.Challenger)) || a.Verifier.GetChallenger() != nil
+	}
+	if len(s.names(deploy.Verifier, mayChallenge)) == 0 && len(s.names(deploy.Verifier, func(a *Answer) bool { return a.working() && a.Verifier.Backed })) > 0 {
+		return ""
+	}
 	why := "no verifier is ready with a stake"
 	if lost := s.names(deploy.Verifier, down); len(lost) > 0 {
 		why += ". Start " + strings.Join(lost, ", ")

@@ -68,9 +68,9 @@ func Take(ctx context.Context, n *network.Network) Survey {
 	defer client.CloseIdleConnections()
 	s, chain := Survey{Genesis: n.Genesis}, n.Genesis.ID().String()
 	var calls sync.WaitGroup
-	for _, role := range []deploy.Role{deploy.Ledger, deploy.Sequencer, deploy.Gateway, deploy.Verifier, deploy.Relay} {
+	for _, role := range []deploy.Role{deploy.Ledger, deploy.Sequencer, deploy.Gateway, deploy.Verifier, deploy.Challenger, deploy.Relay} {
 		for name, address := range deploy.Listed(n, role) {
-			a := &Answer{Name: name, Address: address, Role: role}
+			a := &Answer{Name: name, Address: address, Role: role.RunsAs()}
 			s.Nodes = append(s.Nodes, a)
 			calls.Go(func() { a.Err = a.fill(ctx, client, chain) })
 		}

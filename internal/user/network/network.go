@@ -31,6 +31,13 @@ const CAFile = "ca.pem"
 // and it is a file of its own since clients of earlier releases refuse a setting that they do not know.
 const NamesFile = "names.toml"
 
+// ChallengersFile lists the verifiers that serve no reads. It too is only the operator's.
+const ChallengersFile = "challengers.toml"
+
+type challengers struct {
+	Challengers []string `toml:"challengers"`
+}
+
 // Network is all that a client needs to know of a cluster.
 type Network struct {
 	Genesis    *genesis.Genesis `toml:"-"`
@@ -39,6 +46,8 @@ type Network struct {
 	Verifiers  []string         `toml:"verifiers"`
 	Gateways   []string         `toml:"gateways,omitempty" comment:"They serve the sequencers' API, and clients try them first."`
 	Relays     []string         `toml:"relays,omitempty" comment:"They serve feeds over WebSocket, at the path /ws."`
+	// Challengers are known only from a [ChallengersFile].
+	Challengers []string `toml:"-"`
 	// Names has, by address, the nodes whose names are not their places in the lists. See [NamesFile].
 	Names map[string]string `toml:"-"`
 	// Handovers are the changes of validators that are known from the start. Later ones are learnt from the nodes.
@@ -51,7 +60,7 @@ type Network struct {
 func (n *Network) Takers() []string { return slices.Concat(n.Sequencers, n.Gateways) }
 
 // Load reads the description at path, which may also be its folder, and
-// trusts the [CAFile] beside it. It also reads any [NamesFile] and [home.HandoversFile] there.
+// trusts the [CAFile] beside it. It also reads any [NamesFile], [ChallengersFile] and [home.HandoversFile] there.
 func Load(path string) (*Network, error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		path = filepath.Join(path, FileName)
@@ -63,6 +72,11 @@ func Load(path string) (*Network, error) {
 	if err := ReadTOML(filepath.Join(filepath.Dir(path), NamesFile), &n.Names); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
+	var own challengers
+	if err := ReadTOML(filepath.Join(filepath.Dir(path), ChallengersFile), &own); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	n.Challengers = own.Challengers
 	chain, err := OfGenesis(filepath.Join(filepath.Dir(path), genesis.FileName))
 	if err != nil {
 		return nil, err
@@ -104,7 +118,17 @@ func (n *Network) Save(dir string) error {
 	if err := n.saveNames(filepath.Join(dir, NamesFile)); err != nil {
 		return err
 	}
+	if err := n.saveChallengers(filepath.Join(dir, ChallengersFile)); err != nil {
+		return err
+	}
 	return WriteTOML(filepath.Join(dir, FileName), n)
+}
+
+func (n *Network) saveChallengers(path string) error {
+	if len(n.Challengers) == 0 {
+		return disk.RemoveAll(path)
+	}
+	return WriteTOML(path, challengers{n.Challengers})
 }
 
 // saveNames keeps the names of addresses that are no longer listed, since a crash may leave the description that lists them.
@@ -116,7 +140,7 @@ func (n *Network) saveNames(path string) error {
 	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	for _, address := range slices.Concat(n.Ledger, n.Sequencers, n.Verifiers, n.Gateways, n.Relays) {
+	for _, address := range slices.Concat(n.Ledger, n.Sequencers, n.Verifiers, n.Challengers, n.Gateways, n.Relays) {
 		delete(names, address)
 	}
 	maps.Copy(names, n.Names)

@@ -14,10 +14,11 @@ import { promisify } from "node:util";
 export const repository = fileURLToPath(new URL("../../..", import.meta.url));
 export const run = promisify(execFile);
 
-type Role = "ledger" | "sequencer" | "verifier";
+type Role = "ledger" | "sequencer" | "verifier" | "challenger";
 
 interface Addresses {
   ledger: string[];
+  challengers: string[];
   sequencers: string[];
   verifiers: string[];
 }
@@ -62,7 +63,7 @@ export class Devnet {
       await devnet.close();
       return Devnet.start(blockTime);
     }
-    const all = (["ledger", "sequencer", "verifier"] as const).flatMap((role) =>
+    const all = (["ledger", "sequencer", "verifier", "challenger"] as const).flatMap((role) =>
       devnet.#addressesOf(role).map((_, i) => devnet.restart(role, i)),
     );
     await Promise.all(all);
@@ -98,10 +99,10 @@ export class Devnet {
 
   /** Starts a node that is down, and waits until it is ready. */
   async restart(role: Role, index: number): Promise<void> {
-    const home = join(this.network, `${role}${index}`);
+    const home = join(this.network, `${role === "challenger" ? "verifier-" : ""}${role}${index}`);
     const log = openSync(`${home}.test.log`, "a");
     // A supervised node stops when its standard input closes, so none outlives the test.
-    const args = [role, "--home", home, "--supervised"];
+    const args = [role === "challenger" ? "verifier" : role, "--home", home, "--supervised"];
     const node = spawn(join(this.folder, "quayside"), args, { stdio: ["pipe", log, log] });
     this.#nodes.set(`${role}${index}`, node);
     await eventually(async () => {
@@ -139,7 +140,7 @@ export class Devnet {
    * The founder's claims ended with it, so this returns false if another devnet has taken a port since.
    */
   async #claimPorts(): Promise<boolean> {
-    const configs = readdirSync(this.network).filter((name) => /^(ledger|sequencer|verifier)\d+$/.test(name));
+    const configs = readdirSync(this.network).filter((name) => /^(ledger|sequencer|verifier.*)\d+$/.test(name));
     const text = configs.map((name) => readFileSync(join(this.network, name, "node.toml"), "utf8")).join();
     for (const port of new Set(text.match(/(?<=127\.0\.0\.1:)\d+/g))) {
       this.#claims.push(createSocket("udp4").bind(Number(port), "127.0.0.1").unref());

@@ -135,6 +135,18 @@ func (j Judge) State(o *Outline) api.PostedState {
 	return api.PostedState_POSTED_STATE_POSTED
 }
 
+// Backed reports whether the last true root that there has been time to back has a backer.
+func (j Judge) Backed(outlines []Outline) bool {
+	const graceBlocks = 30
+	for i := len(outlines) - 1; i >= 0; i-- {
+		o := &outlines[i]
+		if !o.Unended && o.Number <= j.Truth.Last() && max(o.Height+j.Params.Long.Period, j.BackingFrom, o.Voided)+graceBlocks < j.Height {
+			return j.State(o) != api.PostedState_POSTED_STATE_POSTED
+		}
+	}
+	return true
+}
+
 // BlocksToFinal returns the fewest blocks in which a batch can be final.
 func (j Judge) BlocksToFinal(o *Outline) uint64 {
 	if o.decided() {

@@ -37,6 +37,12 @@ func (r *Replica) Assess() Assessment {
 	return Assessment{Safety: safety, Head: h, View: view, BlocksLeft: left}
 }
 
+// Backed reports whether somebody has backed the last true root that there has been time to back.
+func (r *Replica) Backed() bool {
+	judge, _, view := r.Judge()
+	return judge.Backed(view.outlines)
+}
+
 // Ready returns why the node should get no clients, if it should not.
 func (r *Replica) Ready() error {
 	h := r.Head.Get()
