@@ -19,6 +19,7 @@ type turns struct {
 	lanes   []*state.Writer
 	records []paddedRecorder
 	step    uint64
+	shared  bool // a turn has run since the last cut
 
 	splits  [stageFrames]*rules.Split
 	planned [stageFrames]bool
@@ -86,11 +87,19 @@ func (t *turns) run(pieces []*state.Wave, frames []frame.Placed, authentic []boo
 
 func (t *turns) cut() *state.Wave {
 	waves := make([]*state.Wave, len(t.lanes))
-	t.crew.share(t.deal(len(waves)), func(_, lane int) { waves[lane] = t.lanes[lane].Cut() })
+	if t.shared {
+		t.crew.share(t.deal(len(waves)), func(_, lane int) { waves[lane] = t.lanes[lane].Cut() })
+	} else {
+		for lane := range waves {
+			waves[lane] = t.lanes[lane].Cut()
+		}
+	}
+	t.shared = false
 	return state.Join(waves)
 }
 
 func (t *turns) runTurn(s *rules.Split, splice *events.Splice) {
+	t.shared = true
 	t.each(len(t.lanes), s.Draw)
 	desks := s.Desks()
 	splice.Parts = slices.Grow(splice.Parts, len(desks))[:len(desks)]

@@ -9,7 +9,7 @@ import (
 // Spin is one turn of a wait that is usually over in microseconds, which is less than it takes to wake a thread. It slows
 // down for the core's other thread. Now and then it gives way, in case what it waits for is queued behind it.
 func Spin(turns int) {
-	const forThreads, forGoroutines = 1 << 8, 1 << 14
+	const forThreads, forGoroutines = 1 << 12, 1 << 14
 	switch turns++; {
 	case turns%forGoroutines == 0:
 		runtime.Gosched()

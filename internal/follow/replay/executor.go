@@ -64,14 +64,19 @@ func (x *executor) apply(b *Block, recorder *exchange.Recorder, stretch uint32, 
 func (b *Block) makeRoom(r *exchange.Recorder, width uint32) {
 	const usualEvents, usualWork = 2, 6 // for a transaction
 	const orderEvents = 3               // with its crowd fee, which is the most for a unit of work
-	txs, work := 0, 0
+	all, txs, work := 0, 0, 0
 	for i, f := range b.Frames {
-		if signatures, declared := frame.Cost(f.Kind, f.Bytes); b.verdict(i) != rejected && declared > 0 {
+		if b.verdict(i) == rejected {
+			continue
+		}
+		signatures, declared := frame.Cost(f.Kind, f.Bytes)
+		all += int(signatures)
+		if declared > 0 {
 			txs, work = txs+int(signatures), work+min(int(declared)*int(width), frame.MaxFrameWork)
 		}
 	}
 	events := usualEvents*txs + max(work-usualWork*txs, 0)/exchange.OrderWork*orderEvents
-	r.Txs, r.Outcomes, r.Events = withRoom(r.Txs, txs), withRoom(r.Outcomes, txs), withRoom(r.Events, events)
+	r.Txs, r.Outcomes, r.Events = withRoom(r.Txs, all), withRoom(r.Outcomes, all+work), withRoom(r.Events, events)
 }
 
 // withRoom leaves a quarter to spare, for a larger block. Unlike slices.Grow it neither copies nor touches what is unused.
