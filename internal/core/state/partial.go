@@ -32,12 +32,16 @@ type outline struct {
 }
 
 // Witness returns the part of the state that holds the given cells.
-func (s *Store) Witness(indexes []Index) *Partial {
+func (s *Store) Witness(indexes []Index) *Partial { return PlanWitness(indexes)(s) }
+
+// PlanWitness does the part of [Store.Witness] that needs no store. What it returns may be called once.
+func PlanWitness(indexes []Index) (fill func(*Store) *Partial) {
 	members := newCellSet()
 	for _, i := range indexes {
 		members.add(i)
 	}
-	return newDraft(members).fill(s.Root(), s)
+	d := newDraft(members)
+	return func(s *Store) *Partial { return d.fill(s.Root(), s) }
 }
 
 func (s *Store) cellsAt(to []Cell, indexes []Index) {

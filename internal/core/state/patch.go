@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"maps"
 	"math/bits"
 	"slices"
 	"sync"
@@ -129,6 +130,7 @@ func (c *chunk) applyInPlace(changes []change) {
 type share struct {
 	chunk    *chunk
 	sections []section
+	later    []*share // whose sections follow; a task is given them all
 	bytes    int
 	top      history // of the chunk's root, after a survey
 }
@@ -138,17 +140,56 @@ var spareShares = sync.Pool{New: func() any { return new(share) }}
 
 func freeShares(shares []*share) {
 	for _, s := range shares {
+		freeShares(s.later)
 		clear(s.sections)
 		*s = share{sections: s.sections[:0]}
 		spareShares.Put(s)
 	}
 }
 
+// sortingBytes of journal have thousands of sections, each of which is a cache miss.
+const sortingBytes = 2 << 20
+
 // split returns each chunk's share of the journals, largest first so that the longest task starts first.
-func (s *Store) split(journals []Journal) (shares []*share, err error) {
-	byChunk := make(map[Index]*share, len(s.chunks))
+func (s *Store) split(journals []Journal) (shares []*share, _ error) {
+	starts, bytes := []int{0}, 0
 	for number, j := range journals {
-		for len(j) > 0 {
+		if bytes += len(j); bytes >= sortingBytes || number == len(journals)-1 {
+			starts, bytes = append(starts, number+1), 0
+		}
+	}
+	sorted, errs := make([]map[Index]*share, len(starts)-1), make([]error, len(starts)-1)
+	s.spread(len(sorted), func(n int) { sorted[n], errs[n] = sortSections(journals[:starts[n+1]], starts[n]) })
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
+	}
+	byChunk := map[Index]*share{}
+	for _, some := range sorted {
+		for first, piece := range some {
+			if whole := byChunk[first]; whole != nil {
+				whole.later, whole.bytes = append(whole.later, piece), whole.bytes+piece.bytes
+			} else {
+				byChunk[first] = piece
+			}
+		}
+	}
+	for _, first := range slices.Sorted(maps.Keys(byChunk)) { // a new chunk looks at the one before
+		whole := byChunk[first]
+		whole.chunk = s.chunkAt(first)
+		if whole.chunk == nil {
+			whole.chunk = s.addChunk(first)
+		}
+		shares = append(shares, whole)
+	}
+	slices.SortFunc(shares, func(a, b *share) int { return b.bytes - a.bytes })
+	return shares, nil
+}
+
+// sortSections returns the shares of the journals from one on, by their chunks' first cells.
+func sortSections(journals []Journal, from int) (map[Index]*share, error) {
+	byChunk := map[Index]*share{}
+	for number := from; number < len(journals); number++ {
+		for j := journals[number]; len(j) > 0; {
 			first, entries, rest, err := j.cutSection()
 			if err != nil {
 				return nil, err
@@ -156,17 +197,13 @@ func (s *Store) split(journals []Journal) (shares []*share, err error) {
 			to := byChunk[first]
 			if to == nil {
 				to = spareShares.Get().(*share)
-				to.chunk, to.sections = s.chunkAt(first), slices.Grow(to.sections, len(journals)-number)
-				if byChunk[first], shares = to, append(shares, to); to.chunk == nil {
-					to.chunk = s.addChunk(first)
-				}
+				byChunk[first] = to
 			}
 			to.sections = append(to.sections, section{entries: entries, journal: uint32(number)})
 			to.bytes, j = to.bytes+len(entries), rest
 		}
 	}
-	slices.SortFunc(shares, func(a, b *share) int { return b.bytes - a.bytes })
-	return shares, nil
+	return byChunk, nil
 }
 
 func (s *Store) forShares(shares []*share, task func(*climber, *share) error) error {
@@ -174,7 +211,15 @@ func (s *Store) forShares(shares []*share, task func(*climber, *share) error) er
 	s.spread(len(shares), func(n int) {
 		c := climbers.Get().(*climber)
 		defer climbers.Put(c)
-		errs[n] = task(c, shares[n])
+		share, own := shares[n], shares[n].sections
+		c.sections = append(c.sections[:0], own...)
+		for _, piece := range share.later {
+			c.sections = append(c.sections, piece.sections...)
+		}
+		share.sections = c.sections
+		errs[n] = task(c, share)
+		share.sections = own
+		clear(c.sections)
 	})
 	return cmp.Or(errs...)
 }

@@ -34,6 +34,7 @@ type climber struct {
 	// inputs are those of the last steps of next, which are not hashed yet.
 	inputs          [hasherPairs]Cell
 	waiting         int
+	sections        []section
 	decoded, sorted []change
 	starts          [chunkGroups]uint32
 }

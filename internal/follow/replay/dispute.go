@@ -101,7 +101,7 @@ func (e *Engine) Witnesses(number uint64, frames []uint32) ([]Witness, error) {
 	return answerEach(e, b, frames, saved, (*visit).witness)
 }
 
-// answerEach has one probe find, in rising order, the answers for some frames that are not known.
+// answerEach has the probe find, in rising order, the answers for some frames that are not known.
 func answerEach[T any](e *Engine, b batch, frames []uint32, known func(uint32) (T, bool), find func(*visit, uint32) (T, error)) ([]T, error) {
 	answers := make([]T, len(frames))
 	var open []int
@@ -115,11 +115,13 @@ func answerEach[T any](e *Engine, b batch, frames []uint32, known func(uint32) (
 		return answers, nil
 	}
 	slices.SortFunc(open, func(i, j int) int { return cmp.Compare(frames[i], frames[j]) })
-	v := &visit{Engine: e, batch: b, frameBuffer: fileBuffers.Get().(*[]byte), journalBuffer: fileBuffers.Get().(*[]byte)}
-	defer fileBuffers.Put(v.frameBuffer)
-	defer fileBuffers.Put(v.journalBuffer)
-	v.survey, _ = e.surveyOf(b) // without one, any probe will do
-	err := e.withProbe(v.startOf(frames[open[0]]), func(probe *cursor) error {
+	v := &visit{Engine: e, batch: b}
+	for _, buffer := range []**[]byte{&v.frameBuffer, &v.journalBuffer, &v.changeBuffer} {
+		*buffer = fileBuffers.Get().(*[]byte)
+		defer fileBuffers.Put(*buffer)
+	}
+	defer v.saving.Wait()
+	err := e.withProbe(func(probe *cursor) error {
 		v.probe = probe
 		return e.mending(probe, func() (err error) {
 			v.survey, err = e.surveyOf(b)

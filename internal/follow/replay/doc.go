@@ -26,8 +26,8 @@
 //
 // Every other state is a cursor. It gets to any stretch of 64 frames from where it is, or from the
 // image on either side. So what that costs depends on the state's size, and not on the window.
-// One cursor is the final state, which serves proofs. In a dispute a few more are probes, which
-// go to the stretch in question and run it again. A restart takes one to the last checkpoint.
+// One cursor is the final state, which serves proofs. In a dispute another is the probe, which
+// goes to the stretch in question. A restart takes one to the last checkpoint.
 // Each one's root is compared with the recorded one wherever it stops.
 //
 // A cursor that meets a damaged file runs that batch again, from the image before, and writes its files anew.

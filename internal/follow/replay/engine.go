@@ -41,7 +41,7 @@ type Config struct {
 	Log   *slog.Logger // may be nil
 
 	// Tests set these to reach every path with little data.
-	partWeight, probes         int
+	partWeight                 int
 	watcherBytes               int64
 	stretchFrames              uint32 // a power of two
 	imageBatches, shelfBatches uint64
@@ -78,7 +78,7 @@ type Engine struct {
 	blobs         blobWriter
 
 	final    finalState
-	probes   probes
+	probe    probe
 	answers  *answers
 	surveys  *lru.Cache[uint64, survey]
 	remaking singleflight.Group // by batch

@@ -112,7 +112,7 @@ var shared = sync.OnceValue(func() *story { return newStory(24) })
 
 // small makes a batch span several parts, and an image and a shelf due every few batches.
 func small(dir string) Config {
-	return Config{Dir: dir, Chain: testChain, partWeight: 100_000, stretchFrames: 4, imageBatches: 3, shelfBatches: 4, probes: 2}
+	return Config{Dir: dir, Chain: testChain, partWeight: 100_000, stretchFrames: 4, imageBatches: 3, shelfBatches: 4}
 }
 
 func (s *story) create(t *testing.T, cfg Config) *Engine {
@@ -222,8 +222,6 @@ func TestDisputesInEveryBatchWhileReplayGoesOn(t *testing.T) {
 	for _, watcher := range []bool{false, true} {
 		cfg := small(t.TempDir())
 		cfg.Watcher = watcher
-		disputeEveryBatch(t, cfg)
-		cfg.Dir, cfg.probes = t.TempDir(), 1
 		disputeEveryBatch(t, cfg)
 	}
 }

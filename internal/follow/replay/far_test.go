@@ -36,7 +36,8 @@ func BenchmarkFarMoves(b *testing.B) {
 			crossed += between.JournalBytes
 		}
 		c := e.newCursor()
-		e.probes.idle, e.probes.count, c.at = []*cursor{c}, 1, from
+		c.at = from
+		e.probe.cursor.Store(c)
 		liveBytes()
 		eachFile(*fullDir, func(path string, _ int64) { dropFromCache(b, path) })
 		load.time(func() { must(0, e.loadImage(c.store, m.batch)) })

@@ -158,7 +158,7 @@ func newEngine(cfg Config) *Engine {
 	e.surveys, _ = lru.New[uint64, survey](cachedSurveys) // it fails only for a size below 1
 	e.final.wake, e.final.cursor = make(chan struct{}, 1), e.newCursor()
 	e.final.leave()
-	e.probes.wanted, e.probes.freed.L = make(chan struct{}, 1), &e.probes.mu
+	e.probe.wanted, e.probe.taken = make(chan struct{}, 1), make(chan struct{}, 1)
 	e.pace.held.Store(cfg.Held)
 	e.stopped, e.stop = context.WithCancelCause(context.Background())
 	return e
@@ -177,7 +177,7 @@ func (e *Engine) start(store *state.Store, at Checkpoint) {
 	e.mirror.store, e.mirror.height = store, at.Height
 	e.mirror.bytes.Store(int64(store.Bytes()))
 	e.workers.Go(e.keepFinal)
-	e.workers.Go(e.tendProbes)
+	e.workers.Go(e.tendProbe)
 	if !e.disk.Watcher {
 		e.workers.Go(e.scrub)
 	}

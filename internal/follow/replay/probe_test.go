@@ -23,7 +23,7 @@ import (
 
 func (e *Engine) hasProbe() bool {
 	synctest.Wait()
-	return e.probeCount() > 0
+	return e.probe.cursor.Load() != nil
 }
 
 func TestTheProbeLivesOnlyDuringADispute(t *testing.T) {
@@ -101,24 +101,6 @@ func TestARestartAndAMoveReadOnlyTheFilesBetweenTwoImages(t *testing.T) {
 	}
 }
 
-func TestProbesAreAsManyAsMemoryAllows(t *testing.T) {
-	s, cfg := shared(), small(t.TempDir())
-	spare := uint64(1 << 40)
-	cfg.probes, cfg.Spare = 3, func() (uint64, error) { return spare, nil }
-	e := s.create(t, cfg)
-	var giveBack [3]func()
-	for i := range giveBack {
-		_, giveBack[i] = e.takeProbe(endOf(0))
-	}
-	require.Equal(t, 3, e.Probes())
-	spare = 0
-	for _, give := range giveBack {
-		give()
-	}
-	require.Equal(t, 1, e.Probes())
-	require.Equal(t, 1, e.probeCount())
-}
-
 func TestARestartLosesNoAnswerAndTheyGoWithTheirBatch(t *testing.T) {
 	s, cfg := shared(), small(t.TempDir())
 	e := s.create(t, cfg)
@@ -129,7 +111,7 @@ func TestARestartLosesNoAnswerAndTheyGoWithTheirBatch(t *testing.T) {
 	e = must(Open(cfg))
 	defer e.Close()
 	check(t, s.dispute(e, 2))
-	require.Zero(t, e.probeCount())
+	require.Nil(t, e.probe.cursor.Load())
 
 	for _, saved := range must(list(e.disk.answersDir())) {
 		check(t, os.Truncate(saved.path, 30))
@@ -191,7 +173,9 @@ func TestADuelRunsNoHeavyWaveAgainAndALightOneOnce(t *testing.T) {
 		must(e.Seal(1))
 		mustRun := func() bool {
 			v := &visit{Engine: e, batch: must(e.undecided(1))}
-			return must(v.read(position{batch: 1})).mustRun(0)
+			v.survey = must(e.surveyOf(v.batch))
+			v.part = must(v.readPart(0))
+			return v.stretchAt(position{batch: 1}).mustRun(0)
 		}
 		require.Equal(t, reruns > 0, mustRun())
 		require.Equal(t, roots, must(e.allRoots(1)))
@@ -219,7 +203,7 @@ func TestWithNoMemoryToSpareDuelsBorrowTheFinalStateAndReadersSeeOnlyFinalRoots(
 	}
 	duels.Wait()
 	s.finalize(t, e, final)
-	require.Zero(t, e.probeCount())
+	require.Nil(t, e.probe.cursor.Load())
 }
 
 func TestNoProbeIsMadeThatWouldLeaveADuelTooLittleMemory(t *testing.T) {
@@ -231,5 +215,5 @@ func TestNoProbeIsMadeThatWouldLeaveADuelTooLittleMemory(t *testing.T) {
 	require.NoError(t, s.dispute(e, 2))
 	spare.Store(uint64(e.CopyBytes()) * 7 / 4)
 	require.NoError(t, s.dispute(e, 1))
-	require.Zero(t, e.probeCount())
+	require.Nil(t, e.probe.cursor.Load())
 }

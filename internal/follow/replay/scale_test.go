@@ -174,15 +174,17 @@ func BenchmarkFullWindow(b *testing.B) {
 		passes = append(passes, e.duels(random, uint64(batch+1), duelsThrough(batch+1)-duelsThrough(batch))...)
 	}
 	step("third-splits", func() {
-		parallel.ForOn(e.Probes(), len(passes), func(i int) { must(e.FrameRoots(passes[i].batch, passes[i].frames)) })
+		for _, p := range passes {
+			must(e.FrameRoots(p.batch, p.frames))
+		}
 	})
 	firsts := make([]Witness, min(len(passes), 16))
 	step("witnesses", func() {
-		parallel.ForOn(e.Probes(), len(passes), func(i int) {
+		for i := range passes {
 			if found := must(e.Witnesses(passes[i].batch, passes[i].frames)); i < len(firsts) {
 				firsts[i] = found[0]
 			}
-		})
+		}
 	})
 	for i, w := range firsts {
 		after, _ := e.KnownRoot(passes[i].batch, passes[i].frames[0]+1)

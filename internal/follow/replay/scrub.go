@@ -73,7 +73,7 @@ func (e *Engine) scrubBatch(b batch) error {
 	if e.checkBatch(b) == nil && !lacksImage() {
 		return nil
 	}
-	c, giveBack := e.takeProbe(endOf(b.number - 1))
+	c, giveBack := e.takeProbe()
 	defer giveBack()
 	if err := e.mending(c, func() error { return e.checkBatch(b) }); err != nil || !lacksImage() || e.imaging.Load() {
 		return err

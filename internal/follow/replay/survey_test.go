@@ -20,7 +20,7 @@ func TestEveryStretchHasItsRootWithNoProbeAlsoAfterARestart(t *testing.T) {
 				require.Equal(t, s.batches[batch].roots[f], root)
 			}
 		}
-		require.Zero(t, e.probeCount())
+		require.Nil(t, e.probe.cursor.Load())
 		check(t, e.Close())
 		e = must(Open(cfg))
 	}

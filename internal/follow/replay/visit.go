@@ -21,8 +21,17 @@ type visit struct {
 	survey survey
 	tree   *merkle.Tree // over the stretches, once it is needed
 	inside *stretch     // nil unless the probe is in one
+	part   *openPart    // the last that it was in
+	saving sync.WaitGroup
 
-	frameBuffer, journalBuffer *[]byte
+	frameBuffer, journalBuffer, changeBuffer *[]byte
+}
+
+// openPart is both files of a part. A mob's duels can be in all of its stretches.
+type openPart struct {
+	*wave
+	number, first uint32
+	journal       []byte
 }
 
 // stretch is one that a probe has entered.
@@ -44,20 +53,25 @@ func (v *visit) startOf(frame uint32) position {
 }
 
 // enter puts the probe before a frame.
-func (v *visit) enter(f uint32) (s *stretch, err error) {
+func (v *visit) enter(f uint32) (*stretch, error) {
 	if at := v.startOf(f); v.inside == nil || v.inside.start != at {
 		if err := v.leave(); err != nil {
 			return nil, err
 		}
 		var reading sync.WaitGroup
 		var unread error
-		reading.Go(func() { s, unread = v.read(at) })
-		err = v.seek(v.probe, at, false)
+		part := v.part
+		if part == nil || part.number != at.part {
+			v.part = nil
+			reading.Go(func() { part, unread = v.readPart(at.part) })
+		}
+		err := v.approach(at)
 		reading.Wait()
-		if err = cmp.Or(err, unread); err != nil {
+		if err := cmp.Or(err, unread); err != nil {
 			return nil, err
 		}
-		v.inside, v.probe.at = s, position{}
+		v.part = part
+		v.inside, v.probe.at = v.stretchAt(at), position{}
 	}
 	return v.inside, v.pass(f - v.inside.start.frame)
 }
@@ -85,24 +99,56 @@ func (s *stretch) mustRun(first uint32) bool {
 	return slices.ContainsFunc(s.changes[first:], func(j state.Journal) bool { return j == nil })
 }
 
-// read returns a stretch, which is good until the next call.
-func (v *visit) read(at position) (*stretch, error) {
-	s, end := &stretch{start: at}, min(at.frame+v.disk.stretch(), v.batch.Frames)
-	err := v.scribe.read(v.disk.framesFile(at.batch, at.part), v.frameBuffer, func(body []byte) bool {
-		part, first, ok := decodeFrames(body)
-		if ok = ok && first <= at.frame && int(end-first) <= len(part.frames); ok {
-			s.wave = part.cut(at.frame-first, end-first)
-		}
-		return ok
+// approach is [Engine.seek], with no reading while the probe stays in the part that is open.
+func (v *visit) approach(to position) error {
+	from := v.probe.at
+	if v.part == nil || from.batch != to.batch || from.part != to.part || to.part != v.part.number {
+		return v.seek(v.probe, to, false)
+	}
+	journals, _ := decodeJournals(v.part.journal, min(from.frame, to.frame), max(from.frame, to.frame)) // it has been checked
+	v.probe.at = position{}
+	if err := v.probe.store.Patch(journals...); err != nil {
+		return errors.Join(disk.ErrDamaged, err)
+	}
+	v.probe.at = to
+	return nil
+}
+
+// readPart returns one, which is good until the next call.
+func (v *visit) readPart(number uint32) (*openPart, error) {
+	p, stretch := &openPart{number: number}, v.disk.stretch()
+	byPart := func(s surveyed, part uint32) int { return cmp.Compare(s.part, part) }
+	first, _ := slices.BinarySearchFunc(v.survey, number, byPart)
+	end, _ := slices.BinarySearchFunc(v.survey, number+1, byPart)
+	err := v.scribe.read(v.disk.framesFile(v.batch.number, number), v.frameBuffer, func(body []byte) (ok bool) {
+		p.wave, p.first, ok = decodeFrames(body)
+		return ok && p.first == uint32(first)*stretch && p.first+uint32(len(p.frames)) == min(uint32(end)*stretch, v.batch.Frames)
 	})
+	if err == nil {
+		err = v.scribe.read(v.disk.journalFile(v.batch.number, number), v.journalBuffer, func(body []byte) (ok bool) {
+			p.journal = body
+			_, ok = decodeJournals(body, 0, 0)
+			return ok
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// stretchAt returns one of the open part's, which is good until the next call.
+func (v *visit) stretchAt(at position) *stretch {
+	end := min(at.frame+v.disk.stretch(), v.batch.Frames)
+	s := &stretch{start: at, wave: v.part.cut(at.frame-v.part.first, end-v.part.first)}
 	decode := func(body []byte) (ok bool) {
 		s.changes, ok = decodeChanges(body, at.frame, end)
 		return ok
 	}
-	if err != nil || v.answers.read(answerKey{at.batch, at.frame, changesKind}, v.journalBuffer, decode) {
-		return s, err
+	if !v.answers.read(answerKey{at.batch, at.frame, changesKind}, v.changeBuffer, decode) {
+		decode(v.part.journal)
 	}
-	return s, v.scribe.read(v.disk.journalFile(at.batch, at.part), v.journalBuffer, decode)
+	return s
 }
 
 // pass takes the probe, in either direction, to where that many of the stretch's frames have run.
@@ -173,12 +219,14 @@ func (v *visit) witness(f uint32) (w Witness, _ error) {
 	hashing.Go(func() { p.store.Root() })
 	w = v.place(s.wave, f)
 	touchAll(p.trial.Start(p.store).Store(), w.Frame)
+	fill := state.PlanWitness(p.trial.Used())
 	hashing.Wait()
-	w.State = p.store.Witness(p.trial.Used())
+	w.State = fill(p.store)
 	if err := v.expectRoot(w.State.Root(), want, v.batch.number, f); err != nil {
 		return w, err
 	}
-	v.answers.saveWitness(v.batch.number, f, w)
+	found := w
+	v.saving.Go(func() { v.answers.saveWitness(v.batch.number, f, found) })
 	return w, nil
 }
 

@@ -15,8 +15,8 @@ import (
 const (
 	// gatherTime lets the moves that one block made due join the same sweep.
 	gatherTime = 5 * time.Millisecond
-	// maxFetch bounds the witnesses of one pass. Outside the cache, those of each probe's pass and one
-	// more are in memory at most, and the heaviest takes 12 MB.
+	// maxFetch bounds the witnesses of one pass. Outside the cache, those of two
+	// passes are in memory at most, and the heaviest takes 12 MB.
 	maxFetch = 32
 )
 
@@ -54,7 +54,10 @@ func (t *Trace) await(r *request) error {
 		t.dispatch()
 	} else {
 		t.waiting = append(t.waiting, r)
-		t.addFetcher()
+		if !t.fetching {
+			t.fetching = true
+			go t.fetch()
+		}
 	}
 	t.mu.Unlock()
 	err := <-r.done
@@ -97,14 +100,6 @@ func dropAbandoned(requests []*request) []*request {
 	})
 }
 
-// addFetcher needs the lock.
-func (t *Trace) addFetcher() {
-	if len(t.waiting) > 0 && t.fetchers < t.source.Probes() {
-		t.fetchers++
-		go t.fetch()
-	}
-}
-
 // fetch serves the waiting requests until there are none.
 func (t *Trace) fetch() {
 	time.Sleep(gatherTime)
@@ -123,10 +118,7 @@ func (t *Trace) next() (batch uint64, requests []*request) {
 	}
 	t.waiting = dropAbandoned(t.waiting)
 	if len(t.waiting) == 0 {
-		t.sweptTo = 0
-	}
-	if len(t.waiting) == 0 || t.fetchers > t.source.Probes() {
-		t.fetchers--
+		t.sweptTo, t.fetching = 0, false
 		return 0, nil
 	}
 	slices.SortFunc(t.waiting, byUrgency)
@@ -150,7 +142,6 @@ func (t *Trace) next() (batch uint64, requests []*request) {
 	if len(requests) < maxFetch { // or else the batch may have more
 		t.sweptTo++
 	}
-	t.addFetcher()
 	return batch, requests
 }
 

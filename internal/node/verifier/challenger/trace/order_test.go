@@ -25,7 +25,6 @@ const (
 // slowSource is an engine on one core, in a test's false time. Every frame is the same one.
 type slowSource struct {
 	witness replay.Witness
-	probes  int
 
 	mu       sync.Mutex
 	surveyed map[uint64]bool
@@ -48,8 +47,6 @@ func (s *slowSource) Hold(on bool) {
 }
 
 func (s *slowSource) ExpectDuel() {}
-
-func (s *slowSource) Probes() int { return max(1, s.probes) }
 
 func (s *slowSource) HasWitness(uint64, uint32) bool { return false }
 
@@ -164,18 +161,6 @@ func TestMovesWithTimeToSpareShareOneSweep(t *testing.T) {
 		}
 		m.Wait()
 		require.Equal(t, want, s.log)
-	})
-}
-
-func TestEachProbeTakesABatch(t *testing.T) {
-	inFalseTime(t, func(s *slowSource, m *moves) {
-		began := time.Now()
-		s.probes = 3
-		for batch := uint64(1); batch <= 3; batch++ {
-			m.make(t.Context(), batch, atBoundary, 120)
-		}
-		m.Wait()
-		require.Less(t, time.Since(began), 2*surveyTime)
 	})
 }
 

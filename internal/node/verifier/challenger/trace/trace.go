@@ -39,7 +39,6 @@ type Source interface {
 	FrameRoots(batch uint64, frames []uint32) ([]merkle.Hash, error)
 	Witnesses(batch uint64, frames []uint32) ([]replay.Witness, error)
 	HasWitness(batch uint64, frame uint32) bool
-	Probes() int
 	Hold(on bool)
 	ExpectDuel()
 }
@@ -57,7 +56,7 @@ type Trace struct {
 	// Requests wait for a pass, and are then ready for a core. Their callers block, which bounds them.
 	waiting, ready []*request
 	busy           int    // requests that have not finished
-	fetchers       int    // goroutines that make passes, one for each of the source's probes at most
+	fetching       bool   // a goroutine is making passes
 	sweptTo        uint64 // the next pass is over this batch, or the first after it
 	// freeCores counts the emulations that may still start. A quarter of the
 	// cores are left out, or replay and the engine's passes would queue behind them.

@@ -31,7 +31,6 @@ var (
 type rollup struct {
 	*replay.Engine
 	batches map[uint64]machine.Batch
-	probes  int
 	passes  atomic.Int64
 	gate    func() error // called at the start of each pass, if set
 }
@@ -45,8 +44,6 @@ func (r *rollup) Witnesses(batch uint64, frames []uint32) ([]replay.Witness, err
 	}
 	return r.Engine.Witnesses(batch, frames)
 }
-
-func (r *rollup) Probes() int { return max(1, r.probes) }
 
 func newRollup(t testing.TB, accounts, batches, frames, txsPerFrame int, options ...func(*replay.Engine)) *rollup {
 	population, store := workload.NewPopulation(1, accounts), state.New()
@@ -232,7 +229,6 @@ func TestWaitingRequestsShareAPass(t *testing.T) {
 func TestAFullCacheCostsOnlyTime(t *testing.T) {
 	const frames, limit = 40, 1 << 20
 	r := newRollup(t, 100, 2, frames, 4)
-	r.probes = 3
 	trace := New(r, testChain)
 	trace.runs.limit = limit
 	var duels errgroup.Group
@@ -257,7 +253,7 @@ func TestADuelNeedsNoSecondPassForWantOfCache(t *testing.T) {
 		require.NoError(t, r.step(trace, 1, machine.Position(index, 100)))
 	}
 	trace.mu.Lock()
-	trace.fetchers += 100 // so no pass can start
+	trace.fetching = true // so no pass can start
 	trace.mu.Unlock()
 	for move := range uint32(6) {
 		require.NoError(t, r.step(trace, 1, machine.Position(move%3, 100)))
