@@ -43,6 +43,7 @@ test("a stake that threw its duel is told as fined", async () => {
 
 test("a false root that becomes final is an alarm on every page", async () => {
   await Promise.all(devnet.addresses.verifiers.map((_, index) => devnet.kill("verifier", index)));
+  await devnet.kill("challenger", 0);
   await assert.rejects(devnet.quayside("liar", "invented-withdrawal"), /got away with it/);
   devnet.background("verifier", "--home", join(devnet.network, "verifier0")); // it will never be ready
   await eventually(async () => (await client.status()).diverged);
