@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	cmted "github.com/cometbft/cometbft/crypto/ed25519"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tidewell/quayside/internal/core/era"
@@ -21,22 +19,13 @@ import (
 
 // signBlock returns a block, its commit by all of an era's keys, and their record.
 func signBlock(g *genesis.Genesis, e era.Era, keys []ed25519.PrivateKey, last types.BlockID, height uint64, appHash merkle.Hash, txs types.Txs) (*types.Block, *types.Commit, []byte) {
-	block := types.MakeBlock(int64(height), txs, &types.Commit{}, nil)
-	block.Header = *eratest.Header(e, height, appHash, block.Txs...)
-	block.Time = time.Now().UTC() // so that no two blocks are alike
-	if !block.LastBlockID.IsZero() {
-		block.LastBlockID = last
+	header := *eratest.Header(e, height, appHash, txs...)
+	header.Time = time.Now().UTC() // so that no two blocks are alike
+	if !header.LastBlockID.IsZero() {
+		header.LastBlockID = last
 	}
-	block.LastCommitHash, block.EvidenceHash = block.LastCommit.Hash(), block.Evidence.Hash()
-	parts := must(block.MakePartSet(types.BlockPartSizeBytes))
-	commit := &types.Commit{Height: block.Height, BlockID: types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}}
-	for _, member := range signed.ValidatorsOf(g, e).Set().Validators {
-		key := keys[e.Validators.Index(genesis.Address(member.PubKey.Bytes()))]
-		vote := &types.Vote{Type: cmtproto.PrecommitType, Height: block.Height, BlockID: commit.BlockID, Timestamp: block.Time, ValidatorAddress: member.Address}
-		vote.Signature = must(cmted.PrivKey(key).Sign(types.VoteSignBytes(e.Name(), vote.ToProto())))
-		commit.Signatures = append(commit.Signatures, vote.CommitSig())
-	}
-	return block, commit, signed.EncodeRecord(commit, parts)
+	r := must(signed.ValidatorsOf(g, e).Sign(keys, header, txs))
+	return r.Block, r.Commit, signed.EncodeRecord(r.Commit, r.Parts())
 }
 
 func listen(t testing.TB, g *genesis.Genesis, mux http.Handler) (address string) {

@@ -16,7 +16,8 @@ import (
 func (n *node) fillGap(ctx context.Context) error {
 	reached := func(height int64) { n.store.keepFrom(min(height, n.store.oldestHeight())) }
 	for from := max(n.store.oldestHeight(), n.store.due.Load()); from > 1; reached(from) {
-		for n.tip() > n.store.Height()+1 && clock.Sleep(ctx, n.timing.Block) { // its vote comes first
+		for n.tip() > n.store.Height()+1 && ctx.Err() == nil { // its vote comes first
+			clock.Sleep(ctx, n.timing.Block)
 		}
 		next, err := n.heldFromBelow(from)
 		if err == nil && next == from {
