@@ -38,7 +38,7 @@ func TestADecreeUnderALongWindowStopsPaymentsOnlyForAMoment(t *testing.T) {
 	devnettest.Parallel(t)
 	g := load.Genesis(50 * time.Millisecond)
 	g.UseWindow(700, 1)
-	s := oneOfEach(t, g)
+	s := oneOfEach(t, g, devnettest.Binary(t))
 	traffic := s.pay()
 	at := decode[govern.Motion](t, s.run("decree", "game", "clock.json", "--set", "game.clock=160", "--at", fmt.Sprint(s.settle().Height+1600), "--json")).Height
 	s.decree("clock.json")
@@ -67,8 +67,8 @@ func TestADecreeUnderALongWindowStopsPaymentsOnlyForAMoment(t *testing.T) {
 }
 
 // oneOfEach starts a chain with one validator, which can make short blocks, and one verifier.
-func oneOfEach(t *testing.T, g *genesis.Genesis) *site {
-	s := &site{t: t, dir: t.TempDir(), binary: devnettest.Binary(t)}
+func oneOfEach(t *testing.T, g *genesis.Genesis, binary string) *site {
+	s := &site{t: t, dir: t.TempDir(), binary: binary}
 	s.Cluster = devnettest.Start(t, 3*patience, devnet.Options{
 		Dir: s.path("cluster"), Binary: s.binary, Genesis: g, Ledgers: 1, Verifiers: 1, Accounts: workload.NewPopulation(loadSeed, 100).Opening(),
 	})
@@ -76,15 +76,16 @@ func oneOfEach(t *testing.T, g *genesis.Genesis) *site {
 	return s
 }
 
-// outlast freezes the only verifier for its whole allowance, in so many slices.
+// outlast freezes the only verifier for its whole allowance, in so many slices. With -week the rules are upgraded halfway through that.
 func outlast(t *testing.T, cuts uint64) {
 	devnettest.Parallel(t)
 	g, window, liars := load.Genesis(50*time.Millisecond), 700, 4
+	binary := devnettest.Binary(t)
 	if *week {
-		g.BlockMillis, window, liars = 30, 15_120, 200
+		g.BlockMillis, window, liars, binary = 30, 15_120, 200, nextRelease(t)
 	}
 	g.UseWindow(100, 1)
-	s := oneOfEach(t, g)
+	s := oneOfEach(t, g, binary)
 	up, err := ledgerclient.New(s.Genesis, s.Ledger)
 	require.NoError(t, err)
 	defer up.Close()
@@ -102,6 +103,11 @@ func outlast(t *testing.T, cuts uint64) {
 	require.NoError(t, s.client.LedgerSend(s.ctx, s.Faucet, client.AddressOf(thief), usd, 11*s.Genesis.Game.MinBond))
 
 	traffic := s.pay()
+	upgradeAt := uint64(window/7 + window*3/14)
+	if *week { // while its notice is still short
+		s.run("decree", "upgrade", "upgrade.json", "--at", fmt.Sprint(upgradeAt))
+		s.decree("upgrade.json")
+	}
 	terms := decode[govern.Motion](t, s.run("decree", "game", "long.json", "--window", fmt.Sprint(window), "--at", fmt.Sprint(reach(0)+400), "--json")).Terms.Game
 	s.decree("long.json")
 	s.status(0, "allowance")
@@ -126,6 +132,7 @@ func outlast(t *testing.T, cuts uint64) {
 	await("the verifier has a duel", func() bool {
 		return len(story.Duels) > 0 && story.Rivals[0].Verdict == api.Verdict_VERDICT_VALID && (story.Duels[0].Higher == story.Rivals[0].Stake || story.Duels[0].Lower == story.Rivals[0].Stake)
 	})
+	require.True(t, !*week || reach(0) < upgradeAt, "the upgrade came before the dispute")
 	for range cuts {
 		verifier.Pause()
 		back := reach(reach(0) + terms.Long.Allowance/cuts)
@@ -150,4 +157,5 @@ func outlast(t *testing.T, cuts uint64) {
 	s.run("proof", "get", "--out", "proof.json", "--account", "50")
 	require.Contains(t, s.run("proof", "check", "proof.json"), "batch")
 	traffic.finish()
+	require.Equal(t, *week, s.settle().Image != s.Genesis.Image.String())
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/verifier/challenger"
 	"github.com/tidewell/quayside/internal/ops/govern"
 	"github.com/tidewell/quayside/internal/ops/health"
 	"github.com/tidewell/quayside/internal/sys/clock"
@@ -118,6 +119,9 @@ func (f draftFlags) draft(ctx context.Context, out *Output, order govern.Order, 
 		state, err := chain.State(ctx)
 		if err == nil && fill != nil {
 			err = fill(state, &order)
+		}
+		if err == nil && order.Action == govern.Amend {
+			err = challenger.CheckSweep(chain.Genesis, order.Terms)
 		}
 		if err != nil {
 			return err

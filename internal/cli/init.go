@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/lab/load"
 	"github.com/tidewell/quayside/internal/lab/workload"
+	"github.com/tidewell/quayside/internal/node/verifier/challenger"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
@@ -73,6 +74,9 @@ func (c *initCmd) Run(ctx context.Context, out *Output) error {
 		if n, err = c.found(ctx, plan); err != nil {
 			return err
 		}
+		if err := challenger.CheckSweep(n.Genesis, n.Genesis.Terms()); err != nil {
+			return usage(err)
+		}
 		return c.listAccounts(out, c.Dir, plan.Accounts)
 	})
 	if err != nil {
@@ -92,7 +96,7 @@ func (c *initCmd) Run(ctx context.Context, out *Output) error {
 		"%sNodes that may be down at once: %d of the ledger's, and %d of the sequencers.\n"+
 		"Copy each node's folder to its machine. Keep this folder safe and off them: it holds every key.",
 		g.ID(), c.Dir, g.Opening.Accounts, assets.Format(genesis.BondAsset, g.Game.MinBond), assets.Format(genesis.BondAsset, g.InUse()),
-		g.MemoryUnder(g.Terms()), shared+describeWindow(g.Terms(), g.BlockTime())+listHomes(plan.Nodes), len(n.Ledger)-g.Quorum(), (len(n.Sequencers)-1)/2)
+		g.MemoryUnder(g.Terms()), shared+describeWindow(g, g.Terms())+listHomes(plan.Nodes), len(n.Ledger)-g.Quorum(), (len(n.Sequencers)-1)/2)
 }
 
 func (c *initCmd) sharesMachines() bool { return len(c.Challengers) == 0 && !c.NoSplit }

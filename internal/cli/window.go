@@ -9,6 +9,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/verifier"
+	"github.com/tidewell/quayside/internal/node/verifier/challenger"
 	"github.com/tidewell/quayside/internal/ops/govern"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/user/amount"
@@ -85,24 +86,28 @@ func describePause(state *ledger.State, order govern.Order) string {
 }
 
 // diskGB returns the disk that a challenger and a ledger node that prunes can need, when full blocks wait for a decision up to R12's limit.
-func diskGB(t genesis.Terms) (challenger, ledgerNode uint64) {
+func diskGB(t genesis.Terms) (challengerGB, ledgerGB uint64) {
 	const gigabyte = 1_000_000_000
 	return uint64(verifier.DisputeDiskBytes(t))/gigabyte + 1, (ledger.MostBacklog(t)+t.Game.Window)*uint64(t.Limits.BlockBytes)/gigabyte + 1
 }
 
 // describeWindow says in whole lines what a long window gives and needs. It says nothing of a short one.
-func describeWindow(t genesis.Terms, blockTime time.Duration) string {
-	p := t.Game
+func describeWindow(g *genesis.Genesis, t genesis.Terms) string {
+	p, blockTime := t.Game, g.BlockTime()
 	if !p.IsLong() {
 		return ""
 	}
 	span := func(blocks uint64) clock.Span { return clock.Blocks(blocks, blockTime) }
-	challenger, ledgerNode := diskGB(t)
+	challengerGB, ledgerGB := diskGB(t)
+	waits := time.Duration(span(p.Window + p.Long.Period))
 	return fmt.Sprintf("The window is %s blocks, or %v. A withdrawal waits for that, and up to %v more for its period to end.\n"+
 		"One verifier with one bond wins if it is cut off for up to %v in all, and a dispute then ends within %v.\n"+
 		"Blocks take up to %s transactions a second. If all are full, a challenger needs %s GB of disk besides history, and a ledger node that prunes needs %s GB.\n"+
-		"A challenger needs 8 cores, to answer up to %s duels within a clock of %v.\n"+
-		"The disk, the cores and the caps are scaled from drills at a window of 300 blocks: none has run at this one. See docs/sizing.md.\n",
+		"A challenger needs %d cores and a disk that reads %.0f GB/s. It then answers the worst %s duels in %v, of a clock of %v.\n"+
+		"The outbox has room for %.0f withdrawals a second, on average over %v.\n"+
+		"The disk, the cores and the caps are scaled from runs of under an hour. See docs/sizing.md.\n",
 		amount.Count(p.Window), span(p.Window), span(p.Long.Period), span(p.Long.Allowance), span(p.WindowBound()),
-		amount.Count(t.Limits.BlockSignatures*1000/max(int(blockTime.Milliseconds()), 1)), amount.Count(challenger), amount.Count(ledgerNode), amount.Count(p.MaxOwnDuels()), span(p.Clock))
+		amount.Count(t.Limits.BlockSignatures*1000/max(int(blockTime.Milliseconds()), 1)), amount.Count(challengerGB), amount.Count(ledgerGB),
+		challenger.LongCores, challenger.LongDiskBytesASec/1e9, amount.Count(p.MaxOwnDuels()), clock.Span(challenger.SlowestSweep(g, t)), span(p.Clock),
+		float64(g.RoomUnder(t).Outbox)/waits.Seconds(), clock.Span(waits))
 }

@@ -216,16 +216,25 @@ func (s *Scheduler) sign(tx game.Tx) []byte {
 
 // Pressure says why the node's other work should give way, if it should.
 type Pressure struct {
-	Late         bool   // a move is still being worked out in the last of its [game.Reaction] blocks, or after it
+	Late         bool   // a move is still being worked out as its patience ends
 	Clock        uint64 // the most blocks that any such move's duel has used of its clock
 	AwaitsReplay bool   // a move cannot be started, since replay has not got back to its batch
+}
+
+// patienceOf returns the blocks that a move may take before other work gives way. A long window's moves can
+// take an hour in every round, and a node that gave way for all of it would be stale, and could vouch for no sale.
+func patienceOf(p game.Params) uint64 {
+	if p.IsLong() {
+		return uint64(sweepShare * float64(p.Clock))
+	}
+	return game.Reaction
 }
 
 // Pressure returns the pressure as of a tip.
 func (s *Scheduler) Pressure(tip uint64) Pressure {
 	p := Pressure{AwaitsReplay: s.awaitsReplay}
 	for _, m := range s.due {
-		if m.signed == nil && m.Duel.Since+game.Reaction <= tip+1 {
+		if m.signed == nil && m.Duel.Since+patienceOf(m.Params) <= tip+1 {
 			p.Late, p.Clock = true, max(p.Clock, m.Duel.Mover().Used+tip+1-m.Duel.Since)
 		}
 	}

@@ -71,8 +71,11 @@ func quickest(sample func()) time.Duration {
 }
 
 // Shortfall says why a machine could not defend a chain, or nothing if it may. Only the drill shows that it can.
-func (s Speed) Shortfall(l genesis.Limits, blockTime time.Duration) string {
-	worth, need := float64(s.Cores)*s.Each, l.CoresNeeded(blockTime)
+func (s Speed) Shortfall(t genesis.Terms, blockTime time.Duration) string {
+	worth, need := float64(s.Cores)*s.Each, t.Limits.CoresNeeded(blockTime)
+	if t.Game.IsLong() {
+		need = max(need, LongCores)
+	}
 	if worth >= need*slowMargin {
 		return ""
 	}

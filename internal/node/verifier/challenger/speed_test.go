@@ -14,12 +14,12 @@ func TestAMachineIsTooSlowByItsCoresTheirSpeedTheCapsAndTheBlockTime(t *testing.
 	for _, size := range genesis.Sizes() {
 		l := genesis.DefaultLimits()
 		l.UseSize(size)
-		require.Empty(t, Speed{size.Cores, 1}.Shortfall(l, usual))
-		require.Contains(t, Speed{size.Cores / 2, 1}.Shortfall(l, usual), TooSlow)
-		require.Contains(t, Speed{size.Cores, 0.5}.Shortfall(l, usual), TooSlow)
-		require.Contains(t, Speed{size.Cores, 1}.Shortfall(l, usual/2), TooSlow)
+		require.Empty(t, Speed{size.Cores, 1}.Shortfall(genesis.Terms{Limits: l}, usual))
+		require.Contains(t, Speed{size.Cores / 2, 1}.Shortfall(genesis.Terms{Limits: l}, usual), TooSlow)
+		require.Contains(t, Speed{size.Cores, 0.5}.Shortfall(genesis.Terms{Limits: l}, usual), TooSlow)
+		require.Contains(t, Speed{size.Cores, 1}.Shortfall(genesis.Terms{Limits: l}, usual/2), TooSlow)
 		l.BlockWork, l.Floor.Work = 2*l.BlockWork, 2*l.BlockWork
-		require.Contains(t, Speed{size.Cores * 7 / 8, 1}.Shortfall(l, usual), TooSlow)
+		require.Contains(t, Speed{size.Cores * 7 / 8, 1}.Shortfall(genesis.Terms{Limits: l}, usual), TooSlow)
 	}
 }
 
@@ -27,4 +27,10 @@ func TestAMachineCanTimeItself(t *testing.T) {
 	speed := MachineSpeed()
 	require.Positive(t, speed.Cores)
 	require.True(t, speed.Each > 0 && speed.Each < 10, speed)
+}
+
+func TestALongWindowNeedsTheCoresForItsSweeps(t *testing.T) {
+	terms := genesis.Terms{Limits: genesis.DefaultLimits()}.WithWindow(302_400, 7)
+	require.Contains(t, Speed{8, 1}.Shortfall(terms, 2*time.Second), TooSlow)
+	require.Empty(t, Speed{LongCores, 1}.Shortfall(terms, 2*time.Second))
 }

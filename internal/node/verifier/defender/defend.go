@@ -119,7 +119,7 @@ func (d *Defender) Act(ctx context.Context, base *ledger.State, effects *ledger.
 	status := d.lastPlayed().status
 	status.Shortage = d.memory.review(d.Replica, status.Duels)
 	if g := d.Genesis; !g.Devnet && d.cfg.MayBack == nil { // a devnet's short blocks would outrun any machine
-		status.Slowness = challenger.MachineSpeed().Shortfall(base.Limits(), g.BlockTime())
+		status.Slowness = challenger.MachineSpeed().Shortfall(base.Terms(), g.BlockTime())
 	}
 	d.current.Store(&status)
 }

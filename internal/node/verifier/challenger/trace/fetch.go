@@ -52,7 +52,7 @@ func (t *Trace) await(r *request) error {
 	if r.run != nil || !r.wantsRoot && t.source.HasWitness(r.key.batch, r.key.index) {
 		t.ready = append(t.ready, r)
 		t.dispatch()
-	} else {
+	} else if !t.stay.takes(r) {
 		t.waiting = append(t.waiting, r)
 		if !t.fetching {
 			t.fetching = true
@@ -104,7 +104,12 @@ func dropAbandoned(requests []*request) []*request {
 func (t *Trace) fetch() {
 	time.Sleep(gatherTime)
 	for batch, requests := t.next(); requests != nil; batch, requests = t.next() {
-		t.handOut(requests, t.load(batch, requests))
+		began := time.Now()
+		err := t.load(batch, requests)
+		coming := t.beginStay(batch, requests)
+		t.handOut(requests, err)
+		sequels := t.endStay(coming, time.Since(began)/stayShare)
+		t.handOut(sequels, t.load(batch, sequels))
 	}
 }
 

@@ -164,6 +164,22 @@ func TestMovesWithTimeToSpareShareOneSweep(t *testing.T) {
 	})
 }
 
+func TestMovesThatNeedRootsAndThenAWitnessShareOneSweep(t *testing.T) {
+	inFalseTime(t, func(s *slowSource, m *moves) {
+		var want []string
+		for batch := uint64(1); batch <= 5; batch++ {
+			want = append(want, fmt.Sprint("survey ", batch), fmt.Sprint("witness ", batch))
+			job := m.trace.By(t.Context(), time.Now().Add(time.Hour))
+			m.Go(func() {
+				_, err := job.Hashes(batch, []uint64{atBoundary, inFrame})
+				require.NoError(m.t, err)
+			})
+		}
+		m.Wait()
+		require.Equal(t, want, s.log)
+	})
+}
+
 func TestAMoveThatIsNoLongerDueCostsNothing(t *testing.T) {
 	inFalseTime(t, func(s *slowSource, m *moves) {
 		ctx, abandon := context.WithCancel(context.Background())

@@ -57,6 +57,7 @@ type Trace struct {
 	waiting, ready []*request
 	busy           int    // requests that have not finished
 	fetching       bool   // a goroutine is making passes
+	stay           stay   // empty unless the probe is waiting between two passes
 	sweptTo        uint64 // the next pass is over this batch, or the first after it
 	// freeCores counts the emulations that may still start. A quarter of the
 	// cores are left out, or replay and the engine's passes would queue behind them.
