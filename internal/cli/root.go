@@ -59,6 +59,7 @@ type root struct {
 }
 
 type benchCmd struct {
+	Age     benchAgeCmd     `cmd:"" help:"Time a verifier and a ledger node on a chain that is made to look old."`
 	Cluster benchClusterCmd `cmd:"" help:"Start a cluster, load it on a fixed schedule, and check every answer."`
 	Drill   benchDrillCmd   `cmd:"" help:"Test that a chain's caps are safe: a window of hostile blocks, liars, and a restart."`
 	Dispute benchDisputeCmd `cmd:"" help:"Attack one honest verifier with false roots, on a real cluster."`

@@ -110,14 +110,7 @@ func (f *follower) Adopt(ctx context.Context, start follow.Start) error {
 	if err != nil {
 		return err
 	}
-	if err := replay.Remove(f.EngineConfig(ctx)); err != nil {
-		return err
-	}
-	if err := f.writeFirstCheckpoint(start); err != nil {
-		return err
-	}
-	at := replay.Checkpoint{Batch: start.Batch, Height: start.Ledger.Height(), Root: start.Root, Blob: start.Ledger.Marshal()}
-	engine, err := replay.Create(f.EngineConfig(ctx), start.Cells, at)
+	engine, err := f.CreateEngine(ctx, start)
 	if err == nil {
 		_, err = f.open(engine)
 	}
@@ -125,6 +118,18 @@ func (f *follower) Adopt(ctx context.Context, start follow.Start) error {
 		return err
 	}
 	return adopted()
+}
+
+// CreateEngine replaces the replica's files by those of a final state.
+func (r *Replica) CreateEngine(ctx context.Context, start follow.Start) (*replay.Engine, error) {
+	if err := replay.Remove(r.EngineConfig(ctx)); err != nil {
+		return nil, err
+	}
+	if err := r.writeFirstCheckpoint(start); err != nil {
+		return nil, err
+	}
+	at := replay.Checkpoint{Batch: start.Batch, Height: start.Ledger.Height(), Root: start.Root, Blob: start.Ledger.Marshal()}
+	return replay.Create(r.EngineConfig(ctx), start.Cells, at)
 }
 
 // open brings the rest of the node to the engine's checkpoint, publishes that and
