@@ -23,6 +23,8 @@ import (
 const (
 	// maxQueuedCheckpoints may wait for the disk: as many batches as can be open.
 	maxQueuedCheckpoints = 64
+	// saveQueueBytes bounds them too, since each holds the ledger's state, which deeds and balances can take to 600 MB.
+	saveQueueBytes = 1 << 30
 	// QuietBlocks is how often a checkpoint is renewed while no frames come, so
 	// that a restart need not fetch all the empty blocks since the last batch.
 	QuietBlocks = 256
@@ -109,10 +111,22 @@ func (r *Replica) ReadCheckpoint(at replay.Checkpoint) (*Checkpoint, error) {
 	return c, r.removeUnneeded(c)
 }
 
+func (c *Checkpoint) queuedBytes() int64 {
+	return min(int64(len(c.Chain)+len(c.Chronicle)), saveQueueBytes/2)
+}
+
+func (r *Replica) queueSave(ctx context.Context, c *Checkpoint) error {
+	if err := r.saveRoom.Acquire(ctx, c.queuedBytes()); err != nil {
+		return err
+	}
+	return Send(ctx, r.toSave, c)
+}
+
 // save is the last stage.
 func (r *Replica) save(ctx context.Context) error {
 	atSeal, waypoints := r.Engine.Resumed().Blob, trail{data: r.Data, batches: waypointsIn(r.Data)}
 	return Each(ctx, r.toSave, func(c *Checkpoint) error {
+		defer r.saveRoom.Release(c.queuedBytes())
 		if c.sealed {
 			atSeal = c.Chain
 		} else {

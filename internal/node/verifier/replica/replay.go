@@ -71,7 +71,7 @@ func (r *Replica) replay(ctx context.Context) error {
 				return err
 			}
 			checkpoint.height, checkpoint.historyDue = b.Height, time.Now().Add(r.HalfWindow(b))
-			return Send(ctx, r.toSave, checkpoint)
+			return r.queueSave(ctx, checkpoint)
 		})
 	})
 	return tasks.Wait()

@@ -65,6 +65,7 @@ type Replica struct {
 	toSave     chan *Checkpoint
 	frameRoom  *semaphore.Weighted
 	replayRoom *semaphore.Weighted
+	saveRoom   *semaphore.Weighted
 
 	rootsRemoved, refetchedBlocks prometheus.Counter
 
@@ -84,7 +85,7 @@ func New(g *genesis.Genesis, up *ledgerclient.Client, homeDir string, log *slog.
 	r := &Replica{
 		Data: filepath.Join(homeDir, home.DataDir), Log: log, Genesis: g, ID: g.ID(), Up: up, Contact: newContact(g, up), Metrics: new(Metrics),
 		Ledger: NewLatest[LedgerView](), Head: NewLatest[Head](), Pressure: NewLatest[Pressure](),
-		toReplay: make(chan *Block, MaxQueuedBlocks), toSave: make(chan *Checkpoint, maxQueuedCheckpoints),
+		toReplay: make(chan *Block, MaxQueuedBlocks), toSave: make(chan *Checkpoint, maxQueuedCheckpoints), saveRoom: semaphore.NewWeighted(saveQueueBytes),
 		replayRoom: semaphore.NewWeighted(replayQueueBytes), FrameRoomBytes: FrameQueueBytes, SpareMemory: memory.Spare,
 	}
 	r.Recorder = unrecorded{r}
