@@ -6549,8 +6549,9 @@ type ListTradesResponse struct {
 	Trades []*Trade `protobuf:"bytes,3,rep,name=trades,proto3" json:"trades,omitempty"`
 	// The node lacks history that this answer would have drawn on.
 	Partial bool `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`
-	// The limit left some out. Ask again `after` the last if the page has the first trades, or else `before` the first.
-	More          bool `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
+	// There may be more, even after a short page. Ask again with `next`: as `after` if the page has the first trades, or else as `before`.
+	More          bool   `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
+	Next          string `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6618,6 +6619,13 @@ func (x *ListTradesResponse) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *ListTradesResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
 }
 
 type GetOrderRequest struct {
@@ -6716,7 +6724,7 @@ type GetOrderResponse struct {
 	Status string `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
 	// Why it was cancelled or has ended, as in OrderEvent, or the outcome that dropped or refused it.
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	// Its terms since it was last placed or replaced. `lots` is 0 unless it is open, and only then is `fee_rate` set.
+	// Its terms since it was last placed or replaced. `lots` is 0 unless it is open. It has a `last_block` and a `fee_rate` only until it is removed.
 	Order *Order `protobuf:"bytes,5,opt,name=order,proto3" json:"order,omitempty"`
 	// The lots that were ordered then, with those that had traded.
 	Size uint64 `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
@@ -10250,7 +10258,7 @@ func (x *WatchBlocksRequest) GetMarket() uint32 {
 	return 0
 }
 
-// A block is one or more messages. A heartbeat repeats the last block's height, and has nothing in it.
+// A block is one or more messages. A heartbeat repeats the last block's height, is `catching_up`, and has nothing in it.
 type WatchBlocksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The count of transactions after the block.
@@ -10274,7 +10282,7 @@ type WatchBlocksResponse struct {
 	Ended   []*OrderEvent   `protobuf:"bytes,10,rep,name=ended,proto3" json:"ended,omitempty"`
 	Tickers []*Ticker       `protobuf:"bytes,11,rep,name=tickers,proto3" json:"tickers,omitempty"`
 	Candles []*MarketCandle `protobuf:"bytes,12,rep,name=candles,proto3" json:"candles,omitempty"`
-	// The node lacks history that the tickers and candles would have drawn on.
+	// The node lacks history for the tickers and candles, or they were not ready, and a later block has them.
 	Partial       bool `protobuf:"varint,13,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -11332,13 +11340,14 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	" \x01(\x03R\btoTimeMsB\n" +
 	"\n" +
 	"\b_accountB\x0f\n" +
-	"\r_from_time_ms\"\xd7\x01\n" +
+	"\r_from_time_ms\"\xeb\x01\n" +
 	"\x12ListTradesResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12*\n" +
 	"\x06trades\x18\x03 \x03(\v2\x12.quayside.v1.TradeR\x06trades\x12\x18\n" +
 	"\apartial\x18\x04 \x01(\bR\apartial\x12\x12\n" +
-	"\x04more\x18\x05 \x01(\bR\x04more\"\xc3\x01\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\x12\x12\n" +
+	"\x04next\x18\x06 \x01(\tR\x04next\"\xc3\x01\n" +
 	"\x0fGetOrderRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x16\n" +

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -47,6 +48,19 @@ func FindEnded(f *Finder, v View, height uint64) *Ended {
 
 // Of returns an account's ended orders.
 func (e *Ended) Of(account uint64) []EndedOrder { return e.byAccount[account] }
+
+// All yields every account's.
+func (e *Ended) All() iter.Seq[EndedOrder] {
+	return func(yield func(EndedOrder) bool) {
+		for _, orders := range e.byAccount {
+			for _, o := range orders {
+				if !yield(o) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // Levels returns what is live at each price of one side that has an ended order.
 func (e *Ended) Levels(market uint16, side frame.Side) map[uint64]Level {

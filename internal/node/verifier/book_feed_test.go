@@ -50,6 +50,7 @@ func TestABookFeedWithTooManyChangesResetsOrEnds(t *testing.T) { // READ-8
 
 	feed := must(p.WatchBook(patiently(t), &api.WatchBookRequest{From: new(uint64(0)), AllowReset: true}))
 	for feed.Receive() && len(feed.Msg().Changes) == 0 {
+		require.Zero(t, feed.Msg().Next)
 	}
 	require.True(t, feed.Msg().Reset_, feed.Err())
 	require.Len(t, feed.Msg().Changes, 1)

@@ -99,6 +99,12 @@ func requireWhole(t *testing.T, reference, p *peer, end *api.Position) {
 			tx := must(p.GetTransaction(t.Context(), byNumber(number))).Transaction
 			answers[i] = append(answers[i], tx, must(p.GetTransaction(t.Context(), byID(tx.Id))).Transaction)
 		}
+		for _, candle := range must(p.ListCandles(t.Context(), &api.ListCandlesRequest{Interval: "1m"})).Candles {
+			answers[i] = append(answers[i], candle)
+		}
+		for _, trade := range must(p.ListTrades(t.Context(), &api.ListTradesRequest{Limit: 5})).Trades {
+			answers[i] = append(answers[i], trade, must(p.GetOrder(t.Context(), &api.GetOrderRequest{Account: trade.Maker, Id: trade.MakerOrder})).Order)
+		}
 		for _, batch := range batches[i] {
 			answers[i] = append(answers[i], batch)
 		}

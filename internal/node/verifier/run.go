@@ -109,7 +109,7 @@ func newNode(homeDir string, cfg Config, log *slog.Logger) (*node, error) {
 func (n *node) run(ctx context.Context) error {
 	n.FromStart(n.serve)
 	n.OnceOpen(n.reportAlerts)
-	return n.Replica.Run(ctx)
+	return n.Run(ctx)
 }
 
 // advise adds what the operator can do about the error that stopped the node.

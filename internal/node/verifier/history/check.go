@@ -55,6 +55,9 @@ func (c *Checker) Check(ctx context.Context, b *Block) error {
 	if err == nil && !stored.matches(own) {
 		err = fmt.Errorf("%w: block %d differs", ErrFalse, span.To.Height)
 	}
+	if err == nil {
+		err = view.checkTallies(span)
+	}
 	for i := 0; i < len(b.Decided) && err == nil; i++ {
 		err = view.checkStory(b.Decided[i].Batch)
 	}

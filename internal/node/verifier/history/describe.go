@@ -117,20 +117,31 @@ func (p *page) trade(events []event) *api.Trade {
 	return &api.Trade{
 		Transaction: p.number(v), Height: p.height, Market: uint32(v.Market), Price: v.Price, Lots: v.Amount,
 		TakerSide: orderevents.Side(v.Side.Opposite()), Taker: v.Other, TakerOrder: v.OtherOrderID, Maker: v.Account, MakerOrder: v.OrderID,
-		TakerFee: takerFee, MakerFee: makerFee,
+		TakerFee: takerFee, MakerFee: makerFee, Id: p.tradeID(v).String(), TimeMs: p.timeMs,
 	}
 }
 
-// decodedTx keeps one transaction's operations, since a statement may have a line for each of 256.
-type decodedTx struct {
-	number uint64
-	ops    []frame.Op
+// fillOf describes one account's side of the trade that an event settles.
+func (p *page) fillOf(v *event) *api.Fill {
+	t := p.trade(p.events[v.fill:])
+	fill := &api.Fill{TradeId: t.Id, Market: t.Market, Price: t.Price, Lots: t.Lots, OrderId: t.TakerOrder, Side: t.TakerSide, Fee: t.TakerFee}
+	if v.Account == t.Maker {
+		fill.OrderId, fill.Side, fill.Fee, fill.Maker = t.MakerOrder, orderevents.Side(p.events[v.fill].Side), t.MakerFee, true
+	}
+	return fill
 }
 
-func (d *decodedTx) reference(body []byte, number uint64, op int) string {
-	if len(d.ops) == 0 || d.number != number {
+// decodedTx keeps one transaction's id and operations, since a statement may have a line for each of 256.
+type decodedTx struct {
+	next uint64 // 1 more than its number
+	id   string
+	ops  []frame.Op
+}
+
+func (d *decodedTx) reference(body []byte, op int) string {
+	if len(d.ops) == 0 {
 		tx, _ := frame.ParseBody(body)
-		d.number, d.ops = number, tx.AppendOps(d.ops[:0])
+		d.ops = tx.AppendOps(d.ops)
 	}
 	if op >= len(d.ops) {
 		return ""
@@ -139,15 +150,21 @@ func (d *decodedTx) reference(body []byte, number uint64, op int) string {
 }
 
 // line describes a Credited or Debited event.
-func (p *page) line(chain frame.ChainID, v *event, before []*api.StatementLine, last *decodedTx) *api.StatementLine {
+func (p *page) line(chain frame.ChainID, v *event, last *decodedTx) *api.StatementLine {
 	line := &api.StatementLine{
 		Transaction: p.number(v), Operation: uint32(v.Op), Height: p.height, TimeMs: p.timeMs,
 		Reason: v.Reason.String(), Asset: uint32(v.Asset), Balance: v.After,
 	}
-	if n := len(before); n > 0 && before[n-1].Transaction == line.Transaction { // spares hashing 256 payments 256 times
-		line.TransactionId = before[n-1].TransactionId
-	} else if tx := &p.txs[v.tx]; tx.signed() {
-		line.TransactionId = p.id(tx, chain).String()
+	tx := &p.txs[v.tx]
+	if last.next != line.Transaction+1 {
+		*last = decodedTx{next: line.Transaction + 1, ops: last.ops[:0]}
+		if tx.signed() {
+			last.id = p.id(tx, chain).String()
+		}
+	}
+	line.TransactionId = last.id
+	if v.settlesTrade() {
+		line.Fill = p.fillOf(v)
 	}
 	if v.Kind == exchange.Credited {
 		line.Credit = v.Amount
@@ -158,7 +175,7 @@ func (p *page) line(chain frame.ChainID, v *event, before []*api.StatementLine, 
 		line.Counterparty = new(v.Other)
 	}
 	if v.Reason == exchange.ByTransfer {
-		line.Reference = last.reference(p.txs[v.tx].body, line.Transaction, int(v.Op))
+		line.Reference = last.reference(tx.body, int(v.Op))
 	}
 	return line
 }

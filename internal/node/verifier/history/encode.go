@@ -39,6 +39,7 @@ const runTransactions = 32 << 10
 
 // blockEncoder cuts blocks into pages. It keeps its buffers from one block to the next.
 type blockEncoder struct {
+	tallier tallier
 	runs    []*encoder
 	records []segmentlog.Record
 }

@@ -4,10 +4,8 @@ import (
 	"iter"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/merkle"
-	"github.com/tidewell/quayside/internal/node/verifier/history/segmentlog"
 )
 
 // Each method here returns a feed's next message, from a transaction number.
@@ -33,20 +31,12 @@ func (v View) step(all iter.Seq2[*page, error], from uint64, budget int, take fu
 	return max(from, v.End().Transactions), v.End().Height, nil
 }
 
-// involving is a scan of the pages that an account has a part in, or of all if it is nil.
-func (v View) involving(account *uint64, from uint64) iter.Seq2[*segmentlog.Record, error] {
-	if account == nil {
-		return v.Scan(from)
-	}
-	return v.Find(accountTerm(*account, 0), accountTerm(*account, signerSlot), from)
-}
-
 // Transactions returns transactions in full: all, or those that an account
 // signed or that changed its balances or its orders.
 func (v View) Transactions(from uint64, account *uint64) (*api.WatchTransactionsResponse, error) {
 	out := new(api.WatchTransactionsResponse)
 	var err error
-	out.Next, out.Height, err = v.step(pages(v.involving(account, from)), from, fullStepBytes, func(p *page) bool {
+	out.Next, out.Height, err = v.step(pages(v.matching(Filter{Account: account}, from)), from, fullStepBytes, func(p *page) bool {
 		for i := p.indexFrom(from); i < len(p.txs); i++ {
 			if account == nil || p.involves(&p.txs[i], *account) {
 				out.Transactions = append(out.Transactions, p.transaction(v.chain, i))
@@ -97,20 +87,31 @@ func reserve(out *api.WatchOutcomesResponse, count int, ids bool) {
 
 // Trades returns trades: all, or those of a market, of an account, or both.
 func (v View) Trades(from uint64, market *uint32, account *uint64) (*api.WatchTradesResponse, error) {
-	records := v.involving(account, from)
-	if account == nil && market != nil {
-		term := tradedMarkets.term(uint64(*market))
-		records = v.Find(term, term, from)
-	}
+	f := Filter{market, account}
 	out := new(api.WatchTradesResponse)
 	var err error
-	out.Next, out.Height, err = v.step(pages(records), from, compactStepBytes, func(p *page) bool {
+	out.Next, out.Height, err = v.step(pages(v.matching(f, from)), from, compactStepBytes, func(p *page) bool {
 		events := p.eventsFrom(from)
 		for i := range events {
-			e := &events[i]
-			if e.Kind == exchange.Filled && (market == nil || *market == uint32(e.Market)) &&
-				(account == nil || *account == e.Account || *account == e.Other) {
+			if f.takesTrade(&events[i]) {
 				out.Trades = append(out.Trades, p.trade(events[i:]))
+			}
+		}
+		return true
+	})
+	return out, err
+}
+
+// Payments returns an account's statement lines, other than those that settle its trades.
+func (v View) Payments(from, account uint64) (*api.WatchPaymentsResponse, error) {
+	out := new(api.WatchPaymentsResponse)
+	var last decodedTx
+	var err error
+	out.Next, out.Height, err = v.step(pages(v.matching(Filter{Account: &account}, from)), from, runBytes, func(p *page) bool {
+		events := p.eventsFrom(from)
+		for i := range events {
+			if events[i].Account == account && events[i].isPayment() {
+				out.Lines = append(out.Lines, p.line(v.chain, &events[i], &last))
 			}
 		}
 		return true

@@ -10,10 +10,11 @@
 //	pages     up to 256 transactions each: bodies, outcomes and events, but no signatures
 //	batches   the story of each batch that the block made final
 //	deeds     the withdrawals that it sold, and the sold ones that it paid
+//	tallies   each market's trades in the block, and in each interval that ended before it
 //	summary   the block's rates and slots
 //
 // A page is indexed by its transactions' ids and sequence numbers, and by the
-// balances that it changed. To find a transaction is to look a short hash of
+// balances and orders that it changed. To find a transaction is to look a short hash of
 // its id up in each index, read the one page that matches, and hash its bodies.
 // Feeds read the same pages in order, so a feed holds no queue: its whole state
 // is the number of the next transaction, which means the same on every node.
@@ -48,6 +49,7 @@ const (
 	batchRecord
 	disputeRecord
 	deedsRecord
+	tallyRecord
 )
 
 // ListedRoots is the most roots that a batch has in a list of batches.
@@ -92,7 +94,7 @@ func (e *blockEncoder) encode(b *Block) ([]segmentlog.Record, error) {
 			return nil, err
 		}
 	}
-	records = appendDeedRecords(records, after, b.Deeds)
+	records = e.tallier.append(appendDeedRecords(records, after, b.Deeds), after, b)
 	return appendMessage(records, after, segmentlog.BlockEnd, nil, summary)
 }
 

@@ -107,26 +107,6 @@ func (v View) Withdrawal(number uint64) (*api.Payout, uint64, error) {
 	return nil, 0, ErrNotFound
 }
 
-// LatestTrades returns up to limit of a market's newest trades, oldest first.
-func (v View) LatestTrades(market uint16, limit int) (trades []*api.Trade, _ error) {
-	term := tradedMarkets.term(uint64(market))
-	for p, err := range pages(v.FindNewest(term, term)) {
-		if err != nil {
-			return nil, err
-		}
-		for i := len(p.events) - 1; i >= 0 && len(trades) < limit; i-- {
-			if e := &p.events[i]; e.Kind == exchange.Filled && e.Market == market {
-				trades = append(trades, p.trade(p.events[i:]))
-			}
-		}
-		if len(trades) == limit {
-			break
-		}
-	}
-	slices.Reverse(trades)
-	return trades, nil
-}
-
 // Blocks returns the summaries that are kept of the blocks from first to last.
 func (v View) Blocks(first, last uint64) ([]*api.BlockSummary, error) {
 	return messages[api.BlockSummary](v.Between(max(first, 1)-1, last).numbered(heights, first, last), 0, int(last-first+1))

@@ -12,7 +12,7 @@ import (
 func (v View) Orders(from, account uint64) (*api.WatchOrdersResponse, error) {
 	out := new(api.WatchOrdersResponse)
 	var err error
-	out.Next, out.Height, err = v.step(pages(v.involving(&account, from)), from, fullStepBytes, func(p *page) bool {
+	out.Next, out.Height, err = v.step(pages(v.matching(Filter{Account: &account}, from)), from, fullStepBytes, func(p *page) bool {
 		for i := p.indexFrom(from); i < len(p.txs); i++ {
 			if p.involves(&p.txs[i], account) {
 				own := slices.DeleteFunc(p.orderEvents(i), func(e *api.OrderEvent) bool { return e.Account != account })
@@ -45,5 +45,12 @@ func (p *page) orderEvents(i int) []*api.OrderEvent {
 			tx.Events = append(tx.Events, e.Event)
 		}
 	}
-	return tx.Describe()
+	told, fills := tx.Describe(), uint64(0)
+	for _, e := range told {
+		e.TimeMs = p.timeMs
+		if e.Kind == "filled" { // each trade has two
+			e.TradeId, fills = TradeID{tx.Number, fills / 2}.String(), fills+1
+		}
+	}
+	return told
 }

@@ -41,6 +41,9 @@ type entry struct {
 type event struct {
 	exchange.Event
 	tx int // its transaction's place in the page
+	// trades counts its transaction's fills up to here.
+	trades uint32
+	fill   int32 // the place in the page of the last of those
 }
 
 func (p *page) number(v *event) uint64 { return p.first + uint64(v.tx) }
@@ -64,6 +67,13 @@ func (v *event) changesBalance() bool {
 	return v.Kind == exchange.Credited || v.Kind == exchange.Debited
 }
 
+// settlesTrade reports whether the event moves a fill's money or its fee.
+func (v *event) settlesTrade() bool {
+	return v.changesBalance() && v.Reason == exchange.ByTrade || v.Kind == exchange.Debited && v.Reason == exchange.ByTradingFee
+}
+
+func (v *event) isPayment() bool { return v.changesBalance() && !v.settlesTrade() }
+
 func (v *event) changesBook() bool {
 	return v.Kind == exchange.Filled || v.Kind == exchange.Rested || v.Kind == exchange.Cancelled || v.Kind == exchange.Reduced
 }
@@ -77,7 +87,9 @@ func (p *page) decode(r *segmentlog.Record) error {
 	for p.undecoded = nil; len(in.data) > 0; {
 		p.events = append(p.events, event{})
 		v := &p.events[len(p.events)-1]
-		if in.event(v); v.tx >= len(p.txs) {
+		in.event(v)
+		p.countFills()
+		if v.tx >= len(p.txs) {
 			in.fail()
 		} else if tx := &p.txs[v.tx]; tx.endEvent == 0 {
 			tx.firstEvent, tx.endEvent = len(p.events)-1, len(p.events)
@@ -90,6 +102,21 @@ func (p *page) decode(r *segmentlog.Record) error {
 	}
 	return nil
 }
+
+// countFills completes the event that has just been decoded.
+func (p *page) countFills() {
+	last := len(p.events) - 1
+	v := &p.events[last]
+	if last > 0 && p.events[last-1].tx == v.tx {
+		v.trades, v.fill = p.events[last-1].trades, p.events[last-1].fill
+	}
+	if v.Kind == exchange.Filled {
+		v.trades, v.fill = v.trades+1, int32(last)
+	}
+}
+
+// tradeID returns that of a fill, or of the fill that an event follows.
+func (p *page) tradeID(v *event) TradeID { return TradeID{p.number(v), uint64(v.trades) - 1} }
 
 func errPage(r *segmentlog.Record) error {
 	return fmt.Errorf("history: %w: the page from transaction %d does not decode", disk.ErrDamaged, r.First)

@@ -18,18 +18,24 @@ type Holdings struct {
 // Statement returns the account's lines from transaction number from, up to
 // h.At or a little over limit of them.
 func (v View) Statement(h Holdings, from uint64, limit int) (*api.GetStatementResponse, error) {
+	return v.StatementUpTo(h, from, h.At, limit)
+}
+
+// StatementUpTo is [View.Statement] for the transactions before number to.
+func (v View) StatementUpTo(h Holdings, from, to uint64, limit int) (*api.GetStatementResponse, error) {
 	from = min(from, h.At)
-	out := &api.GetStatementResponse{From: from, Next: h.At}
+	to = max(from, min(to, h.At))
+	out := &api.GetStatementResponse{From: from, Next: to}
 	var last decodedTx
 	err := v.balanceEvents(h.Account, 0, assetSlots-1, from, func(p *page, e *event) bool {
-		if p.number(e) >= h.At {
+		if p.number(e) >= to {
 			return false
 		}
 		if n := len(out.Lines); n >= limit && out.Lines[n-1].Transaction != p.number(e) {
 			out.Next, out.More = p.number(e), true
 			return false
 		}
-		out.Lines = append(out.Lines, p.line(v.chain, e, out.Lines, &last))
+		out.Lines = append(out.Lines, p.line(v.chain, e, &last))
 		return true
 	})
 	if err == nil {

@@ -99,6 +99,9 @@ func (x *indexer) terms(dst []segmentlog.Term, r *segmentlog.Record) ([]segmentl
 		return x.pageTerms(dst), nil
 	case r.Kind == deedsRecord:
 		return deedTerms(dst, r)
+	case r.Kind == tallyRecord:
+		t, err := decodeTally(r)
+		return append(dst, tallyTerm(t.Level)), err
 	case r.Kind == segmentlog.BlockEnd:
 		return append(dst, heights.term(r.Height)), nil
 	case r.Kind > disputeRecord || len(r.Payload) < batchPrefixBytes:
@@ -152,5 +155,6 @@ func (x *indexer) pageTerms(dst []segmentlog.Term) []segmentlog.Term {
 			dst = append(dst, withdrawals.term(v.After))
 		}
 	}
+	x.page.orderTerms(once)
 	return dst
 }

@@ -34,6 +34,12 @@ func (b *bookChanges) set(at history.Level, lots uint64) {
 	delete(b.told, at)
 }
 
+func (b *bookChanges) setAll(changes *history.MarketChanges) {
+	for at, lots := range changes.Levels {
+		b.set(at, lots)
+	}
+}
+
 func (b *bookChanges) leaveOut(ended *exchange.Ended) {
 	for _, side := range sides {
 		for price, left := range ended.Levels(b.market, side) {
@@ -76,6 +82,7 @@ type bookFeed struct {
 	mayReset bool
 	changes  *bookChanges
 	sent     history.Position
+	arrived  uint64 // the last head that it has told of
 }
 
 func (f *bookFeed) overflows() bool { return len(f.changes.held) > f.service.FeedLevels }
@@ -84,7 +91,15 @@ func (f *bookFeed) gather(v history.View, from, to uint64) (history.Position, er
 	if f.overflows() {
 		return history.Position{Transactions: to}, nil
 	}
-	return v.Levels(from, to, f.changes.market, f.changes.set)
+	if !isLive(v, f.arrived) {
+		return v.Levels(from, to, f.changes.market, f.changes.set)
+	}
+	run, err := f.service.marketRun(v, from)
+	changes, changed := run.Markets[f.changes.market]
+	if changed {
+		f.changes.setAll(changes)
+	}
+	return run.Covered, err
 }
 
 func (f *bookFeed) isFull() bool { return false }
@@ -107,11 +122,11 @@ func (f *bookFeed) arrive(ctx context.Context, goal sighting) (history.Position,
 		return f.sent, refuse(connect.CodeFailedPrecondition,
 			"the feed's next message would have over %d price levels; call GetBook again, and watch from its position", f.service.FeedLevels)
 	}
-	f.sent = goal.Position
+	f.sent, f.arrived = goal.Position, goal.Height
 	return f.sent, f.send(&api.WatchBookResponse{Reset_: reset, Changes: f.changes.take()})
 }
 
 func (f *bookFeed) send(out *api.WatchBookResponse) error {
-	out.Next, out.Height, out.Freshness = f.sent.Transactions, f.sent.Height, f.service.Contact.Freshness(min(f.sent.Height, f.service.Head.Get().Height))
+	out.Next, out.Height, out.Freshness = f.sent.Transactions, f.sent.Height, f.service.feedFreshness(f.sent.Height)
 	return f.stream.Send(out)
 }

@@ -32,7 +32,8 @@ func (s *Service) endedIn(v exchange.View) *exchange.Ended {
 // sighting is a head's position, with the orders that have ended there.
 type sighting struct {
 	history.Position
-	ended *exchange.Ended
+	ended   *exchange.Ended
+	markets int
 }
 
 // sight also calls read with that head's state, unless it is nil.
@@ -43,6 +44,6 @@ func (s *Service) sight(read func(exchange.View, *exchange.Ended)) (seen sightin
 			read(v, seen.ended)
 		}
 	})
-	seen.Position = h.Position
+	seen.Position, seen.markets = h.Position, len(h.Catalog.Markets)
 	return seen
 }

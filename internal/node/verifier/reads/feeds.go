@@ -108,11 +108,52 @@ func (s *Service) WatchTrades(ctx context.Context, r *api.WatchTradesRequest, st
 			return err
 		}
 	}
+	var covered uint64
 	return feed(ctx, s, stream, r.From,
-		func(v history.View, from uint64) (*api.WatchTradesResponse, error) {
-			return v.Trades(from, r.Market, r.Account)
+		func(v history.View, from uint64) (out *api.WatchTradesResponse, err error) {
+			if r.Market != nil && r.Account == nil && isLive(v, covered) {
+				out, err = s.sharedTrades(v, from, uint16(*r.Market))
+			} else {
+				out, err = v.Trades(from, r.Market, r.Account)
+			}
+			covered = out.Height
+			return out, err
 		},
 		func(m *api.WatchTradesResponse, f *api.Freshness) { m.Freshness = f })
+}
+
+func (s *Service) sharedTrades(v history.View, from uint64, market uint16) (*api.WatchTradesResponse, error) {
+	const enough = 10_000
+	out := &api.WatchTradesResponse{Next: from}
+	for out.Next < v.End().Transactions && len(out.Trades) < enough {
+		run, err := s.marketRun(v, out.Next)
+		if err != nil {
+			return out, err
+		}
+		out.Next, out.Height = run.Covered.Transactions, run.Covered.Height
+		changes, changed := run.Markets[market]
+		if changed {
+			out.Trades = append(out.Trades, changes.Trades...)
+		}
+	}
+	if out.Next >= v.End().Transactions {
+		out.Height = max(out.Height, v.End().Height)
+	}
+	return out, nil
+}
+
+// WatchPayments implements the API.
+func (s *Service) WatchPayments(ctx context.Context, r *api.WatchPaymentsRequest, stream *connect.ServerStream[api.WatchPaymentsResponse]) error {
+	return feed(ctx, s, stream, r.From,
+		func(v history.View, from uint64) (*api.WatchPaymentsResponse, error) {
+			return v.Payments(from, r.Account)
+		},
+		func(m *api.WatchPaymentsResponse, f *api.Freshness) { m.Freshness = f })
+}
+
+// feedFreshness goes by the node's own block if the reader is ahead of that.
+func (s *Service) feedFreshness(height uint64) *api.Freshness {
+	return s.Contact.Freshness(min(height, s.Head.Get().Height))
 }
 
 // WatchOrders implements the API.

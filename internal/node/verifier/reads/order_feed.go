@@ -58,7 +58,7 @@ func (f *orderFeed) arrive(_ context.Context, goal sighting) (history.Position, 
 
 func (f *orderFeed) send() error {
 	out := &api.WatchOrdersResponse{
-		Next: f.sent.Transactions, Height: f.sent.Height, Freshness: f.service.Contact.Freshness(min(f.sent.Height, f.service.Head.Get().Height)),
+		Next: f.sent.Transactions, Height: f.sent.Height, Freshness: f.service.feedFreshness(f.sent.Height),
 		Events: f.held, CatchingUp: !f.exact,
 	}
 	f.held = nil

@@ -242,6 +242,10 @@ func (s *Service) GetWithdrawal(ctx context.Context, r *api.GetWithdrawalRequest
 // GetStatement implements the API.
 func (s *Service) GetStatement(ctx context.Context, r *api.GetStatementRequest) (out *api.GetStatementResponse, _ error) {
 	limit, err := limitOf(r.Limit, 1000, 50_000)
+	err = cmp.Or(err, checkTimes(r.FromTimeMs, r.ToTimeMs))
+	if r.Latest && (r.FromTimeMs != 0 || r.ToTimeMs != 0) {
+		err = refuse(connect.CodeInvalidArgument, "give `latest` or times, and not both")
+	}
 	if err == nil {
 		_, err = s.awaitHead(ctx, r.AtLeast)
 	}
@@ -259,7 +263,7 @@ func (s *Service) GetStatement(ctx context.Context, r *api.GetStatementRequest) 
 		holdings.Amounts[balance.Asset] = balance.Total()
 	}
 	if !r.Latest && r.GetFrom() > h.Transactions {
-		return nil, refuse(connect.CodeUnavailable, "this node has %d transactions, short of %d; retry, or ask another verifier", h.Transactions, r.GetFrom())
+		return nil, s.notYetPosted(h, r.GetFrom())
 	}
 	view, err := s.awaitRecorded(ctx, h)
 	if err != nil {
@@ -277,13 +281,13 @@ func (s *Service) GetStatement(ctx context.Context, r *api.GetStatementRequest) 
 }
 
 func statement(view history.View, holdings history.Holdings, r *api.GetStatementRequest, limit int) (*api.GetStatementResponse, error) {
-	from, oldest := r.GetFrom(), view.Start().Transactions
 	if !r.Latest {
-		if err := allowPartial(from < oldest, r.Partial); err != nil {
+		from, to, short, err := transactionsBetween(view, r.GetFrom(), r.FromTimeMs, r.ToTimeMs)
+		if err := cmp.Or(err, allowPartial(short, r.Partial)); err != nil {
 			return nil, err
 		}
-		out, err := view.Statement(holdings, max(from, oldest), limit)
-		out.Partial = from < oldest
+		out, err := view.StatementUpTo(holdings, from, to, limit)
+		out.Partial = short
 		return out, err
 	}
 	from, err := view.StartOfLatest(holdings, limit)
@@ -297,30 +301,6 @@ func statement(view history.View, holdings history.Holdings, r *api.GetStatement
 	}
 	out.Partial = len(out.Lines) < limit && view.LacksTransactions()
 	return out, allowPartial(out.Partial, r.Partial)
-}
-
-// ListTrades implements the API.
-func (s *Service) ListTrades(ctx context.Context, r *api.ListTradesRequest) (*api.ListTradesResponse, error) {
-	limit, err := limitOf(r.Limit, 50, 1000)
-	if err == nil {
-		err = s.checkMarket(r.Market, r.AtLeast)
-	}
-	if err != nil {
-		return nil, err
-	}
-	view, err := s.awaitHistory(ctx, r.AtLeast)
-	if err != nil {
-		return nil, err
-	}
-	out := new(api.ListTradesResponse)
-	return out, s.withHistory(ctx, view, func(view history.View) (err error) {
-		if out.Trades, err = view.LatestTrades(uint16(r.Market), limit); err != nil {
-			return err
-		}
-		out.Position, out.Freshness = s.stamp(view.End())
-		out.Partial = len(out.Trades) < limit && view.LacksTransactions()
-		return allowPartial(out.Partial, r.Partial)
-	})
 }
 
 // ListBlocks implements the API.

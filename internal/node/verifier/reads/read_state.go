@@ -12,7 +12,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/follow/replay"
 	"github.com/tidewell/quayside/internal/node/keyindex"
-	"github.com/tidewell/quayside/internal/node/orderevents"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 	"github.com/tidewell/quayside/internal/node/verifier/replica"
 	"github.com/tidewell/quayside/internal/sys/clock"
@@ -28,6 +27,7 @@ func (s *Service) noAccount(number uint64, at history.Position) error {
 	return s.notFound(at.Height, "there is no account %d as of block %d", number, at.Height)
 }
 
+// DescribeBalance returns a balance as the API has it.
 func DescribeBalance(b exchange.Balance) *api.Balance {
 	return &api.Balance{Asset: uint32(b.Asset), Available: b.Available, Held: b.Held}
 }
@@ -148,10 +148,7 @@ func (s *Service) ListOrders(ctx context.Context, r *api.ListOrdersRequest) (*ap
 			return s.noAccount(r.Account, h.Position)
 		}
 		for _, o := range orders[:min(limit, len(orders))] {
-			out.Orders = append(out.Orders, &api.Order{
-				Id: o.ID, Market: uint32(o.Market), Side: orderevents.Side(o.Side), Price: o.Price, Lots: o.Lots, Filled: o.PlacedLots - o.Lots,
-				LastBlock: o.LastBlock, FeeRate: uint32(o.FeeRate),
-			})
+			out.Orders = append(out.Orders, describeOrder(o))
 		}
 		out.More = len(orders) > limit
 		out.Position, out.Freshness = s.stamp(h.Position)

@@ -39,16 +39,20 @@ const (
 // Service is the public API.
 type Service struct {
 	*Historian
-	apiconnect.UnimplementedVerifierServiceHandler
 	status func() *api.GetVerifierStatusResponse
 	chain  func() (*api.GetChainResponse, error)
 	keys   keyindex.Index
 	board  *saleboard.Board
 	ended  endedOrders
 
-	readers, oldReaders *budget.Turns
-	feeds, snapshots    *budget.Seats
-	exports             *rate.Limiter
+	tickers       *replica.Latest[tickers]
+	tickersWanted chan struct{}
+	marketRuns    sharedRuns[history.MarketRun]
+	eventRuns     sharedRuns[history.EventRun]
+
+	readers, oldReaders          *budget.Turns
+	feeds, blockFeeds, snapshots *budget.Seats
+	exports                      *rate.Limiter
 
 	archiveWarnings rate.Sometimes
 
@@ -59,14 +63,17 @@ type Service struct {
 
 // NewService returns the API of a node, which has that status.
 func NewService(h *Historian, status func() *api.GetVerifierStatusResponse) *Service {
-	return &Service{
+	s := &Service{
 		Historian: h, status: status, chain: sync.OnceValues(func() (*api.GetChainResponse, error) { return describeChain(h.Genesis) }),
 		board: saleboard.New(h.Genesis.BlockTime()), readers: budget.NewTurns(parallel.Cores() / coresPerReader),
 		archiveWarnings: rate.Sometimes{Interval: time.Minute}, oldReaders: budget.NewTurns(max(leastOldReaders, parallel.Cores()/coresPerOldReader)),
 		feeds: budget.NewSeats(maxFeeds, "feeds"), snapshots: budget.NewSeats(MaxSnapshotReaders, "downloads of a snapshot"),
 		exports: newExportLimiter(h.Genesis.BlockTime()), FeedLevels: maxLevels,
 		droppedReaders: h.Metrics.Counter("feed_readers_dropped_total", "Feeds ended because their readers stopped reading."),
+		blockFeeds:     budget.NewSeats(maxBlockFeeds, "feeds of whole blocks"), tickers: replica.NewLatest[tickers](), tickersWanted: make(chan struct{}, 1),
 	}
+	h.OnceOpen(s.keepTickers)
+	return s
 }
 
 // Handler returns the API's path and handler.

@@ -18,8 +18,8 @@ import (
 const (
 	// MaxSnapshotReaders may download at once. Each can keep a whole old state in memory.
 	MaxSnapshotReaders = 2
-	// Each download begins with a copy of the final state, on all cores. One may begin
-	// every exportBlocks, so that a stranger who asks and hangs up cannot take those from a duel.
+	// ExportBlocks pass between two downloads. Each begins with a copy of the final state, on all
+	// cores, and a stranger who asks and hangs up must not take those from a duel.
 	ExportBlocks, maxExportInterval = 5, 10 * time.Second
 )
 

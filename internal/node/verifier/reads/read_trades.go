@@ -1,0 +1,86 @@
+package reads
+
+import (
+	"cmp"
+	"context"
+	"math"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/node/verifier/history"
+)
+
+// ListTrades implements the API.
+func (s *Service) ListTrades(ctx context.Context, r *api.ListTradesRequest) (*api.ListTradesResponse, error) {
+	q, err := s.tradeQuery(r)
+	if err != nil {
+		return nil, err
+	}
+	view, err := s.awaitHistory(ctx, r.AtLeast)
+	if err == nil && r.Account != nil {
+		err = s.checkAccount(*r.Account)
+	}
+	if err != nil {
+		return nil, err
+	}
+	out := new(api.ListTradesResponse)
+	return out, s.withHistory(ctx, view, func(view history.View) error {
+		from, to, short, err := transactionsBetween(view, q.From.Transaction, r.GetFromTimeMs(), r.ToTimeMs)
+		if err != nil {
+			return err
+		}
+		if from > q.From.Transaction {
+			q.From = history.TradeID{Transaction: from}
+		}
+		if to <= q.To.Transaction {
+			q.To = history.TradeID{Transaction: to}
+		}
+		var reached *history.TradeID
+		out.Trades, reached, err = view.ListTrades(q)
+		if reached != nil {
+			out.More, out.Next = true, reached.String()
+		}
+		out.Position, out.Freshness = s.stamp(view.End())
+		out.Partial = short && (q.First || !out.More && len(out.Trades) < q.Limit)
+		if short && !out.Partial && !out.More { // the page is full, and the next cannot be told
+			out.More, out.Next = true, out.Trades[0].Id
+		}
+		return cmp.Or(err, allowPartial(out.Partial, r.Partial))
+	})
+}
+
+func (s *Service) tradeQuery(r *api.ListTradesRequest) (q history.TradeQuery, err error) {
+	q.Account, q.To.Transaction, q.First = r.Account, math.MaxInt64, r.After != "" || r.FromTimeMs != nil
+	for id, text := range map[*history.TradeID]string{&q.From: r.After, &q.To: r.Before} {
+		parsed, ok := history.ParseTradeID(text)
+		if ok {
+			*id = parsed
+		} else if text != "" {
+			return q, refuse(connect.CodeInvalidArgument, "%.40q is no trade's id, which is two numbers, as in 8214-2", text)
+		}
+	}
+	if r.After != "" {
+		q.From.Place++
+	}
+	switch {
+	case !r.AllMarkets:
+		q.Market, err = &r.Market, s.checkMarket(r.Market, r.AtLeast)
+	case r.Account == nil:
+		err = refuse(connect.CodeInvalidArgument, "all_markets needs an account")
+	}
+	if err == nil {
+		q.Limit, err = limitOf(r.Limit, 50, 1000)
+	}
+	return q, cmp.Or(err, checkTimes(r.GetFromTimeMs(), r.ToTimeMs))
+}
+
+func (s *Service) checkAccount(account uint64) error {
+	var exists bool
+	h := s.ReadHead(func(v exchange.View) { exists = v.HasAccount(account) })
+	if !exists {
+		return s.noAccount(account, h.Position)
+	}
+	return nil
+}

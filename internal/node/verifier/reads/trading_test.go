@@ -1,0 +1,57 @@
+package reads
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/lab/workload"
+	"github.com/tidewell/quayside/internal/node/verifier/history"
+)
+
+func TestSumsThatAreCarriedFromBlockToBlockAreThoseOfANewNode(t *testing.T) {
+	people, cells, random := workload.NewPopulation(1, 100), state.New(), rand.New(rand.NewPCG(1, 2))
+	_, err := exchange.Open(cells, workload.Setup(), people.Opening())
+	require.NoError(t, err)
+	traffic, err := people.NewGenerator(workload.Config{Mix: workload.Exchange})
+	require.NoError(t, err)
+	store, err := history.Open(t.TempDir(), frame.ChainID{}, 1<<30, history.Position{})
+	require.NoError(t, err)
+	defer store.Close()
+
+	host, now, tradesAt := exchange.NewHost(cells), int64(1_800_000_000_000), map[int64]uint32{}
+	var running trading
+	for range 200 {
+		now += 1 + random.Int64N(1<<random.IntN(32)) // up to 25 days
+		b := &history.Block{Results: new(exchange.Recorder), Frames: []frame.Placed{{First: true, Bytes: traffic.Frame(40)}}}
+		host.Recorder = b.Results
+		host.Apply(b.Frames[0], true)
+		b.Summary = &api.BlockSummary{Height: running.at.Height + 1, TimeMs: now, FirstTransaction: running.at.Transactions, Transactions: uint32(len(b.Results.Txs))}
+		require.NoError(t, store.Append(b))
+		tradesAt[now] = b.Summary.Trades
+
+		view := store.View()
+		running, err = running.advanced(view, view.End())
+		require.NoError(t, err)
+		fresh, err := trading{}.advanced(view, view.End())
+		require.NoError(t, err)
+		require.Equal(t, fresh, running)
+
+		var want, got uint64
+		for at, trades := range tradesAt {
+			if at/60_000 >= now/60_000-24*60 {
+				want += uint64(trades)
+			}
+		}
+		for _, c := range running.day {
+			got += c.Trades
+		}
+		require.Equal(t, want, got)
+	}
+	require.NotEmpty(t, running.lastPrices)
+}
