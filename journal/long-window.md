@@ -39,12 +39,12 @@ Two faults were found only by a later reader of the design:
 | periods with numbers of their own | a period goes by its last batch | Every entry, event, proof and read still names a batch, and the root after it. With two kinds of number, each of some 150 uses could have taken the wrong one, and no test at 300 blocks would have shown it. |
 | empty batches after a period's last | padding, which the game steps itself | No machine and no proof of a batch that does not exist. |
 | the ledger keeps each undecided batch's record | it keeps each period's last, and a Merkle root of the rest | Hashing 20,160 records took 15 ms a block. A running digest mends that, but each checkpoint would still have held 1.25 MB, and a verifier keeps one for every batch. A step proof is now up to 448 bytes longer. |
-| a restart fetches the ledger, and moves before it replays | a scout follows the game ahead of replay | The first stage queues each block for replay, and so could get only 4,096 blocks ahead. At 0.7 of a block time, an outage of a day would have cost 3.3 days of allowance. |
+| a restart fetches the ledger, and moves before it replays | a scout leaps to a validator's checkpoint | The first stage queues each block for replay, and so could get only 4,096 blocks ahead. At 0.7 of a block time, an outage of a day would have cost 3.3 days of allowance. |
 | data goes straight on through a decree | it stops for 5 blocks | The pause already drains the inbox and the sequencers, so that nothing accepted under old rules is posted under new ones. A hold only ends it early, and no sequencer or client changed. |
 | no decree is scheduled during a hold | one that falls due is put off | Two can be pending before the first begins, and the second would have paused trade for two weeks. |
 | waiting moves are sent again every 100 blocks | every block, as before | With S at 2,048 they come to 4.5 MB at most, against 2.7 under a short window. |
 
-A verifier's checkpoint held every undecided batch's root, story and frame counts, which would have been 190 MB for each seal. The chronicle now has one story for each period, and roots and records go to pages of 256 that are written once.
+A verifier's checkpoint held every undecided batch's root, story and frame counts, which would have been 190 MB for each seal. The chronicle now has one story for each period, and roots and records go to a waypoint every 128 batches.
 The frame counts of a period's earlier batches are dropped. So a deciding step there names its batch and frame, but not its transaction's number.
 
 ## The full length
@@ -60,21 +60,52 @@ a thief during an outage of 3 days, and a late joiner. The verifier came back wi
 | the ledger's median time for a block | 29 µs | 40 µs |
 | the ledger's state, with 200 liars' chains through 1 period and through 8 | 39 KB | 149 KB |
 
-The aim was growth of under a fifth, and on so small a state each misses it. The amounts would vanish beside 3 million accounts, but that was not run.
+The aim was growth of under a fifth, and on so small a state each misses it. With 3 million accounts [each holds](../docs/sizing.md#what-does-not-grow), with no change to the code. That run had no liars.
 
-## Real processes have lost three times
+## Real processes
 
-`go test ./e2e/operate -run Outage -week` has 15,120 blocks of 30 ms and 201 liars, and freezes the only verifier for all 6,480 blocks of its allowance. Its stake lost on the clock both at once, in block 10,244, and in slices, in block 10,087.
-In the first run a false root then became final. Each time the verifier was still catching up, which A9 counts as lost: the liars had landed 120,000 moves, and the free clocks left it 38 s, where the real terms leave 12 hours.
-Both runs shared 3 cores with each other and with another cluster.
+`go test ./e2e/operate -run Outage -week` lost three times, which is [GM73](bugs/GM73-a-returning-verifier-caught-up-before-it-moved.md).
+The first attempt made catching up cheaper: the chronicle had encoded every duel at every seal, and 2,200 blocks then took 4.2 s in place of 6.4. It still lost. Not catching up at all won:
 
-A profile of such a catch-up showed waste. The chronicle encoded every duel at every seal, and looked at every duel in every block: 2.6 s of the first stage's 5.9. It now does each only after a change, and 2,200 such blocks took 4.2 s in place of 6.4, in one run each.
+| one run each, with 201 liars | rounds | duels | out by proof | out on time | blocks to the decision |
+| --- | --- | --- | --- | --- | --- |
+| frozen at once | 8 | 50,551 | 201 | 0 | 15,120, which is the window |
+| in 8 slices | 11 | 35,930 | 188 | 13 | 15,120 |
 
-That was not enough. A third run, at once and with no other cluster beside it, lost in block 10,131, just as it reached the tip. It caught up at about 250 blocks a second even where the duels stood still,
-against about 2,700 in the test of length, which had one duel. Why is not known yet. The test has not been changed, and has not passed with 200 liars.
+## The clock
 
-A fourth run was profiled on a busy machine, and stopped once the verifier had caught up, which took 34 s. The first stage was at work for only 35 to 48% of two 10 s samples.
-In a dump of its goroutines it was waiting for blocks, of which it fetches 8 at a time. The one validator spent 45% of its time checking moves that were submitted. So try the fetch next.
+2,047 duels in 38 minutes of real traffic took 103 s, which looked like ample room. It was misleading, since 27 duels shared each batch. Timing the parts of one far move gave [GM74](bugs/GM74-a-weeks-slow-moves-passed-its-clock.md).
+All of these are scaled, for the worst case, against 114 minutes that block space leaves:
+
+| option | the slowest move | why not |
+| --- | --- | --- |
+| as built: 8 cores, 1.1 GB/s, two sweeps | 330 minutes | |
+| the probe stays for the witness | 165 | kept, but not enough |
+| and reading 24 files ahead, in place of 8 | the same: 818 MB took 0.70 s, against 0.74 | the disk was the limit |
+| and 512 stakes | 107 | four times the bond, with no slack |
+| and 1,024 stakes, with a clock of 168 minutes | 126 | twice the bond, and a bound of about 26 days |
+| **and 16 cores, with 2 GB/s** | **85** | The machine costs far less than the bond. Its disk holds 31 TB, so it is several drives anyway. |
+
+The check is in the commands and not in the ledger's rules, which would fix today's hardware in every later block.
+
+## Withdrawals at a week
+
+200 a second for 8 days are 138 million cells and deeds: 32 GB in a verifier, and 7.7 GB of the ledger's state. The aim that only disk grows is **missed** here. We bounded both instead, at 12 a second. Two redesigns were worked out, and neither was built:
+
+| design | why not |
+| --- | --- |
+| The rules fold each 512 withdrawals into one hash, and the ledger keeps a running hash of each page's deeds. A payout supplies both lists. | Payouts go in order, so one lost list would stop them all for good. Today the final state alone is enough. Snapshots would carry 8 days of deeds, and a stranger could lengthen any page's list. |
+| A purchase reaches the rules as a frame, which cancels the sold withdrawals and makes one for their buyer. Unsold ones move from a ring to a dense list. Only a sale across a period's end needs a deed. | It loses no data, and is the one to build. But it needs a new frame, route and kind of payout, and `paid`, `sale` and a provider's exposure would have to come from history. Unsold withdrawals would keep their bound. |
+
+## Starting later than the final state
+
+| who | starts from | what lost |
+| --- | --- | --- |
+| a sequencer with an empty disk | a listed verifier's last image, unless another disputes its root | A peer's checkpoint. After a gateway's key is stolen, all three sequencers have the same wrong state. |
+| a verifier with a damaged checkpoint | its last waypoint | Rebuilding pages from the engine's files. The chronicle is in none of them. |
+| a verifier after a restore | hard links to its old files, through the last waypoint before the cut | Moving the files back, which would break the record of what was lost. |
+
+A restore that undoes a decision still replays from a keepsake, since that period's files have gone.
 
 ## Wrong guesses
 

@@ -33,6 +33,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [GM73](GM73-a-returning-verifier-caught-up-before-it-moved.md) | a returning verifier caught up before it moved, and a false root became final | fixed |
+| [GM74](GM74-a-weeks-slow-moves-passed-its-clock.md) | a week's slow moves passed its clock | fixed, within a stated limit |
+| [GM75](GM75-false-deeds-grew-the-ledger-for-good.md) | false deeds grew the ledger's state for good | fixed |
 | [SQ13](SQ13-a-hedged-request-delayed-its-answer.md) | a hedged request could delay its answer | fixed |
 | [SQ14](SQ14-a-copy-of-a-running-log-looked-damaged.md) | a copy of a running sequencer's log could look damaged | fixed |
 | [UP80](UP80-a-lost-key-stopped-configure.md) | a validator whose key was lost could not be given a successor | fixed |
