@@ -158,8 +158,9 @@ func (a *aging) makeUp(ctx context.Context, cluster *devnet.Cluster) (err error)
 
 // restart stops a node if it runs, and returns how long it then takes from a cold start until it is ready.
 func restart(ctx context.Context, node *devnet.Node, ready func(context.Context) error) (time.Duration, error) {
+	chill(filepath.Join(node.Home, archive.DefaultDir)) // which takes long, and would leave more blocks to catch up with
 	node.Stop()
-	chill(node.Home)
+	chill(node.DataDir())
 	began := time.Now()
 	if err := node.Start(); err != nil {
 		return 0, err

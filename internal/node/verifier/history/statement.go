@@ -38,12 +38,15 @@ func (v View) StatementUpTo(h Holdings, from, to uint64, limit int) (*api.GetSta
 		out.Lines = append(out.Lines, p.line(v.chain, e, &last))
 		return true
 	})
-	if err == nil {
-		out.Opening, err = v.amountsAt(h, from)
+	if err != nil {
+		return out, err
 	}
-	if err == nil {
-		out.Closing, err = v.amountsAt(h, out.Next)
+	owned, err := v.ownedAt(h, out.Next)
+	out.Closing = describeAmounts(owned)
+	for _, line := range slices.Backward(out.Lines) {
+		owned[line.Asset] = line.Balance + line.Debit - line.Credit
 	}
+	out.Opening = describeAmounts(owned)
 	return out, err
 }
 
@@ -64,21 +67,25 @@ func (v View) StartOfLatest(h Holdings, limit int) (uint64, error) {
 	return v.Start().Transactions, nil
 }
 
-// amountsAt returns what the account owned before transaction number. Of each
+// ownedAt returns what the account owned before transaction number. Of each
 // asset, that is what its next line started from, or if it has none, what it owns still.
-func (v View) amountsAt(h Holdings, number uint64) (amounts []*api.AssetAmount, _ error) {
+func (v View) ownedAt(h Holdings, number uint64) ([]uint64, error) {
 	owned := slices.Clone(h.Amounts)
 	for slot := 0; number < h.At && slot < min(assetSlots, len(owned)); slot++ {
 		if err := v.windBack(h, uint8(slot), number, owned); err != nil {
-			return nil, err
+			return owned, err
 		}
 	}
+	return owned, nil
+}
+
+func describeAmounts(owned []uint64) (amounts []*api.AssetAmount) {
 	for asset, amount := range owned {
 		if amount > 0 {
 			amounts = append(amounts, &api.AssetAmount{Asset: uint32(asset), Amount: amount})
 		}
 	}
-	return amounts, nil
+	return amounts
 }
 
 // windBack takes the amounts of one slot's assets back to before transaction number.

@@ -60,7 +60,7 @@ type Config struct {
 // Library is one node's archived history. It is safe for concurrent use.
 type Library struct {
 	Config
-	cache     *lru.Cache[archive.Hash, any]
+	cache     *lru.TwoQueueCache[archive.Hash, any] // so that one long read does not push out what all need
 	loading   singleflight.Group
 	scratches atomic.Uint64
 
@@ -100,7 +100,7 @@ type state struct {
 func Open(c Config, reached segmentlog.Position) (*Library, error) {
 	c.Fanout = cmp.Or(c.Fanout, fanout)
 	l := &Library{Config: c, fileBytes: fileBytes, branchLinks: branchLinks, sortEntries: sortEntries}
-	l.cache, _ = lru.New[archive.Hash, any](cachedPieces) // it fails only for no size
+	l.cache, _ = lru.New2Q[archive.Hash, any](cachedPieces) // it fails only for no size
 	var saved catalog
 	err := catalogFormat.Read(l.catalogPath(), func(r *bufio.Reader) error { return gob.NewDecoder(r).Decode(&saved) })
 	if errors.Is(err, disk.ErrVersion) {
