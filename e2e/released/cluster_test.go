@@ -177,26 +177,28 @@ func (c *cluster) read(method, request string) (answer any) {
 		c.t.Fatalf("%s %s: %s", method, request, data)
 	}
 	c.check(json.Unmarshal(data, &answer))
-	strip(answer, method)
+	strip(answer, method, "")
 	return answer
 }
 
-// passing names the fields that are not compared, alone or after their method.
+// passing names the fields that are not compared, alone or after their method or the field that holds them.
 // A field that a later release adds goes here too.
 var passing = []string{
 	"position", "freshness", "lagBlocks", "replayMs", "blocksToFinal", "filled", "orderEvents",
 	"GetTransaction.state", "GetStatement.next", "ListBatches.finalBatch",
+	"trades.id", "trades.timeMs", "lines.fill", "ListTrades.more", "ListTrades.next",
 }
 
-func strip(value any, method string) {
+func strip(value any, method, holder string) {
 	switch v := value.(type) {
 	case []any:
 		for _, item := range v {
-			strip(item, method)
+			strip(item, method, holder)
 		}
 	case map[string]any:
 		for name, field := range v {
-			if strip(field, method); slices.Contains(passing, name) || slices.Contains(passing, method+"."+name) {
+			strip(field, method, name)
+			if slices.Contains(passing, name) || slices.Contains(passing, method+"."+name) || slices.Contains(passing, holder+"."+name) {
 				delete(v, name)
 			}
 		}
