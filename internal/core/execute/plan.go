@@ -15,22 +15,30 @@ type Plan struct {
 	Tried func(frame int, order []int, turn int)
 }
 
-// TryTurns is [Executor.TryTurn] for several frames, which helpers decode ahead.
+// leastTeam cores try turns faster than one that has others decode for it.
+const leastTeam = 3
+
+// TryTurns is [Executor.TryTurn] for several frames. On several cores it may put off more, and gives the plan's Unposted the credits in place of the recorder.
 func (x *Executor) TryTurns(plan Plan, height, paid uint64, recorder *exchange.Recorder) {
 	x.host.Recorder = recorder
 	x.host.NewBlock()
 	places := make([]int, 0, frame.MaxSignatures)
-	for first := 0; first < len(plan.Frames); first += stageFrames {
+	for first := 0; first < len(plan.Frames); {
 		stage, weight := plan.Frames[first:min(first+stageFrames, len(plan.Frames))], 0
 		for _, txs := range stage {
-			for i := range txs {
+			for i := 0; i < len(txs) && weight < wakingWork; i++ {
 				weight += txs[i].Ops * exchange.OrderWork
 			}
+		}
+		if x.Cores >= leastTeam && x.newLane != nil && x.host.Width() > 1 && weight >= x.leastShared && x.team().triesNext(len(stage)) {
+			first += x.team().try(plan, first, &frame.Placed{Height: height, Paid: paid}, x.frames[:], recorder)
+			continue
 		}
 		x.perform(len(stage), weight, func(i int) { x.frames[i].DecodeTxs(stage[i]) }, func(i int) {
 			order, turn := x.host.TryTurn(&x.frames[i], stage[i], height, paid, plan.Unposted, places)
 			plan.Tried(first+i, order, turn)
 		})
+		x.writer.Cut()
+		first += len(stage)
 	}
-	x.writer.Cut()
 }

@@ -23,6 +23,8 @@ type turns struct {
 
 	splits  [stageFrames]*rules.Split
 	planned [stageFrames]bool
+	trials  []*rules.Trial
+	resting int // frames that it leaves to one core to try
 	splices [stageFrames]events.Splice
 	servers [rules.Groups]int // the worker that each group prefers
 	tasks   [MaxCores][]int
@@ -49,13 +51,7 @@ func newTurns(c *crew, store *state.Store, newLane func() *state.Writer, workers
 
 // run applies up to stageFrames, and appends their change to pieces: one for all, or if apart one for each.
 func (t *turns) run(pieces []*state.Wave, frames []frame.Placed, authentic []bool, unpacked []decoded.Frame, recorder *events.Recorder, apart bool) []*state.Wave {
-	for worker, h := range t.team.Hosts {
-		if h.Recorder = nil; recorder != nil {
-			h.Recorder = &t.records[worker].Recorder
-			h.Recorder.NoEvents, h.Recorder.KeepsCredits = recorder.NoEvents, recorder.KeepsCredits
-			h.Recorder.Reset()
-		}
-	}
+	t.recordAs(recorder)
 	frames = slices.Clone(frames)
 	if frames[0].First {
 		t.alone().NewBlock()
@@ -65,7 +61,12 @@ func (t *turns) run(pieces []*state.Wave, frames []frame.Placed, authentic []boo
 		unpacked[i].Decode(&frames[i], authentic[i])
 		t.planned[i] = t.splits[i].Plan(h, &unpacked[i], &frames[i], authentic[i])
 	})
-	t.chooseServers(len(frames))
+	t.chooseServers(len(frames), func(i int) []rules.Desk {
+		if !t.planned[i] {
+			return nil
+		}
+		return t.splits[i].Desks()
+	})
 	for i := range frames {
 		t.splices[i].Parts = t.splices[i].Parts[:0]
 		if t.planned[i] {
@@ -85,6 +86,18 @@ func (t *turns) run(pieces []*state.Wave, frames []frame.Placed, authentic []boo
 	return pieces
 }
 
+// recordAs gives each worker an empty record of the same kind, or none.
+func (t *turns) recordAs(recorder *events.Recorder) {
+	for worker, h := range t.team.Hosts {
+		h.Recorder = nil
+		if recorder != nil {
+			h.Recorder = &t.records[worker].Recorder
+			h.Recorder.NoEvents, h.Recorder.KeepsCredits = recorder.NoEvents, recorder.KeepsCredits
+			h.Recorder.Reset()
+		}
+	}
+}
+
 func (t *turns) cut() *state.Wave {
 	waves := make([]*state.Wave, len(t.lanes))
 	if t.shared {
@@ -101,17 +114,17 @@ func (t *turns) cut() *state.Wave {
 func (t *turns) runTurn(s *rules.Split, splice *events.Splice) {
 	t.shared = true
 	t.each(len(t.lanes), s.Draw)
-	desks := s.Desks()
-	splice.Parts = slices.Grow(splice.Parts, len(desks))[:len(desks)]
+	t.serve(s.Desks(), splice, s.Serve)
+	t.each(len(t.lanes), s.Close)
+}
+
+func (t *turns) serve(desks []rules.Desk, splice *events.Splice, serve func(h *rules.Host, desk int) (places []uint8)) {
+	splice.Parts = slices.Grow(splice.Parts[:0], len(desks))[:len(desks)]
 	t.step++
 	t.crew.share(t.queues(len(desks), func(desk int) int { return t.serverOf(desks[desk].Number) }), func(worker, desk int) {
-		h := t.hostOf(worker)
-		if h.Recorder != nil {
-			splice.Parts[desk] = events.Part{From: h.Recorder, FirstTx: len(h.Recorder.Txs), Places: desks[desk].Txs}
-		}
-		s.Serve(h, desk)
+		h, first := t.hostOf(worker), len(t.records[worker].Txs)
+		splice.Parts[desk] = events.Part{From: h.Recorder, FirstTx: first, Places: serve(h, desk)}
 	})
-	t.each(len(t.lanes), s.Close)
 }
 
 // runAlone is given what runs a frame from one of its transactions to its end.
@@ -143,12 +156,12 @@ func (t *turns) splice(splices []events.Splice, recorder *events.Recorder) {
 }
 
 // chooseServers gives each group, the busiest first, to the worker that has least.
-func (t *turns) chooseServers(frames int) {
+func (t *turns) chooseServers(frames int, desksOf func(frame int) []rules.Desk) {
 	var work [rules.Groups]int
 	var groups []int
-	for i, s := range t.splits[:frames] {
-		for _, d := range s.Desks() {
-			if t.planned[i] && d.Number < rules.Groups {
+	for i := range frames {
+		for _, d := range desksOf(i) {
+			if d.Number < rules.Groups {
 				if work[d.Number] == 0 {
 					groups = append(groups, d.Number)
 				}

@@ -62,31 +62,52 @@ func (s *Split) Plan(h *Host, f *decoded.Frame, p *frame.Placed, authentic bool)
 	if verdict != Applied {
 		return false
 	}
+	var places deskPlaces
+	s.clearTasks()
+	for i := range entries[:f.Turn.Txs] {
+		s.assign(&x, i, &places)
+	}
+	s.sortDesks()
+	return true
+}
+
+// deskPlaces has 1 + where each desk is.
+type deskPlaces [Groups + MaxHosts]uint16
+
+func (s *Split) clearTasks() {
 	clear(s.scratch.chains.newest[:])
 	for shard := range s.signers {
 		s.signers[shard] = s.signers[shard][:0]
 	}
 	s.desks = s.desks[:0]
-	var places [Groups + MaxHosts]uint16 // 1 + where each desk is
-	for i := range entries[:f.Turn.Txs] {
-		x.want(&s.scratch, entries, i, nil)
-		shard := s.team.shardOf(s.scratch.draws[i].account)
-		s.signers[shard] = append(s.signers[shard], uint8(i))
-		number := int(groupOf(&entries[i]))
-		if number == transferGroup {
-			number += shard
-		}
-		if places[number] == 0 {
-			s.desks = slices.Grow(s.desks, 1)[:len(s.desks)+1]
-			places[number] = uint16(len(s.desks))
-			d := &s.desks[len(s.desks)-1]
-			d.Number, d.Work, d.Txs = number, 0, d.Txs[:0]
-		}
-		d := &s.desks[places[number]-1]
-		d.Work, d.Txs = d.Work+FixedWork(&entries[i])+entries[i].Extra, append(d.Txs, uint8(i))
+}
+
+// assign gives the turn's next transaction its shard and its desk.
+func (s *Split) assign(x *exchange, i int, places *deskPlaces) {
+	x.want(&s.scratch, s.scratch.Entries, i, nil)
+	tx, shard := &s.scratch.Entries[i], s.assignSigner(i)
+	number := int(groupOf(tx))
+	if number == transferGroup {
+		number += shard
 	}
+	if places[number] == 0 {
+		s.desks = slices.Grow(s.desks, 1)[:len(s.desks)+1]
+		places[number] = uint16(len(s.desks))
+		d := &s.desks[len(s.desks)-1]
+		d.Number, d.Work, d.Txs = number, 0, d.Txs[:0]
+	}
+	d := &s.desks[places[number]-1]
+	d.Work, d.Txs = d.Work+FixedWork(tx)+tx.Extra, append(d.Txs, uint8(i))
+}
+
+func (s *Split) assignSigner(i int) (shard int) {
+	shard = s.team.shardOf(s.scratch.draws[i].account)
+	s.signers[shard] = append(s.signers[shard], uint8(i))
+	return shard
+}
+
+func (s *Split) sortDesks() {
 	slices.SortFunc(s.desks, func(a, b Desk) int { return cmp.Compare(b.Work, a.Work) })
-	return true
 }
 
 // Desks returns those of the turn, the busiest first.
@@ -101,23 +122,32 @@ func (s *Split) begin(x *exchange, h *Host) {
 // Draw signs in one shard's transactions, and makes their draws.
 func (s *Split) Draw(h *Host, shard int) {
 	var x exchange
-	s.begin(&x, h)
-	txs, draws, entries := s.signers[shard], &s.scratch.draws, s.scratch.Entries
-	s.willRead(txs)
+	txs, draws := s.scoutSigners(&x, h, shard), &s.scratch.draws
 	for _, i := range txs {
-		h.fetch(keyRegion | entries[i].Key)
-		h.scoutDraw(&draws[i])
-	}
-	h.finishScouting()
-	for _, i := range txs {
-		d := &draws[i]
-		d.status = x.signIn(&entries[i], false)
-		d.rights, d.revoked, d.limited = x.rights, x.revoked, x.limited
-		x.take(d)
+		x.signInAside(&draws[i], &s.scratch.Entries[i])
+		x.take(&draws[i])
 	}
 	for _, i := range txs {
 		x.putBack(&draws[i])
 	}
+}
+
+// scoutSigners begins a shard's draws, and returns its transactions.
+func (s *Split) scoutSigners(x *exchange, h *Host, shard int) []uint8 {
+	s.begin(x, h)
+	txs := s.signers[shard]
+	s.willRead(txs)
+	for _, i := range txs {
+		h.fetch(keyRegion | s.scratch.Entries[i].Key)
+		h.scoutDraw(&s.scratch.draws[i])
+	}
+	h.finishScouting()
+	return txs
+}
+
+func (x *exchange) signInAside(d *draw, tx *frame.Entry) {
+	d.status = x.signIn(tx, false)
+	d.rights, d.revoked, d.limited = x.rights, x.revoked, x.limited
 }
 
 // willRead fetches what other cores have written of some transactions.
@@ -128,8 +158,8 @@ func (s *Split) willRead(txs []uint8) {
 	}
 }
 
-// Serve runs and records the transactions of one of [Split.Desks]. What they do to accounts it posts as letters.
-func (s *Split) Serve(h *Host, desk int) {
+// Serve runs and records the transactions of one of [Split.Desks]. What they do to accounts it posts as letters. It returns their places.
+func (s *Split) Serve(h *Host, desk int) []uint8 {
 	var x exchange
 	s.begin(&x, h)
 	at, entries, spare := &s.desks[desk], s.scratch.Entries, s.scratch.Turn.Spare
@@ -146,6 +176,7 @@ func (s *Split) Serve(h *Host, desk int) {
 		spare = x.runKept(&h.scratch, entries, int(i), nil, d.status, spare)
 	}
 	h.post.draws = nil
+	return at.Txs
 }
 
 // Close delivers one shard's letters.
@@ -169,7 +200,16 @@ func (s *Split) Close(h *Host, shard int) {
 // Finish makes the new balances, whose cells are handed out in order, and runs and records the rest of the frame.
 func (s *Split) Finish(h *Host) {
 	var x exchange
-	s.begin(&x, h)
+	s.deliverWaiting(&x, h)
+	h.scoutOnly(&h.scratch, Places(s.scratch.Turn.Txs, len(s.scratch.Entries)), s.scratch.Work)
+	x.runTail(&h.scratch, s.scratch.Entries, nil, false, s.scratch.Turn.Spare)
+	x.end()
+	h.recordFrame(Applied)
+}
+
+// deliverWaiting ends the turn, and begins the rest of the frame.
+func (s *Split) deliverWaiting(x *exchange, h *Host) {
+	s.begin(x, h)
 	if s.waits.Swap(false) {
 		for some := range slices.Chunk(h.post.collectWaiting(), lettersAhead) {
 			h.scoutLetters(some)
@@ -181,10 +221,6 @@ func (s *Split) Finish(h *Host) {
 	}
 	s.team.turns++
 	h.scout.height = x.height
-	h.scoutOnly(&h.scratch, Places(s.scratch.Turn.Txs, len(s.scratch.Entries)), s.scratch.Work)
-	x.runTail(&h.scratch, s.scratch.Entries, nil, false, s.scratch.Turn.Spare)
-	x.end()
-	h.recordFrame(Applied)
 }
 
 var places = func() (all [frame.MaxSignatures]uint8) {

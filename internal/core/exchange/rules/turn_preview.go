@@ -111,9 +111,11 @@ func (x *exchange) putOff(s *Scratch, i int, delays map[uint32]delay) {
 	}
 }
 
+// mostOpened is how many balances one transaction can make.
+const mostOpened = 2 * frame.TxWork / FillWork
+
 // hasRoomAsIfSerial reports whether the room for balances is as it was at a transaction's draw, and will be for all its operations.
 func (x *exchange) hasRoomAsIfSerial(tx *frame.Tx, d *draw) bool {
-	const mostOpened = 2 * frame.TxWork / FillWork
 	for n, asset := range d.assets {
 		if tx.Orders > 0 && x.isListed(asset) &&
 			(d.scarcities[n] != x.scarcityOf(d.account, asset) || tx.Ops > 1 && x.listed.holdings+mostOpened > x.params.holdingRoom()/2) {

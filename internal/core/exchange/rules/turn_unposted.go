@@ -70,6 +70,22 @@ func (u *Unposted) noteLeft(x *exchange, i int, d *draw) {
 	x.host.Commit()
 }
 
+// spares reports whether a draw that has just been taken needs no unposted credit.
+func (u *Unposted) spares(x *exchange, d *draw) bool {
+	defer x.host.Commit()
+	for n, amount := range d.amounts {
+		if u != nil && amount != 0 && x.availableIn(x.findPurse(d.account, d.assets[n])) < u.sum(d.account, d.assets[n]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (u *Unposted) sum(account uint32, asset uint16) uint64 {
+	sum := &u.sums[u.slot(account, asset, creditBits)]
+	return sum.newer + sum.older
+}
+
 func (u *Unposted) beginTurn(r *Recorder) {
 	if u != nil {
 		clear(u.seen[:])
@@ -99,7 +115,7 @@ func (u *Unposted) couldSpoil(r *Recorder, i int, wanted *draw, desk frame.Desk)
 	}
 	*seen = severalDesks
 	for n, amount := range wanted.amounts {
-		if sum := &u.sums[u.slot(wanted.account, wanted.assets[n], creditBits)]; amount != 0 && u.left[i][n] < sum.newer+sum.older {
+		if amount != 0 && u.left[i][n] < u.sum(wanted.account, wanted.assets[n]) {
 			return true
 		}
 	}

@@ -23,7 +23,7 @@ var (
 	benchTxs      = flag.Int("txs", 20_000_000, "how many transactions it sends")
 	benchRate     = flag.Int("rate", 0, "how many a second; 0 is as fast as they are accepted")
 	benchMix      = flag.String("mix", "exchange", "their mix")
-	benchSkew     = flag.String("skew", "zipf", "their skew")
+	benchSkew     = flag.String("skew", "zipf", "their skew; with hot, all but the hot account's")
 	benchWidth    = flag.Uint("width", 1, "the chain's width")
 	benchWork     = flag.Uint64("work", 25_000_000, "a block's cap on work")
 	benchSeed     = flag.Uint64("seed", 1, "the seed of its accounts and traffic")

@@ -34,7 +34,7 @@ func (b *builder) tryTurns(d *drafts, hurry bool) {
 	})
 	var some []ran
 	plan := execute.Plan{Tried: func(n int, order []int, turn int) {
-		f := ran{draft: d.frames[n], results: b.pen.Results()}
+		f := ran{draft: d.frames[n], results: b.pen.Results(d.frames[n].first)}
 		f.turn = turn
 		if !slices.IsSorted(order) {
 			f.order = slices.Clone(order)

@@ -8,8 +8,8 @@ import (
 	"github.com/tidewell/quayside/internal/core/state"
 )
 
-// A runner has helpers decode only when it is in a hurry, and leaves the rest of the machine to the checking of signatures.
-const machineShare = 2
+// A runner has helpers only when it is in a hurry, and leaves the rest of the machine to the other runner and to signatures.
+const machineShare, mostCores = 2, 8
 
 // A store with lanes takes some hundreds of megabytes however little it holds, and so does each copy.
 // So it gets them only once it has lanedKeys, or has run lanedTxs.
@@ -67,6 +67,6 @@ func (r *Runner) begin(hurry bool) {
 	r.Record.Reset()
 	r.executor.Cores = 1
 	if hurry {
-		r.executor.Cores = parallel.Cores() / machineShare
+		r.executor.Cores = min(parallel.Cores()/machineShare, mostCores)
 	}
 }

@@ -85,7 +85,7 @@ func (pen *Pen) Try(work []uint32, txs []frame.Tx, hurry bool) []uint32 {
 	pen.ready(txs)
 	r.Try(txs, head.Height+1, head.Paid, hurry)
 	unposted.Add(r.Record.Credits)
-	return pen.Take(work, Results{&r.Record}, txs)
+	return pen.Take(work, Results{&r.Record, 0}, txs)
 }
 
 // TryTurns runs transactions that a plan divides into frames. Meanwhile one other
@@ -97,11 +97,14 @@ func (pen *Pen) TryTurns(txs []frame.Tx, plan execute.Plan, hurry bool) {
 	r.TryTurns(plan, head.Height+1, head.Paid, hurry)
 }
 
-// Results are those of the transactions tried so far. They are good until the next Try or TryTurns.
-type Results struct{ record *exchange.Recorder }
+// Results are those of the transactions that have been tried, from one of them on. They are good until the next Try or TryTurns.
+type Results struct {
+	record *exchange.Recorder
+	first  int
+}
 
 // Results is for a plan's Tried. A record is only appended to, so a copy can be read while it grows.
-func (pen *Pen) Results() Results { return Results{new(pen.p.run.Record)} }
+func (pen *Pen) Results(first int) Results { return Results{new(pen.p.run.Record), first} }
 
 func (pen *Pen) ready(txs []frame.Tx) {
 	r := pen.p.run
@@ -112,9 +115,9 @@ func (pen *Pen) ready(txs []frame.Tx) {
 	}
 }
 
-// Take makes txs, which are the last of some results and in their order, the next to be framed. It appends what Try does.
+// Take makes txs, with which some results begin, the next to be framed. It appends what Try does.
 func (pen *Pen) Take(work []uint32, from Results, txs []frame.Tx) []uint32 {
-	pen.record, pen.tried = from.record, from.record.Txs[len(from.record.Txs)-len(txs):]
+	pen.record, pen.tried = from.record, from.record.Txs[from.first:][:len(txs)]
 	for i := range pen.tried {
 		switch result := &pen.tried[i]; {
 		case result.Status != exchange.Executed: // the preview lacks a key or a number that the ledger has
