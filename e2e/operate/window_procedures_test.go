@@ -6,15 +6,16 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
 // foundLong founds a chain of five validators whose long window lasts two minutes.
@@ -106,8 +107,10 @@ func TestUnderALongWindowNeitherAnEmptySequencerNorARestoreReplaysIt(t *testing.
 	for _, n := range append(s.Of(deploy.Sequencer), s.Of(deploy.Verifier)...) {
 		n.Stop()
 	}
-	t.Log(s.run("leave", "--key", "leaver.key", "--from", "cluster/faucet.key", "--dir", "leaving"))
-	balance, _, _ := s.try("balance", "--key", "leaver.key")
-	t.Log(balance)
-	require.True(t, strings.Contains(balance, "69.9"), balance)
+	s.run("leave", "--key", "leaver.key", "--from", "cluster/faucet.key", "--dir", "leaving")
+	leaver, err := keyfile.Read(s.path("leaver.key"))
+	require.NoError(t, err)
+	account, err := s.client.LedgerAccount(s.ctx, client.AddressOf(leaver))
+	require.NoError(t, err)
+	require.Equal(t, 70_00-s.Genesis.Fees.Withdrawal, account.Balances[usd])
 }

@@ -64,6 +64,7 @@ type run struct {
 	backedAt    uint64        // the last block at which no root was known to want a backer
 	told        string
 	toldAt      time.Time
+	waitsSince  time.Time
 }
 
 // Run returns once the money is on the ledger, and any bond is back.
@@ -275,9 +276,12 @@ func (r *run) blocks(n uint64) string {
 	return clock.Blocks(n, r.Network.Genesis.BlockTime()).FromNow()
 }
 
-// remind tells of a wait when its state changes, and otherwise every ten seconds.
+// remind tells of a wait when its state changes, and otherwise every ten seconds, or once it has gone on for a tenth longer. It can last for days.
 func (r *run) remind(state, format string, args ...any) {
-	if state != r.told || time.Since(r.toldAt) > reminder {
+	if state != r.told {
+		r.waitsSince = time.Now()
+	}
+	if state != r.told || time.Since(r.toldAt) > max(reminder, time.Since(r.waitsSince)/10) {
 		r.told, r.toldAt = state, time.Now()
 		r.Tell(format, args...)
 	}
