@@ -19,17 +19,17 @@ func playDecrees(r *Run) {
 	time.Sleep(2 * time.Second)
 	backUpLive(r.Nodes...)
 	rounds := 0
-	replace := func(span string, kinds []string) bool { rounds++; return r.replaceKeyUnderFaults(span, kinds, rounds) }
+	replace := func(kinds []string) bool { rounds++; return r.replaceKeyUnderFaults(kinds, rounds) }
 	for rejoined := true; rejoined && rounds < 6; {
-		rejoined = replace("minority", faultKinds)
+		rejoined = replace(faultKinds)
 	}
 
 	pause := r.soonestPause()
 	amendment := r.votedDecree("caps", "--at", fmt.Sprint(pause), "--set", "limits.block_work=1600000", "--set", "limits.floor.work=1600000")
 	r.strikeEach(Span{Kind: "minority"}, r.oneOfEach(), r.drawFaults(faultKinds), func() { r.insistOn("DATA-5", "decree", "send", amendment) })
-	// Nothing is posted in its pause, so NODE-2 does not apply. No sequencer says that it has caught up, so none loses its disk.
+	// Data stops for only five blocks, so NODE-2 applies throughout.
 	for rejoined := true; rejoined && r.ledger("GetCursors", "").Height < pause+r.chain.WindowBlocks; {
-		rejoined = replace("pause", []string{"kill", "term", "pause", "cut", "crash loop"})
+		rejoined = replace([]string{"kill", "term", "pause", "cut", "crash loop"})
 	}
 	r.within(r.chain.WindowBlocks, func() bool { return r.sealedAfter(pause) })
 	r.recordSwitch(pause)
@@ -63,14 +63,14 @@ func (r *Run) rotation(key string) []string {
 	return []string{"rotate", "--from", filepath.Join(r.sequencers()[0].Home, "operator.key"), "--to", r.keyFile(key)}
 }
 
-func (r *Run) replaceKeyUnderFaults(span string, kinds []string, round int) (rejoined bool) {
+func (r *Run) replaceKeyUnderFaults(kinds []string, round int) (rejoined bool) {
 	key := fmt.Sprint("posting", round)
 	r.stageKey(key)
 	args, delay := r.rotation(key), between(r.rng, 0, 3*time.Second)
 	if round%2 == 1 {
 		args = []string{"decree", "send", r.votedDecree("operator", "--key", address(deriveKey(r.seed, key)))}
 	}
-	rejoined = r.strikeEach(Span{Kind: span}, r.oneOfEach(), r.drawFaults(kinds), func() { time.Sleep(delay); r.insistOn("DATA-2", args...) })
+	rejoined = r.strikeEach(Span{Kind: "minority"}, r.oneOfEach(), r.drawFaults(kinds), func() { time.Sleep(delay); r.insistOn("DATA-2", args...) })
 	r.retireIfNamed(key)
 	return rejoined
 }

@@ -31,6 +31,8 @@ Every run of [the checker](../../promises/README.md), the failed and unfinished 
 | 7076eea | [950603062](7076eea-950603062.txt) | **all 51;** `rebuilt-challenger` did not finish | 9 min | ROOT-7 and so BRIEF-2; 111 held and 13 are by hand |
 | 3f32c8e | [270197848](3f32c8e-270197848.txt), with [the causes](3f32c8e.md) | **all 57;** `beaten-liar` did not finish | 9 min | ROOT-7 and so BRIEF-2; NODE-1; 135 held, 13 are by hand, and 1 not exercised |
 | 807db0d | [672935019](807db0d-672935019.txt) | `beaten-liar`, which now sets its fees through its onlooker | 72 s | none; STAKE-4 held |
+| 8660b12 | [824452750](8660b12-824452750.txt) | `decrees`, `lane`, `turns`, `upgrade`, `sales` | 9 min | none |
+| a683b7e | [31640772](a683b7e-31640772.txt) | `decrees`, which no longer excuses a pause for its amendment | 3 min | none |
 
 The runs on 494f8eb, b570798, e2817a0, b917c92, dd883eb and 7076eea were each four parts side by side, each on eight cores of its own. A promise has its worst verdict among the parts.
 On b570798, `gateways` did not exercise POST-5, which GATE-1 needs. GATE-2 held there, and POST-5 held in other parts.
