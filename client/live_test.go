@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -45,8 +46,7 @@ func scriptedRelays(t *testing.T, connections ...[]relayStep) *Client {
 			}
 		}
 		_ = ws.WriteMessage(websocket.CloseMessage, nil)
-		for readRequest(ws) != "" { // or closing could destroy what was sent
-		}
+		_, _ = io.Copy(io.Discard, ws.NetConn()) // or closing could destroy what was sent
 	}))
 	t.Cleanup(relay.Close)
 	c, err := New(&Network{Genesis: g, Ledger: []string{relay.URL}, Relays: []string{relay.URL}})

@@ -14,12 +14,13 @@ import (
 
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/machine"
+	"github.com/tidewell/quayside/internal/ops/devnet"
 )
 
 // makerLife is the blocks of the example's dead man's switch.
 const makerLife = 50
 
-// startMaker returns once the example has a bid of 24.99 in market 0.
+// startMaker returns once the example has a bid in market 0, which is of 24.99 if the book was empty.
 func (w *world) startMaker(t *testing.T) (*exec.Cmd, *bufio.Reader) {
 	cmd := exec.CommandContext(w.ctx, filepath.Join(programs, "marketmaker"), strings.Fields("-key 1.key -account 1 -levels 1 -timeout "+(makerLife*w.Genesis().BlockTime()).String())...)
 	cmd.Dir = w.dir
@@ -40,6 +41,16 @@ func TestTheMarketMakerCancelsWhenItIsTerminated(t *testing.T) {
 	check(t, cmd.Wait())
 	w.sync(t)
 	require.Empty(t, must(w.Orders(w.ctx, maker))(t).Orders)
+}
+
+func TestTheMarketMakerFollowsTheProvisionalBook(t *testing.T) {
+	t.Parallel()
+	w := chainWith(t, len(machine.Editions())-1, 10, func(o *devnet.Options) { o.Relays = 1 })
+	must(w.signer(t, carrier).Do(w.ctx, client.Place(client.Order{ID: 1, Side: client.Sell, Price: 2000, Lots: 1})))(t)
+	cmd, _ := w.startMaker(t) // whose first bid would cross that
+	require.EqualValues(t, 1999, must(w.Book(w.ctx, 0, 1))(t).Bids[0].Price)
+	check(t, cmd.Process.Signal(syscall.SIGTERM))
+	check(t, cmd.Wait())
 }
 
 func TestTheMarketMakersQuotesLastAsLongAsItDoes(t *testing.T) {

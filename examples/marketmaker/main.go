@@ -1,5 +1,6 @@
 // Marketmaker quotes both sides of every market around -price, and then around
-// its own last fill there, from a key that can only trade. It moves its quotes
+// its own last fill there, from a key that can only trade. If the chain has a relay, it
+// also keeps between the best prices of the provisional book. It moves its quotes
 // with replace, so one that has just been filled is not offered again unawares. It prints
 // its fills, first provisional and then posted, and cancels everything when it stops.
 // If it dies or hangs, its dead man's switch ends the quotes.
@@ -54,7 +55,7 @@ func numberFlag(name string, value uint64, parse func(string) (uint64, error), u
 type maker struct {
 	*client.Client
 	signer *client.Signer
-	last   []atomic.Uint64                                       // the price of its last fill in each market
+	last   []atomic.Uint64                                       // the price to quote around, in each market
 	open   atomic.Pointer[map[client.OrderName]client.OpenOrder] // as posted
 	height atomic.Uint64                                         // of the ledger, by a verifier
 	life   uint64                                                // -timeout, in blocks
@@ -87,6 +88,9 @@ func run() error {
 		return err
 	}
 	m := &maker{Client: c, last: make([]atomic.Uint64, len(c.Genesis().Markets))}
+	for market := range m.last {
+		m.last[market].Store(*start)
+	}
 	if m.life, err = c.BlocksIn(*timeout); err != nil {
 		return err
 	}
@@ -105,6 +109,7 @@ func run() error {
 	group.Go(func() error { return m.quote(trading) })
 	group.Go(func() error { return m.watchProvisional(trading) })
 	group.Go(func() error { return m.watchPosted(trading) })
+	group.Go(func() error { return m.watchBooks(trading) })
 	if err = group.Wait(); ctx.Err() != nil {
 		err = nil
 	}
@@ -156,7 +161,6 @@ func (m *maker) quote(ctx context.Context) error {
 			return err
 		}
 		for market := range m.last {
-			m.last[market].CompareAndSwap(0, *start)
 			middle := m.last[market].Load()
 			var ops []client.Op
 			for away := uint64(1); away <= min(*levels, middle-1); away++ {
@@ -203,6 +207,31 @@ func (m *maker) watchProvisional(ctx context.Context) error {
 				m.last[fill.Market].Store(fill.Price)
 				m.print("provisional", fill.Market, fill.Lots, fill.Price)
 			}
+		}
+	}
+	return nil
+}
+
+// watchBooks follows a market that moves past the quotes, which would otherwise be refused for crossing it.
+func (m *maker) watchBooks(ctx context.Context) error {
+	middles := map[string]*atomic.Uint64{}
+	for market := range m.last {
+		middles[fmt.Sprintf("provisional/best/%d/instant", market)] = &m.last[market]
+	}
+	for update, err := range m.Live(slices.Collect(maps.Keys(middles))...).Updates(ctx) {
+		switch {
+		case errors.Is(err, client.ErrNoRelay):
+			return nil
+		case err != nil:
+			return err
+		case update.Book == nil:
+			continue
+		}
+		middle, bids, asks := middles[update.Channel], update.Book.Bids, update.Book.Asks
+		if len(bids) > 0 && bids[0].Price > middle.Load() {
+			middle.Store(bids[0].Price)
+		} else if len(asks) > 0 && asks[0].Price < middle.Load() {
+			middle.Store(asks[0].Price)
 		}
 	}
 	return nil

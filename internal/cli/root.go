@@ -63,6 +63,7 @@ type benchCmd struct {
 	Cluster benchClusterCmd `cmd:"" help:"Start a cluster, load it on a fixed schedule, and check every answer."`
 	Drill   benchDrillCmd   `cmd:"" help:"Test that a chain's caps are safe: a window of hostile blocks, liars, and a restart."`
 	Dispute benchDisputeCmd `cmd:"" help:"Attack one honest verifier with false roots, on a real cluster."`
+	Feeds   benchFeedsCmd   `cmd:"" help:"Read a loaded cluster through a relay, on many connections, and check every message."`
 	Flood   benchFloodCmd   `cmd:"" help:"Set every known kind of stranger on the nodes of a running devnet."`
 	Replay  benchReplayCmd  `cmd:"" help:"Time one verifier, from posted bytes to the root."`
 }

@@ -31,7 +31,7 @@ type posted struct {
 	// These come from a verifier's state, and are all of the block at books.position.
 	books   books
 	states  map[channel]proto.Message // tickers and open candles
-	partial bool                      // the verifier lacks history that those draw on
+	partial bool                      // the verifier could not give those in full
 	ended   endedOrders
 
 	told   stalls // by the last heartbeat
@@ -42,17 +42,18 @@ type posted struct {
 type news struct {
 	block
 	messages []*api.WatchBlocksResponse
-	arrived  time.Time
+	arrived  time.Time // the last of them
 }
 
 func (n *news) add(m *api.WatchBlocksResponse) error {
 	if len(n.messages) == 0 {
-		n.height, n.arrived = m.Height, time.Now()
+		n.height = m.Height
 	}
 	if m.Height != n.height {
 		return errBadEvents
 	}
 	n.messages = append(n.messages, m)
+	n.arrived = time.Now()
 	return n.block.add(m.Events)
 }
 
@@ -91,7 +92,7 @@ func (p *posted) await(ctx context.Context, height uint64) bool {
 func (p *posted) hasMarket(market uint32) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.states[channel{kind: ticker, number: market}] != nil
+	return p.books.markets[market] != nil
 }
 
 // publish passes on the next block, or a snapshot of the last.
@@ -155,8 +156,9 @@ func (p *posted) bookPosts(n *news) (posts []post) {
 	}
 	for _, m := range n.messages {
 		for _, market := range m.Books {
+			its := changes.of(market.Market) // a new market has an entry, even if empty
 			for _, c := range market.Changes {
-				changes.of(market.Market).Add(c.Side == api.OrderSide_ORDER_SIDE_BUY, ladder.Level{Price: c.Price, Lots: c.Lots})
+				its.Add(c.Side == api.OrderSide_ORDER_SIDE_BUY, ladder.Level{Price: c.Price, Lots: c.Lots})
 			}
 		}
 	}

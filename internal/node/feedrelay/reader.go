@@ -108,7 +108,7 @@ func (r *reader) dropLocked(why *refused) {
 }
 
 func (r *reader) hangUpIn(d time.Duration) {
-	_ = r.socket.Conn.SetDeadline(time.Now().Add(d)) // it fails only if the socket is closed already
+	_ = r.socket.SetDeadline(time.Now().Add(d)) // it fails only if the socket is closed already
 }
 
 // write sends what is queued, with one system call for all that came together, until closed is.

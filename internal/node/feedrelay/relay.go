@@ -72,6 +72,7 @@ type hub struct {
 	provisional provisional
 	readers     readers
 	health      health
+	warmed      chan struct{} // closed once it has the blocks from just before its start, if it can get them
 	// The sequencers have a pin of their own, since only a verifier's word ends a history.
 	pin, sequencersPin call.SigningPin
 }
@@ -121,7 +122,7 @@ func Serve(ctx context.Context, chain frame.ChainID, cfg Config, log *slog.Logge
 }
 
 func (n *node) newHub() *hub {
-	h := &hub{node: n}
+	h := &hub{node: n, warmed: make(chan struct{})}
 	h.pin.Chain, h.sequencersPin.Chain, h.sequencersPin.Seed = n.chain, n.chain, &h.pin
 	h.posted.topics = map[channel]*topic{}
 	h.provisional.topics, h.provisional.due = map[channel]*topic{}, map[uint32]bool{}
@@ -138,6 +139,7 @@ func (h *hub) run(ctx context.Context) {
 	parts.Go(func() {
 		if h.posted.await(running, 0) {
 			parts.Go(func() { h.pulse(running) })
+			parts.Go(func() { h.warm(running) })
 			h.followSequencers(running)
 		}
 	})

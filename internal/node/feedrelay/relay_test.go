@@ -43,22 +43,21 @@ func TestEachChannelHasOnlyItsOwnEvents(t *testing.T) {
 
 func TestAReaderResumesFromAnyBlockWithNoGapOrRepeat(t *testing.T) {
 	t.Parallel()
-	const blocks = 60
+	const started, asked, blocks = warmBlocks + 10, warmBlocks + 20, 2*warmBlocks + 40 // so some blocks come from the verifier
 	s := newSource(t)
 	pay := func(from, to uint64) {
 		for height := from; height <= to; height++ {
 			s.post(paid(height%2, height))
 		}
 	}
-	pay(2, 20)
-	r := s.startRelay(t, 0) // which must ask the verifier for those
-	pay(21, 40)
+	pay(2, started)
+	r := s.startRelay(t, 0)
+	r.visit(resumeRequest("fills/0", started-warmBlocks, testChain)).next()
+	pay(started+1, asked)
 	var visitors []*visitor
-	for after := range uint64(41) {
+	for after := range uint64(asked) {
 		visitors = append(visitors, r.visit(resumeRequest("payments/0", after, testChain)))
-		if after%2 == 1 {
-			pay(41+after/2, 41+after/2)
-		}
+		pay(asked+1+after, asked+1+after)
 	}
 	for after, v := range visitors {
 		for due := uint64(after + 2 - after%2); due <= blocks; {
@@ -70,6 +69,7 @@ func TestAReaderResumesFromAnyBlockWithNoGapOrRepeat(t *testing.T) {
 			}
 		}
 	}
+	require.Equal(t, started-warmBlocks, s.now().backfills, "the relay keeps the blocks from just before its start")
 }
 
 func TestALargeBlockComesInParts(t *testing.T) {

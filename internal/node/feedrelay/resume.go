@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -34,35 +33,41 @@ func (h *hub) resume(r *reader, c channel, name string, after *uint64) error {
 	} else if after != nil {
 		s.after = *after
 	}
-	for {
-		forgotten, kept, joined := s.join()
-		if joined {
+	var err error
+	for warm := false; err == nil; {
+		switch forgotten, next, joined := s.join(); {
+		case joined:
 			return nil
-		}
-		if s.after < forgotten { // which can take long, so it must not hold on to the kept blocks
-			kept = nil
-			if err := s.backfill(forgotten); err != nil {
-				return err
-			}
-		}
-		for _, b := range kept {
-			if err := s.send(b); err != nil {
-				return err
-			}
+		case next != nil:
+			err = s.send(next)
+		case warm:
+			err = s.backfill(forgotten)
+		default:
+			warm, err = true, s.awaitWarmth()
 		}
 	}
+	return err
 }
 
-// join does so if the reader is up to date. Otherwise it returns the last block that is no longer kept, and the next few that are due.
-func (s *resumption) join() (forgotten uint64, kept []*block, joined bool) {
-	const few = 8
+func (s *resumption) awaitWarmth() error {
+	select {
+	case <-s.warmed:
+	case <-s.reader.life.Done():
+	}
+	return s.reader.life.Err()
+}
+
+// join does so if the reader is up to date. Otherwise it returns the last block that is no longer kept, and the next that is due if that is kept.
+func (s *resumption) join() (forgotten uint64, next *block, joined bool) {
 	p := &s.posted
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if s.after < p.height {
-		forgotten = p.height - uint64(len(p.kept))
-		kept = p.kept[max(s.after, forgotten)-forgotten:]
-		return forgotten, slices.Clone(kept[:min(few, len(kept))]), false
+		forgotten = p.forgotten()
+		if s.after >= forgotten {
+			next = p.kept[s.after-forgotten]
+		}
+		return forgotten, next, false
 	}
 	for _, message := range p.allEnded(p.join(s.reader, s.channel, s.name)) {
 		s.reader.send(message)
@@ -135,7 +140,7 @@ func (s *resumption) backfillFrom(address string, until uint64) error {
 		}
 		err := s.send(&n.block)
 		moved = time.Now()
-		if err == nil && time.Since(began) > backfillTurn {
+		if err == nil && (n.height == until || time.Since(began) > backfillTurn) {
 			return errTurnOver
 		}
 		return err

@@ -46,6 +46,7 @@ type script struct {
 	oldest    uint64                       // it lacks the blocks up to this
 	levels    []*api.WatchLevelsResponse
 	down      bool
+	backfills int
 }
 
 func inBackground(t *testing.T, run func(ctx context.Context, listen string) error) (address string, stop func()) {
@@ -65,8 +66,8 @@ func inBackground(t *testing.T, run func(ctx context.Context, listen string) err
 
 func newSource(t *testing.T) *source {
 	t.Helper()
-	s := &source{script: script{signingID: testChain, levels: []*api.WatchLevelsResponse{{StartOver: true}}}}
-	s.post(&api.WatchBlocksResponse{Tickers: []*api.Ticker{{Market: 0}, {Market: 1}}})
+	s := &source{signingID: testChain, levels: []*api.WatchLevelsResponse{{StartOver: true}}}
+	s.post(&api.WatchBlocksResponse{Books: []*api.BookChanges{{Market: 0}, {Market: 1}}, Tickers: []*api.Ticker{{Market: 0}}})
 	server := serve.New(testChain, func() error { return nil })
 	signingID := func() (frame.ChainID, bool) { return s.now().signingID, true }
 	path, handler := apiconnect.NewVerifierServiceHandler(s)
@@ -141,6 +142,9 @@ func (s *source) WatchLevels(ctx context.Context, _ *api.WatchLevelsRequest, str
 // WatchBlocks applies no filter, which a relay must not rely on.
 func (s *source) WatchBlocks(ctx context.Context, r *api.WatchBlocksRequest, stream *connect.ServerStream[api.WatchBlocksResponse]) error {
 	sent, hasState := uint64(len(s.now().blocks))-1, false
+	if r.Account != nil {
+		s.change(func() { s.backfills++ })
+	}
 	if r.AfterHeight != nil {
 		sent = *r.AfterHeight
 		if sent < s.now().oldest {

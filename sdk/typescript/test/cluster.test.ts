@@ -14,7 +14,7 @@ import { Devnet, eventually, repository, run } from "./devnet.js";
 import { vectorPem, vectors } from "./vectors.js";
 
 const { addKey, cancelAll, openAccount, placeOrder, revokeKey, transfer, withdraw } = quayside;
-const devnet = await Devnet.start();
+const devnet = await Devnet.start("200ms", 1);
 const client = await openNetwork(devnet.network);
 after(async () => {
   client.close();
@@ -380,6 +380,28 @@ test("a fast withdrawal shows its price, keeps to its limit, and says truly what
   await assert.rejects(client.sellWithdrawal(key, earlier, { maxFee, approve: dies }), unsold);
 });
 
+test("a live feed keeps a provisional book, and misses no payment while its relay is down", async () => {
+  const [payments, best] = [`payments/${carrier.signer.account}`, "provisional/book/0/500/instant"];
+  const credits: bigint[] = [];
+  let [struck, bid] = [false, false];
+  for await (const update of client.live(best, payments).updates()) {
+    if (update.type === "subscribed" && update.channel === payments && !struck) {
+      struck = true;
+      await devnet.kill("relay", 0);
+      await shipper.signer.execute(transfer(carrier.signer.account, amount("0.07 USD")));
+      await devnet.restart("relay", 0);
+      await shipper.signer.execute(placeOrder({ market: 0, orderId: 77, side: "buy", price: 1, lots: 77 }));
+    }
+    credits.push(...update.payments.filter(({ credit }) => credit === 7n).map(({ credit }) => credit));
+    bid ||= update.book?.bids.at(-1)?.lots === 77n;
+    if (bid && credits.length > 0) {
+      break;
+    }
+  }
+  assert.deepEqual(credits, [7n]);
+  await shipper.signer.execute(cancelAll(0));
+});
+
 test("in Chromium, from another origin, it signs the vectors, sells a withdrawal, pays and follows a feed through a dead leader", async (t) => {
   const entryPoints = [join(repository, "sdk/typescript/src/index.ts")];
   const bundle = await build({ entryPoints, bundle: true, globalName: "quayside", write: false });
@@ -408,9 +430,11 @@ test("in Chromium, from another origin, it signs the vectors, sells a withdrawal
       const { bytes } = await q.signTransaction(await q.importKey(vectorPem), tx);
       signed.push([...bytes].map((byte) => byte.toString(16).padStart(2, "0")).join(""));
     }
-    const client = await q.Client.connect({ sequencers: addresses.sequencers, verifiers: addresses.verifiers });
+    const { sequencers, verifiers, relays } = addresses;
+    const client = await q.Client.connect({ sequencers, verifiers, relays });
     const signer = await client.signer(await q.importKey(pem));
     const from = (await client.escrow()).position?.transactions;
+    const live = client.live().resume(client.cursorAt(client.height), `payments/${signer.account}`);
     for (let i = 0; i < 600; i++) {
       const sent = await signer.send(q.transfer(0, client.catalog.parseAmount("0.01 USD")));
       if (i === 300) {
@@ -423,14 +447,22 @@ test("in Chromium, from another origin, it signs the vectors, sells a withdrawal
         break;
       }
     }
+    let relayed = 0;
+    for await (const { payments } of live.updates()) {
+      relayed += payments.filter(({ debit }) => debit === 1n).length;
+      if (relayed >= 600) {
+        break;
+      }
+    }
     const left = (await client.account(signer.account)).balances[0]?.available ?? 0n;
     const [sum, maxFee] = [client.catalog.parseAmount("3 USD"), client.catalog.parseAmount("0.21 USD")];
     const { sale } = await signer.withdrawFast(sum, { maxFee });
-    return { signed, fed, got: Number(sale.price), left: client.catalog.formatAmount("USD", left) };
+    return { signed, fed, relayed, got: Number(sale.price), left: client.catalog.formatAmount("USD", left) };
   }, input);
   assert.deepEqual(result, {
     signed: vectors.transactions.map((tx) => tx.transaction),
     fed: 600,
+    relayed: 600,
     got: 279,
     left: "4.00 USD",
   });

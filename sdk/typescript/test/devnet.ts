@@ -14,11 +14,12 @@ import { promisify } from "node:util";
 export const repository = fileURLToPath(new URL("../../..", import.meta.url));
 export const run = promisify(execFile);
 
-type Role = "ledger" | "sequencer" | "verifier" | "challenger";
+type Role = "ledger" | "sequencer" | "verifier" | "challenger" | "relay";
 
 interface Addresses {
   ledger: string[];
   challengers: string[];
+  relays: string[];
   sequencers: string[];
   verifiers: string[];
 }
@@ -47,10 +48,11 @@ export class Devnet {
   ) {}
 
   /** `quayside devnet` stops when a node dies, so it only founds the chain, and the nodes are started from here. */
-  static async start(blockTime = "200ms"): Promise<Devnet> {
+  static async start(blockTime = "200ms", relays = 0): Promise<Devnet> {
     const folder = await mkdtemp(join(tmpdir(), "quayside-ts-"));
     await run("go", ["build", "-o", folder, "./cmd/quayside"], { cwd: repository });
-    const founder = spawn(join(folder, "quayside"), ["devnet", "--json", "--block-time", blockTime], { cwd: folder });
+    const args = ["devnet", "--json", "--block-time", blockTime, "--relays", String(relays)];
+    const founder = spawn(join(folder, "quayside"), args, { cwd: folder });
     const exited = once(founder, "exit");
     const [line] = (await once(createInterface(founder.stdout), "line")) as [string];
     founder.kill("SIGINT");
@@ -61,9 +63,9 @@ export class Devnet {
     }
     if (!(await devnet.#claimPorts())) {
       await devnet.close();
-      return Devnet.start(blockTime);
+      return Devnet.start(blockTime, relays);
     }
-    const all = (["ledger", "sequencer", "verifier", "challenger"] as const).flatMap((role) =>
+    const all = (["ledger", "sequencer", "verifier", "challenger", "relay"] as const).flatMap((role) =>
       devnet.#addressesOf(role).map((_, i) => devnet.restart(role, i)),
     );
     await Promise.all(all);
@@ -140,7 +142,7 @@ export class Devnet {
    * The founder's claims ended with it, so this returns false if another devnet has taken a port since.
    */
   async #claimPorts(): Promise<boolean> {
-    const configs = readdirSync(this.network).filter((name) => /^(ledger|sequencer|verifier.*)\d+$/.test(name));
+    const configs = readdirSync(this.network).filter((name) => /^(ledger|sequencer|relay|verifier.*)\d+$/.test(name));
     const text = configs.map((name) => readFileSync(join(this.network, name, "node.toml"), "utf8")).join();
     for (const port of new Set(text.match(/(?<=127\.0\.0\.1:)\d+/g))) {
       this.#claims.push(createSocket("udp4").bind(Number(port), "127.0.0.1").unref());

@@ -44,7 +44,8 @@ func (b *Books) Ticket() uint64 { return b.ticket }
 // Next returns the next message, or nil if there is none until the preview moves.
 func (b *Books) Next() *api.WatchLevelsResponse {
 	u := &b.unsent
-	for len(u.Sides) < levelsPerMessage && (b.copyMarket() || b.readFeed()) {
+	for moved := true; moved && len(u.Sides) < levelsPerMessage; {
+		moved = b.copyMarket() || b.readFeed()
 	}
 	n := min(len(u.Sides), levelsPerMessage)
 	whole := b.started && !b.copying && b.cursor.count >= b.wholeAt && n == len(u.Sides)
