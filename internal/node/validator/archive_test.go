@@ -192,6 +192,29 @@ func TestANewNodeFindsTheRightHistoryInASharedArchive(t *testing.T) {
 	require.Len(t, volumesWith(w.archiveOf(0), lost.Height), 2, "it wrote no copy, and deleted none")
 }
 
+func TestAPowerLossJustAfterAMoveLosesNothingAndLeavesNothingBehind(t *testing.T) {
+	t.Parallel()
+	w := newArchivingWorld(t, 1)
+	check(os.WriteFile(w.archiveOf(0), nil, 0o600)) // which keeps the blocks on the disk
+	w.StartAll()
+	old := w.age(&chunker{id: w.state.ID()})
+	w.asBlocksPass(0, "a checkpoint", func() bool { return w.checkpointHeight(0) > w.state.Height() })
+	w.Stop(0)
+	check(os.Remove(w.archiveOf(0)))
+	saved := must(os.ReadFile(filepath.Join(w.Data(0), "blocks", "0", fmt.Sprint(old.Height))))
+	d := disktest.Mount(t, w.Nodes[0].Home)
+	w.StartAll()
+	w.awaitArchived(0)
+	w.Stop(0)
+	d.PowerOff()
+	d.PowerOn(nil)
+	require.Len(t, w.chunkFiles(0), 1)
+	check(os.WriteFile(filepath.Join(w.Data(0), "blocks", "0", fmt.Sprint(old.Height)), saved, 0o600)) // as if its removal were undone
+	w.StartAll()
+	w.replaysFromGenesis(0)
+	w.eventually("the block is gone again", func() bool { return !w.onDisk(0, old.Height) })
+}
+
 // lyingDisk confirms each new file, and drops it.
 type lyingDisk struct{ disk.FS }
 

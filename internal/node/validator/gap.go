@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/oldblocks"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
@@ -16,9 +17,7 @@ import (
 func (n *node) fillGap(ctx context.Context) error {
 	reached := func(height int64) { n.store.keepFrom(min(height, n.store.oldestHeight())) }
 	for from := max(n.store.oldestHeight(), n.store.due.Load()); from > 1; reached(from) {
-		for n.tip() > n.store.Height()+1 && ctx.Err() == nil { // its vote comes first
-			clock.Sleep(ctx, n.timing.Block)
-		}
+		n.awaitTip(ctx)
 		next, err := n.heldFromBelow(from)
 		if err == nil && next == from {
 			n.store.keepFrom(from)
@@ -32,17 +31,34 @@ func (n *node) fillGap(ctx context.Context) error {
 	return nil
 }
 
-// heldFromBelow returns where the file that has the block before a height begins, or that height if there is none.
+// awaitTip holds up work on old blocks while the node is behind, since its vote comes first.
+func (n *node) awaitTip(ctx context.Context) {
+	for n.tip() > n.store.Height()+1 && ctx.Err() == nil {
+		clock.Sleep(ctx, n.timing.Block)
+	}
+}
+
+// yielding is a client that leaves the link to its node while that is behind.
+type yielding struct {
+	*ledgerclient.Client
+	node *node
+}
+
+func (y yielding) Follow(ctx context.Context, from uint64, use func(ledgerclient.Block) error) error {
+	return y.Client.Follow(ctx, from, func(b ledgerclient.Block) error {
+		y.node.awaitTip(ctx)
+		return use(b)
+	})
+}
+
+// heldFromBelow returns a lower block from which the node has all up to a height, or else that height.
 func (n *node) heldFromBelow(height int64) (int64, error) {
 	// The disk comes first, since a block is listed before it leaves that.
 	if height > n.store.oldestHeight() && exists(n.store.path(height-1)) || n.holds(height-1) {
 		return height - 1, nil
 	}
-	e, listed, err := n.keeper.Find(uint64(height - 1))
-	if listed {
-		return int64(e.From), nil
-	}
-	return height, err
+	from, err := n.keeper.RunBelow(uint64(height))
+	return int64(from), err
 }
 
 // holds reports whether a block and its chunks are whole on the disk.

@@ -141,6 +141,7 @@ func (n *node) keepOldBlocks(ctx context.Context) error {
 		return err
 	}
 	if peers.Client != nil {
+		k.peers = yielding{peers.Client, n}
 		chores.Go(func() {
 			defer peers.close()
 			peers.FindValidators(ctx)

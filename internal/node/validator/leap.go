@@ -118,7 +118,7 @@ func (n *node) awaitShortcut(ctx context.Context, next *atomic.Uint64) *shortcut
 			}
 		}
 		// A ledger that stands still may need this node's vote, which a disk that counts as old can withhold.
-		if tip > tipBefore && tip > askedAt+checkpointBlocks && n.inLongChase(int64(tip-at), int64(at-before)-int64(tip-tipBefore)) {
+		if tip > askedAt+checkpointBlocks && n.inLongChase(int64(tip-at), int64(at-before)-int64(tip-tipBefore)) && (tip > tipBefore || n.hasForgotten()) {
 			checkpoint, err := fetch(0)
 			if err == nil && n.heldFrom(checkpoint) > next.Load()+checkpointBlocks {
 				return &shortcut{Checkpoint: checkpoint, from: n.heldFrom(checkpoint), chosen: true}
@@ -126,6 +126,12 @@ func (n *node) awaitShortcut(ctx context.Context, next *atomic.Uint64) *shortcut
 			askedAt = tip
 		}
 	}
+}
+
+// hasForgotten reports whether the node's disk counts as old or empty already, so that a leap costs its vote nothing.
+func (n *node) hasForgotten() bool {
+	record, err := comet.ReadRecord(n.disk.consensus(), n.engine().Era)
+	return err == nil && !record.Kept
 }
 
 // inLongChase judges a node that lacks so many blocks, and has gained so many on the ledger in the last interval.

@@ -162,11 +162,18 @@ func (k *keeper) remove(heights []int64) (err error) {
 }
 
 func (k *keeper) refetch(ctx context.Context, height int64) error {
-	return oldblocks.Pull(ctx, k.peers, uint64(height), k.Patience(), func(b ledgerclient.Block) (bool, error) {
-		k.removing.Lock()
-		defer k.removing.Unlock()
-		return false, k.write(b)
-	})
+	if k.peers == nil {
+		return errors.New("this node has no peer")
+	}
+	ctx, cancel := context.WithTimeout(ctx, k.Patience())
+	defer cancel()
+	b, err := k.peers.Block(ctx, uint64(height))
+	if err != nil {
+		return fmt.Errorf("no peer gives block %d: %w", height, err)
+	}
+	k.removing.Lock()
+	defer k.removing.Unlock()
+	return k.write(b)
 }
 
 // write puts a block that consensus will not see on the disk, after its chunks.

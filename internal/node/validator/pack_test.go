@@ -3,6 +3,7 @@ package validator_test
 import (
 	"bytes"
 	"io"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -66,8 +67,11 @@ func TestABackupOfARunningLedgerRestoresIt(t *testing.T) {
 func TestCheckingAnArchiveFindsDamageThatNoReadHas(t *testing.T) {
 	t.Parallel()
 	w := newArchivingWorld(t, 2)
+	check(os.WriteFile(w.archiveOf(0), nil, 0o600)) // which keeps the blocks on the disk
 	w.StartAll()
 	old := w.age(&chunker{id: w.state.ID()})
+	damage(w.chunkFiles(0)[0]) // so it is fetched again before it moves
+	check(os.Remove(w.archiveOf(0)))
 	w.awaitArchived(0, 1)
 	n := w.Nodes[0]
 	faults := func(mend bool) []validator.ArchiveFault {

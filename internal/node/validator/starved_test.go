@@ -66,6 +66,17 @@ func TestANodeFarBehindVotesFromACheckpointAndFillsTheGapLater(t *testing.T) { /
 	}
 }
 
+func TestAnEmptiedNodeThatAStoppedLedgerNeedsDoesNotReplayItsHistory(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, shortWindow)
+	w.StartAll()
+	w.asBlocksPass(1, "a second checkpoint", func() bool { return w.checkpointHeight(1) >= 200 })
+	w.Wipe(0)
+	w.Nodes[0].Hooks.WAL = func(wal consensus.WAL) consensus.WAL { return slowUpTo{wal, 190} }
+	w.Restart(0)
+	w.agree(0, 1)
+}
+
 func TestANodeThatRunsBlocksMoreSlowlyThanTheLedgerRejoins(t *testing.T) { // NODE-1
 	t.Parallel()
 	const symptom, promised = "it was not ready within 45 s", 45 * time.Second

@@ -143,7 +143,7 @@ func (a *Archive) upload(ctx context.Context, f File, write func(io.Writer) erro
 		written <- err
 	}()
 	_, err := call(ctx, a, f.Key(), func(ctx context.Context, progress func()) (struct{}, error) {
-		return struct{}{}, a.store.put(ctx, f.Key(), watchedReader{content, progress}, f.Size+int64(len(hashes)))
+		return struct{}{}, a.store.put(ctx, f.Key(), watch(content, progress), f.Size+int64(len(hashes)))
 	})
 	_ = content.Close()
 	if own := <-written; own != nil && !errors.Is(own, io.ErrClosedPipe) {
@@ -213,7 +213,7 @@ func (a *Archive) get(ctx context.Context, f File, offset, size int64) ([]byte, 
 		}
 		defer body.Close()
 		got := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
-		if _, err := got.ReadFrom(watchedReader{io.LimitReader(body, size), progress}); err != nil {
+		if _, err := got.ReadFrom(watch(io.LimitReader(body, size), progress)); err != nil {
 			return nil, err
 		}
 		if int64(got.Len()) < size {

@@ -20,6 +20,7 @@ import (
 	"github.com/tidewell/quayside/internal/sys/archive"
 	"github.com/tidewell/quayside/internal/sys/archive/archivetest"
 	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/disk/disktest"
 )
 
 const page = 16 << 10
@@ -123,6 +124,15 @@ func TestDamageIsFoundAndPuttingAgainMendsIt(t *testing.T) {
 			require.NoError(t, a.Check(t.Context(), f))
 		})
 	}
+}
+
+func TestAStoredFileSurvivesAPowerLoss(t *testing.T) {
+	dir := t.TempDir()
+	d, a := disktest.Mount(t, dir), open(t, archive.Config{Location: filepath.Join(dir, "new")})
+	f := put(t, a, "some/dir/file", noise(page+1))
+	d.PowerOff()
+	d.PowerOn(nil)
+	require.NoError(t, a.Check(t.Context(), f))
 }
 
 // hungDisk makes no folder until the test ends.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 	"time"
 )
 
@@ -51,16 +52,27 @@ func call[T any](outer context.Context, a *Archive, key string, use func(ctx con
 }
 
 func fault(kind error, key, cause string) error {
+	if strings.Contains(cause, key) {
+		return fmt.Errorf("%w: %s", kind, cause)
+	}
 	return fmt.Errorf("%w: %s: %s", kind, key, cause)
 }
 
-// watchedReader reports progress as it is read.
+// watchedReader reports progress for each [pieceBytes], so that a trickle counts as none.
 type watchedReader struct {
 	r        io.Reader
 	progress func()
+	read     int
 }
 
-func (w watchedReader) Read(p []byte) (int, error) {
-	defer w.progress()
-	return w.r.Read(p[:min(len(p), pieceBytes)])
+func watch(r io.Reader, progress func()) io.Reader { return &watchedReader{r: r, progress: progress} }
+
+func (w *watchedReader) Read(p []byte) (int, error) {
+	n, err := w.r.Read(p[:min(len(p), pieceBytes)])
+	w.read += n
+	if w.read >= pieceBytes {
+		w.read = 0
+		w.progress()
+	}
+	return n, err
 }

@@ -43,9 +43,13 @@ func (p page) at(i int) (e Entry) {
 	return e
 }
 
+// from and through read those fields alone, for a walk over many entries.
+func (p page) from(i int) uint64    { return le.Uint64(p[i*entryBytes:]) }
+func (p page) through(i int) uint64 { return le.Uint64(p[i*entryBytes+8:]) }
+
 // search returns the place of the first entry that reaches a height.
 func (p page) search(height uint64) int {
-	return sort.Search(p.len(), func(i int) bool { return p.at(i).Through >= height })
+	return sort.Search(p.len(), func(i int) bool { return p.through(i) >= height })
 }
 
 // searchChunk returns the last entry whose chunks begin by a number.
@@ -60,18 +64,18 @@ func (p page) searchChunk(number uint64) (Entry, bool) {
 	return e, e.FirstChunk != 0
 }
 
-// with returns the page with e in place of whatever it lists for those blocks.
-func (p page) with(e Entry) page {
-	first, end := p.search(e.From), p.search(e.Through+1)
-	entries := []Entry{e}
-	if first < p.len() && p.at(first).From < e.From {
+// with returns the page with a run of entries, which follow each other, in place of whatever it lists for those blocks.
+func (p page) with(run ...Entry) page {
+	from, through := run[0].From, run[len(run)-1].Through
+	first, end, entries := p.search(from), p.search(through+1), slices.Clone(run)
+	if first < p.len() && p.from(first) < from {
 		before := p.at(first)
-		before.Through, before.End = e.From-1, unknown
-		entries = []Entry{before, e}
+		before.Through, before.End = from-1, unknown
+		entries = slices.Insert(entries, 0, before)
 	}
-	if end < p.len() && p.at(end).From <= e.Through {
+	if end < p.len() && p.from(end) <= through {
 		after := p.at(end)
-		after.From = e.Through + 1
+		after.From = through + 1
 		entries = append(entries, after)
 		end++
 	}
@@ -161,6 +165,21 @@ func (c *catalog) FindChunk(number uint64) (_ Entry, found bool, _ error) {
 	return Entry{}, false, nil
 }
 
+// RunBelow returns where the unbroken run of listed blocks before a height begins, or that height if there is none.
+func (c *catalog) RunBelow(height uint64) (uint64, error) {
+	for before := uint64(0); height > 1 && height != before; {
+		before = height
+		p, err := c.page((height - 1) / pageBlocks)
+		if err != nil {
+			return 0, err
+		}
+		for i := p.search(height - 1); 0 <= i && i < p.len() && p.from(i) < height && height <= p.through(i)+1; i-- {
+			height = p.from(i)
+		}
+	}
+	return height, nil
+}
+
 // Below returns the highest listed block under one that is not listed, or 0.
 func (c *catalog) Below(height uint64) (uint64, error) {
 	for pages := height/pageBlocks + 1; pages > 0; pages-- {
@@ -175,24 +194,24 @@ func (c *catalog) Below(height uint64) (uint64, error) {
 	return 0, nil
 }
 
-// Enter lists entries, and returns once that would survive a power loss.
-func (c *catalog) Enter(entries ...Entry) error {
+// Enter lists the entries of an unbroken run of blocks within one page, and returns once that would survive a power loss.
+func (c *catalog) Enter(run ...Entry) error {
+	if len(run) == 0 {
+		return nil
+	}
+	run = slices.SortedFunc(slices.Values(run), func(a, b Entry) int { return cmp.Compare(a.From, b.From) })
+	number := run[0].From / pageBlocks
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for len(entries) > 0 {
-		number, top := entries[0].From/pageBlocks, c.Top()
-		p, err := c.load(number)
-		if err := cmp.Or(err, disk.MkdirAll(c.dir)); err != nil {
-			return err
-		}
-		for ; len(entries) > 0 && entries[0].From/pageBlocks == number; entries = entries[1:] {
-			p, top = p.with(entries[0]), max(top, entries[0].Through)
-		}
-		if err := pageFormat.WriteBytes(c.path(number), p); err != nil {
-			return err
-		}
-		c.pages.Add(number, p)
-		c.top.Store(top)
+	p, err := c.load(number)
+	if err := cmp.Or(err, disk.MkdirAll(c.dir)); err != nil {
+		return err
 	}
+	p = p.with(run...)
+	if err := pageFormat.WriteBytes(c.path(number), p); err != nil {
+		return err
+	}
+	c.pages.Add(number, p)
+	c.top.Store(max(c.Top(), run[len(run)-1].Through))
 	return nil
 }

@@ -2,6 +2,7 @@ package oldblocks
 
 import (
 	"encoding/binary"
+	"errors"
 	"io"
 	"os"
 	"testing"
@@ -52,7 +53,7 @@ func TestACatalogOfManyPagesSurvivesAPowerLoss(t *testing.T) {
 	}
 	c, err := openCatalog(dir + "/catalog")
 	require.NoError(t, err)
-	require.NoError(t, c.Enter(entries...))
+	require.NoError(t, errors.Join(c.Enter(entries[5]), c.Enter(entries[:4]...), c.Enter(entries[4])))
 	d.PowerOff()
 	d.PowerOn(nil)
 	c, err = openCatalog(c.dir)
@@ -67,6 +68,11 @@ func TestACatalogOfManyPagesSurvivesAPowerLoss(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, from != 0, found, number)
 		require.True(t, !found || got.From == from, number)
+	}
+	for height, want := range map[uint64]uint64{1: 1, 25: 1, 40: 1, 41: 41, pageBlocks + 10: pageBlocks} {
+		from, err := c.RunBelow(height)
+		require.NoError(t, err)
+		require.Equal(t, want, from)
 	}
 	below, err := c.Below(3*pageBlocks - 1)
 	require.NoError(t, err)

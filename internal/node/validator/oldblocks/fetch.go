@@ -28,6 +28,7 @@ var (
 
 // Source gives checked blocks, as a [ledgerclient.Client] does.
 type Source interface {
+	Block(ctx context.Context, height uint64) (ledgerclient.Block, error)
 	Follow(ctx context.Context, from uint64, use func(ledgerclient.Block) error) error
 	Statuses(context.Context) []ledgerclient.NodeStatus
 }
@@ -117,6 +118,9 @@ func (s *Store) fetchVolume(ctx context.Context, from uint64, w Want) (Entry, er
 		}
 		for _, chunk := range b.Data {
 			pieces = append(pieces, chunk.Pieces()...)
+		}
+		if free, err := disk.FreeBytes(s.Dir); err == nil && uint64(free) < 2*d.bytes {
+			return false, fmt.Errorf("the disk of %s is too full to gather blocks on", s.Dir)
 		}
 		_, err := pieces.WriteTo(file)
 		return b.Height < w.Through && !s.Full(&d), err
