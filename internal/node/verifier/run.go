@@ -90,7 +90,7 @@ func newNode(homeDir string, cfg Config, log *slog.Logger) (*node, error) {
 		return nil, err
 	}
 	n := &node{Replica: replica.New(g, up, homeDir, log), cfg: cfg}
-	n.Sources, n.alertsRaised = cfg.Snapshot, newAlertCounter(n.Metrics)
+	n.Sources, n.Lenders, n.alertsRaised = cfg.Snapshot, cfg.HistoryFrom, newAlertCounter(n.Metrics)
 	if !cfg.NoReads {
 		keeping, err := n.keeping(homeDir, key)
 		if err != nil {

@@ -28,7 +28,7 @@ func (n *node) status() *api.GetVerifierStatusResponse {
 	out.Position, out.Freshness = replica.DescribePosition(a.Head.Position), n.Contact.Freshness(a.Head.Height)
 	out.FollowedHeight, out.SealedBatch, out.CheckedBatch = a.View.Height, a.View.Sealed, a.Head.Truth.Last()
 	out.FinalBatch, out.FinalRoot = a.View.Final.Batch, a.View.Final.Root.String()
-	out.Diverged, out.AgreedBatch = a.Head.Diverged(), a.Head.Agreed
+	out.Diverged, out.AgreedBatch = a.Head.Diverged(), min(a.Head.Agreed, a.View.Final.Batch)
 	out.SafetyBlocks, out.InvalidRoots, out.UncheckedRoots = a.BlocksLeft, uint32(a.Invalid), uint32(a.Unchecked)
 	out.Duels, out.Overtime = uint32(a.View.Duels), a.View.Overtime.Tell(a.View.Height, n.Genesis.BlockTime())
 	out.Backed = n.Backed()

@@ -41,8 +41,8 @@ type Node interface {
 	SigningID() frame.ChainID
 	// OnChain reports whether the ledger has a block that was summed up under a signing id. The node has reached its height.
 	OnChain(context.Context, *api.BlockSummary, frame.ChainID) (bool, error)
-	// StoredBatch returns the last batch whose story only history can tell.
-	StoredBatch() uint64
+	// TrustedFinal returns the last final batch whose root the node has taken on trust, or 0.
+	TrustedFinal() uint64
 	// GiveWay waits while the node has more urgent work.
 	GiveWay(context.Context) error
 	// RoomInArchive returns an error if more there could cost the node a duel.
@@ -59,6 +59,7 @@ type archiver struct {
 	// recalled is what an earlier life archived, as far as that is not yet adopted.
 	recalled   volumes.Head
 	copyFailed int
+	nextStory  uint64 // to borrow, or 0 until that is known
 	// borrowing is held for a step of that, and to disown what it has brought.
 	borrowing sync.Mutex
 }

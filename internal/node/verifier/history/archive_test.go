@@ -57,13 +57,21 @@ func copyOf(b *Block) *Block {
 }
 
 func (*chain) SigningID() frame.ChainID            { return testChain }
-func (c *chain) StoredBatch() uint64               { return c.at.Height - 2 }
+func (*chain) TrustedFinal() uint64                { return 0 }
 func (*chain) GiveWay(ctx context.Context) error   { return ctx.Err() }
 func (*chain) RoomInArchive(context.Context) error { return nil }
 
 func (c *chain) OnChain(_ context.Context, b *api.BlockSummary, _ frame.ChainID) (bool, error) {
 	return b.TimeMs == c.blocks[b.Height-1].Summary.TimeMs, nil
 }
+
+// startedAfter is a node that has started from a snapshot of that batch.
+type startedAfter struct {
+	*chain
+	batch int
+}
+
+func (n startedAfter) TrustedFinal() uint64 { return uint64(n.batch) }
 
 // keeper is a store with an archive, whose background work the test does. It is also a [Lender].
 type keeper struct {
@@ -78,7 +86,7 @@ func newFolder(t testing.TB) *archive.Archive {
 // keeper returns one with an empty disk, which starts after a block.
 func (c *chain) keeper(t *testing.T, folder *archive.Archive, after int, lenders ...Lender) keeper {
 	store := must(OpenWith(t.TempDir(), testChain, tinyBudget, c.blocks[after].before(),
-		&Archiving{Archive: folder, Secret: []byte{byte(len(lenders))}, Lenders: lenders, Node: c, Fanout: 3}))
+		&Archiving{Archive: folder, Secret: []byte{byte(len(lenders))}, Lenders: lenders, Node: startedAfter{c, after}, Fanout: 3}))
 	t.Cleanup(func() { _ = store.Close() })
 	return keeper{store, t}
 }
@@ -299,6 +307,22 @@ func TestALostVolumeIsBorrowedAgain(t *testing.T) {
 	require.NoError(t, k.tend())
 	k.LeaveFree(0)
 	require.Empty(t, c.readAll(t, k.Store))
+}
+
+func TestAStoryThatComesLateDisplacesNoLaterDispute(t *testing.T) {
+	store, s := open(t, 1<<30), newSource(50, workload.Transfers)
+	var final uint64
+	for _, batch := range []uint64{3, 4, 5, 1, 6, 2} {
+		final = max(final, batch)
+		b := s.block(1)
+		b.Summary.FinalBatch, b.Decided = final, []*api.GetDisputeResponse{{Batch: &api.Batch{Number: batch, InvalidRoots: 1}}}
+		add(t, store, b)
+	}
+	for limit := 1; limit <= 6; limit++ {
+		found := must(store.View().Batches(1, 6, true, limit))
+		require.Len(t, found, limit)
+		require.EqualValues(t, 7-limit, found[0].Number)
+	}
 }
 
 func folderBytes(dir string) (sum int64) {

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"iter"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/node/verifier/history/segmentlog"
 	"github.com/tidewell/quayside/internal/node/verifier/history/volumes"
@@ -54,8 +52,10 @@ func (s *Store) ReadFile(ctx context.Context, f archive.File, offset, size int64
 func (a *archiver) borrow(ctx context.Context) (bool, error) {
 	a.borrowing.Lock()
 	defer a.borrowing.Unlock()
-	if len(a.Lenders) == 0 || len(a.store.Gaps()) == 0 || a.library.Distrusts() {
+	if len(a.Lenders) == 0 || a.library.Distrusts() {
 		return false, nil
+	} else if len(a.store.Gaps()) == 0 {
+		return false, a.borrowStories(ctx)
 	}
 	var failure error
 	for _, lender := range a.Lenders {
@@ -76,7 +76,7 @@ func (a *archiver) borrowFrom(ctx context.Context, lender Lender) (bool, error) 
 	}
 	for _, gap := range a.store.Gaps() {
 		for _, span := range offered.Held.Within(gap) {
-			if adopted, err := a.adopt(ctx, offered.Refs, span); adopted || err != nil {
+			if adopted, err := a.adopt(offered.Refs, span); adopted || err != nil {
 				return true, err
 			}
 			filler := a.store.log.Load().Filler()
@@ -86,19 +86,12 @@ func (a *archiver) borrowFrom(ctx context.Context, lender Lender) (bool, error) 
 	return false, nil
 }
 
-// adopt takes those of a lender's files that have a span's blocks. It leaves out the last block, which is to carry stories.
-func (a *archiver) adopt(ctx context.Context, refs []volumes.Ref, span Gap) (bool, error) {
+// adopt takes those of a lender's files that have a span's blocks.
+func (a *archiver) adopt(refs []volumes.Ref, span Gap) (bool, error) {
 	if span.From.Height > 0 && span.To.Transactions-span.From.Transactions < adoptedTransactions {
 		return false, nil
 	}
 	refs = volumes.Within(refs, segmentlog.Spans{span}.Without(a.library.Archived().Spans))
-	if len(refs) > 0 && refs[len(refs)-1].To == span.To {
-		last, err := a.summaryIn(ctx, refs[len(refs)-1], span.To.Height)
-		if err != nil {
-			return false, err
-		}
-		refs = volumes.Within(refs, segmentlog.Spans{{To: positionBefore(last)}})
-	}
 	if len(refs) == 0 {
 		return false, nil
 	}
@@ -121,11 +114,6 @@ func (a *archiver) fetch(ctx context.Context, lender Lender, span Gap, filler *s
 		if !span.Has(r.Height) || r.Height != at.Height+1 || r.First != next || r.Next() > span.To.Transactions || ends && r.Count > 0 || last && next != span.To.Transactions {
 			return fmt.Errorf("its block %d does not fit between %+v and %+v", r.Height, at, span.To)
 		}
-		if last {
-			if block, err = a.appendUntold(ctx, block, lender, r); err != nil {
-				return err
-			}
-		}
 		block, next = append(block, r), r.Next()
 		if ends {
 			if err := filler.Append(at, block); err != nil {
@@ -138,25 +126,4 @@ func (a *archiver) fetch(ctx context.Context, lender Lender, span Gap, filler *s
 		return errors.New("it sent no block")
 	}
 	return a.Node.GiveWay(ctx)
-}
-
-// appendUntold adds the stories of batches that were sealed in a gap and became final after it, which a node that started there cannot tell.
-func (a *archiver) appendUntold(ctx context.Context, block []segmentlog.Record, lender Lender, end segmentlog.Record) ([]segmentlog.Record, error) {
-	var summary api.BlockSummary
-	if err := proto.Unmarshal(end.Payload, &summary); err != nil {
-		return nil, err
-	}
-	for batch := summary.FinalBatch + 1; batch <= a.Node.StoredBatch(); batch++ {
-		if has, err := a.store.HasDispute(ctx, batch); has || err != nil {
-			return block, err
-		}
-		story, err := lender.Story(ctx, batch)
-		if err == nil {
-			block, err = appendStory(block, end, story)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return block, nil
 }

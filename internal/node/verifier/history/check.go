@@ -39,15 +39,7 @@ func (c *Checker) Check(ctx context.Context, b *Block) error {
 	}
 	b = new(*b)
 	b.Summary = proto.CloneOf(b.Summary) // encoding adds to its counts
-	records, err := c.encoder.encode(b)
-	if err != nil {
-		return err
-	}
-	own, err := digestOf(func(yield func(*segmentlog.Record, error) bool) {
-		for i := 0; i < len(records) && yield(&records[i], nil); {
-			i++
-		}
-	})
+	own, err := digestOf(c.encoder.recordsOf(b))
 	if err != nil {
 		return err
 	}
@@ -68,12 +60,11 @@ func (c *Checker) Check(ctx context.Context, b *Block) error {
 	return nil
 }
 
-// checkStory compares only a batch's roots, since each node tells the rest from its own side.
 func (v View) checkStory(own *api.Batch) error {
 	told, err := v.Dispute(own.Number)
 	if errors.Is(err, ErrNotFound) {
 		return nil
-	} else if err == nil && (told.GetBatch().GetFinalRoot() != own.FinalRoot || told.GetBatch().GetInvalidRoots() != own.InvalidRoots) {
+	} else if err == nil && !sameRoots(told.Batch, own) {
 		return fmt.Errorf("%w: batch %d differs", ErrFalse, own.Number)
 	}
 	return err

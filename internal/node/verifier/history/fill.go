@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/node/verifier/history/segmentlog"
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
@@ -14,28 +15,24 @@ type Gap = segmentlog.Span
 // Gaps returns those that there is room to fill, oldest first. Any goroutine may call it.
 func (s *Store) Gaps() []Gap { return s.log.Load().Gaps() }
 
-// Reopen makes a gap that has the block, or history's last block if that is earlier. Any goroutine may call it.
-func (s *Store) Reopen(ctx context.Context, height uint64) error {
-	height = min(height, s.View().End().Height)
-	block := Gap{From: Position{Height: height - 1}, To: Position{Height: height}}
-	if err := s.beside(func(log *segmentlog.Log) error { return log.Reopen(block) }); err != nil || s.archiver == nil {
-		return err
-	}
-	return s.archiver.library.Reopen(ctx, height)
-}
-
 // HasDispute reports whether a batch's story is anywhere in history, and will stay there. Any goroutine may call it.
 func (s *Store) HasDispute(ctx context.Context, batch uint64) (bool, error) {
+	story, err := s.storyOf(ctx, batch, 0, segmentlog.Everything.Through)
+	return story != nil, err
+}
+
+// storyOf returns nil unless a batch's is among some blocks, and will stay there.
+func (s *Store) storyOf(ctx context.Context, batch, after, through uint64) (*api.GetDisputeResponse, error) {
 	if err := s.Failure(); err != nil {
-		return false, err
+		return nil, err
 	}
-	_, err := View{s.log.Load().View().Lasting(), s.chain}.WithArchive(ctx, nil).Dispute(batch)
+	story, err := View{s.log.Load().View().Lasting(), s.chain}.Between(after, through).WithArchive(ctx, nil).Dispute(batch)
 	if errors.Is(err, ErrNotFound) {
-		return false, nil
+		return nil, nil
 	} else if errors.Is(err, disk.ErrDamaged) {
-		return false, errors.Join(err, s.Mend(err))
+		return nil, errors.Join(err, s.Mend(err))
 	}
-	return err == nil, err
+	return story, err
 }
 
 // Filler writes the blocks of gaps, from a goroutine of its own.

@@ -107,6 +107,23 @@ func (v View) Withdrawal(number uint64) (*api.Payout, uint64, error) {
 	return nil, 0, ErrNotFound
 }
 
+// WithdrawalsThrough returns how many had been made by the end of a block. That must be from least to most.
+func (v View) WithdrawalsThrough(height, least, most uint64) (uint64, error) {
+	for least < most {
+		middle := least + (most-least)/2
+		made, err := v.heightOfWithdrawal(middle)
+		switch {
+		case made == 0:
+			return 0, cmp.Or(err, ErrDropped)
+		case made <= height:
+			least = middle + 1
+		default:
+			most = middle
+		}
+	}
+	return least, nil
+}
+
 // Blocks returns the summaries that are kept of the blocks from first to last.
 func (v View) Blocks(first, last uint64) ([]*api.BlockSummary, error) {
 	return messages[api.BlockSummary](v.Between(max(first, 1)-1, last).numbered(heights, first, last), 0, int(last-first+1))
@@ -119,17 +136,34 @@ func (v View) Batches(first, last uint64, disputed bool, limit int) ([]*api.Batc
 	if disputed {
 		s = disputedBatches
 	}
-	// A node and its lender may each have stored a story, in different blocks.
-	seen := map[string]bool{}
-	records := only(v.numbered(s, first, last), func(r *segmentlog.Record) bool {
-		before := len(seen)
-		seen[string(r.Payload[:min(len(r.Payload), 8)])] = true
-		return len(seen) > before
-	})
-	found, err := messages[api.Batch](records, batchPrefixBytes, int(min(uint64(limit), last-first+1)))
-	// A refill can store a story before the block that decided it.
-	slices.SortFunc(found, func(a, b *api.Batch) int { return cmp.Compare(a.Number, b.Number) })
-	return found, err
+	var found []*api.Batch // the newest first
+	limit = int(min(uint64(limit), last-first+1))
+	for r, err := range v.numbered(s, first, last) {
+		var b *api.Batch
+		if err == nil {
+			b, err = message[api.Batch](r, batchPrefixBytes)
+		}
+		if err != nil {
+			return nil, err
+		}
+		// A story may be stored before or after the block that decided it, and more than once.
+		if at, seen := slices.BinarySearchFunc(found, b, func(x, y *api.Batch) int { return cmp.Compare(y.Number, x.Number) }); !seen {
+			found = slices.Insert(found, at, b)[:min(len(found)+1, limit)]
+		}
+		if len(found) < limit {
+			continue
+		} else if found[limit-1].Number+uint64(limit) > last {
+			break
+		}
+		stored, err := v.Blocks(r.Height, r.Height)
+		if err != nil {
+			return nil, err
+		} else if len(stored) > 0 && stored[0].FinalBatch <= found[limit-1].Number {
+			break
+		}
+	}
+	slices.Reverse(found)
+	return found, nil
 }
 
 // Dispute returns the story of a final batch.
@@ -160,20 +194,31 @@ func only(records segmentlog.Records, wanted func(*segmentlog.Record) bool) segm
 	}
 }
 
-// messages decodes up to limit records that come newest first, and returns them oldest first.
-func messages[T any, M interface {
+// messageOf is a pointer to a message.
+type messageOf[T any] interface {
 	*T
 	proto.Message
-}](records iter.Seq2[*segmentlog.Record, error], prefix, limit int) (found []M, _ error) {
+}
+
+func message[T any, M messageOf[T]](r *segmentlog.Record, prefix int) (M, error) {
+	decoded := M(new(T))
+	if err := proto.Unmarshal(r.Payload[min(prefix, len(r.Payload)):], decoded); err != nil {
+		return nil, fmt.Errorf("history of block %d: %w: %w", r.Height, disk.ErrDamaged, err)
+	}
+	return decoded, nil
+}
+
+// messages decodes up to limit records that come newest first, and returns them oldest first.
+func messages[T any, M messageOf[T]](records segmentlog.Records, prefix, limit int) (found []M, _ error) {
 	for r, err := range records {
+		var decoded M
+		if err == nil {
+			decoded, err = message[T, M](r, prefix)
+		}
 		if err != nil {
 			return nil, err
 		}
-		message := M(new(T))
-		if err := proto.Unmarshal(r.Payload[min(prefix, len(r.Payload)):], message); err != nil {
-			return nil, fmt.Errorf("history of block %d: %w: %w", r.Height, disk.ErrDamaged, err)
-		}
-		found = append(found, message)
+		found = append(found, decoded)
 		if len(found) >= limit { // looking for one more could take the archive
 			break
 		}

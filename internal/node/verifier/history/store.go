@@ -23,6 +23,7 @@ type Store struct {
 	chain           frame.ChainID
 	budget, reserve int64
 	encoder         blockEncoder
+	late            lateStories
 	archiver        *archiver // nil if old history is dropped
 	chores          []*chore
 	// telling orders what the log is told of the archive.
@@ -118,11 +119,13 @@ func (s *Store) Append(b *Block) error {
 		} else if end != b.before() {
 			return fmt.Errorf("history ends at %+v, and cannot go on from %+v", end, b.before())
 		}
-		records, err := s.encoder.encode(b)
-		if err != nil {
-			return err
-		}
-		return log.Append(records)
+		return s.late.storeWith(*b, func(b *Block) error {
+			records, err := s.encoder.encode(b)
+			if err != nil {
+				return err
+			}
+			return log.Append(records)
+		})
 	})
 }
 

@@ -81,7 +81,7 @@ func (k keeper) OnChain(ctx context.Context, summary *api.BlockSummary, signingI
 	return err == nil && b.Time.UnixMilli() == summary.TimeMs, err
 }
 
-func (k keeper) StoredBatch() uint64 { return k.Ledger.Get().Floor }
+func (k keeper) TrustedFinal() uint64 { return min(k.trusted.Load(), k.Ledger.Get().Final.Batch) }
 
 func (k keeper) GiveWay(ctx context.Context) error {
 	for k.Pressed().Late {

@@ -92,7 +92,7 @@ func (h *Historian) Adopting(start follow.Start) (func() error, error) {
 		switch seen, _ := h.History.HasDispute(hurried, start.Batch); {
 		case seen && start.Source != "" && unknown == nil: // an earlier life saw that batch decided; in doubt, it is checked again
 			return h.trustThrough(min(trustedBefore, start.Batch))
-		case !seen && h.History.View().Start().Height < start.Ledger.Height(): // no gap will bring its story, but the check does
+		case !seen: // a lender or the check brings its story
 			return h.trustThrough(max(h.trusted.Load(), start.Batch))
 		}
 		return nil

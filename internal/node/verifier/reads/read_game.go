@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
@@ -120,6 +122,8 @@ func (s *Service) dispute(ctx context.Context, batch uint64, stake *uint64) (out
 		out = judge.Dispute(story)
 	} else if batch == 0 || batch > view.Sealed {
 		return nil, s.notFound(view.Height, "there is no batch %d: as of block %d, batches 1 to %d are sealed", batch, view.Height, view.Sealed)
+	} else if batch > view.Final.Batch {
+		return nil, connect.NewError(connect.CodeOutOfRange, replica.ErrEarly)
 	} else if out, err = s.storedDispute(ctx, batch); err != nil {
 		return nil, err
 	}

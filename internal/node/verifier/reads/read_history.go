@@ -21,6 +21,8 @@ import (
 func (s *Service) stateOf(batch uint64) (api.PostedState, uint64) {
 	judge, h, view := s.Judge()
 	switch outline := view.Outline(batch); {
+	case h.Final.Batch < batch && batch <= min(view.Floor, max(h.Agreed, s.trusted.Load())): // the node has started early
+		return api.PostedState_POSTED_STATE_POSTED, s.blocksToFinal(batch, view)
 	case batch <= h.Agreed:
 		return api.PostedState_POSTED_STATE_FINAL, 0
 	case batch <= h.Final.Batch:

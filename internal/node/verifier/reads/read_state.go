@@ -194,6 +194,8 @@ func (s *Service) GetBook(ctx context.Context, r *api.GetBookRequest) (*api.GetB
 func (s *Service) readFinal(read func(replay.Checkpoint, exchange.View)) error {
 	if h := s.Head.Get(); h.Diverged() {
 		return refuse(connect.CodeUnavailable, "%s; ask another verifier", replica.Divergence(h))
+	} else if h.IsEarly() {
+		return connect.NewError(connect.CodeUnavailable, replica.ErrEarly)
 	}
 	s.Engine.TryReadFinal(func(at replay.Checkpoint, store *state.Store) { read(at, exchange.NewView(store)) })
 	if s.Engine.Err() != nil {
@@ -293,8 +295,7 @@ func (s *Service) GetEscrow(ctx context.Context, r *api.GetEscrowRequest) (*api.
 // outbox calls read with the head state and the count of withdrawals under its final root.
 func (s *Service) outbox(ctx context.Context, atLeast *api.Position, read func(v exchange.View, final uint64)) (*replica.Head, error) {
 	for {
-		var final uint64
-		then, err := s.atFinal(ctx, atLeast, func(_ replay.Checkpoint, v exchange.View) { _, final = v.Outbox() })
+		then, final, err := s.finalWithdrawals(ctx, atLeast)
 		if err != nil {
 			return nil, err
 		}

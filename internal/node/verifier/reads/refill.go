@@ -204,9 +204,6 @@ func (r *refiller) Execute(ctx context.Context, followed *follow.Block) error {
 	if b.Seals {
 		r.truth = r.truth.From(r.chronicle.Floor).With(r.Root())
 	}
-	if err := r.reopenIfUntold(ctx, followed.State); err != nil {
-		return err
-	}
 	decided, err := r.observe(r.chronicle, followed.Effects, followed.State)
 	if err != nil {
 		return err
@@ -219,9 +216,15 @@ func (r *refiller) Execute(ctx context.Context, followed *follow.Block) error {
 		}
 	}
 	if r.inGap(b.Height) {
-		if err := r.record(ctx, b, decided, followed.State); err != nil {
-			return err
-		}
+		err = r.record(ctx, b, decided, followed.State)
+	} else {
+		err = r.tell(ctx, b.Height, decided)
+	}
+	if batch := r.historian.trusted.Load(); err == nil && batch != 0 && batch <= min(b.Final.Batch, r.truth.Last()) {
+		err = r.historian.trustThrough(0)
+	}
+	if err != nil {
+		return err
 	}
 	if len(r.gaps) == 0 && !r.historian.trustsAfter(b.Height) {
 		return cmp.Or(r.checker.Commit(ctx), errFilled)
@@ -233,19 +236,12 @@ func (r *refiller) Execute(ctx context.Context, followed *follow.Block) error {
 	return nil
 }
 
-// reopenIfUntold makes a gap, for the next pass, of a block that history has without the story of a batch that it decided.
-// A node records such blocks if it was away for the decision, and then started from that batch or a later one.
-func (r *refiller) reopenIfUntold(ctx context.Context, base *ledger.State) error {
-	h := r.historian
-	batch := min(base.Final().Batch, h.trusted.Load())
-	if batch <= r.chronicle.Floor || r.inGap(base.Height()) {
-		return nil
+// tell stores the stories that the node could not tell when it recorded their block, having started from one of those batches or a later one.
+func (r *refiller) tell(ctx context.Context, height uint64, decided []*api.GetDisputeResponse) error {
+	if r.historian.Recorded.Await(ctx, func(v *history.View) bool { return v.End().Height >= height }) == nil {
+		return ctx.Err()
 	}
-	if has, err := h.History.HasDispute(ctx, batch); has || err != nil {
-		return err
-	}
-	defer h.publishHistory()
-	return h.History.Reopen(ctx, base.Height())
+	return r.historian.History.Tell(ctx, height, decided)
 }
 
 // observe returns the stories of the batches that a block made final. It also checks their
@@ -254,11 +250,6 @@ func (r *refiller) observe(chronicle *disputelog.Chronicle, effects *ledger.Effe
 	decided, _ := chronicle.Observe(effects, base.Game())
 	if err := r.historian.CheckDecided(r.truth, decided); err != nil {
 		return nil, err
-	}
-	if batch := r.historian.trusted.Load(); batch != 0 && batch <= min(base.Final().Batch, r.truth.Last()) {
-		if err := r.historian.trustThrough(0); err != nil {
-			return nil, err
-		}
 	}
 	judge := disputelog.Judge{Params: base.Game().Params(), Truth: r.truth, Height: base.Height(), FalseFrom: r.historian.FalseFrom()}
 	for _, story := range decided {

@@ -55,6 +55,7 @@ type Service struct {
 	exports                      *rate.Limiter
 
 	archiveWarnings rate.Sometimes
+	counted         atomic.Pointer[finalCount]
 
 	OpenFeeds      atomic.Int64
 	droppedReaders prometheus.Counter

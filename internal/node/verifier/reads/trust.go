@@ -38,6 +38,10 @@ func (h *Historian) trustNote() string {
 	if batch == 0 {
 		return ""
 	}
+	if final := h.Ledger.Get().Final.Batch; final < batch && h.Ready() == nil {
+		return fmt.Sprintf("the state of batch %d is %s: it is not final yet, so this node proves no balance and judges no root of batches %d to %d",
+			batch, disputelog.OnTrust, final+1, batch)
+	}
 	return fmt.Sprintf("the final roots through batch %d are %s%s", batch, disputelog.OnTrust, h.checkNote("their"))
 }
 

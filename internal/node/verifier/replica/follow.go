@@ -104,7 +104,7 @@ type follower struct {
 func (r *Replica) follow(ctx context.Context, opened func()) error {
 	return follow.Run(ctx, follow.Config{
 		Genesis: r.Genesis, Data: r.Lookout, Machine: &follower{Replica: r, opened: opened},
-		Sources: append(r.Lookout.Keepsakes(r.Genesis), follow.Verifiers(r.Genesis, r.Up, r.Sources)...),
+		Sources: r.sources(),
 		Saves:   follow.Saves{AtSeals: true, Blocks: QuietBlocks}, Log: r.Log, Applying: &r.applying,
 		SourcePatience: r.sourcePatience,
 	})

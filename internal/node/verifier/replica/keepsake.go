@@ -20,7 +20,7 @@ func (r *Replica) makeKeepsakes(ctx context.Context) error {
 	for height, batch := follow.LastKeepsake(r.Data), uint64(0); ; {
 		h := r.Head.Await(ctx, func(h *Head) bool {
 			return h.Final.Batch > batch && h.Height >= height+min(keepsakeWindows*h.Params.Window, maxKeepsakeBlocks) &&
-				!h.Diverged() && !r.Contact.Freshness(h.Height).Stale && r.Pressed() == Pressure{}
+				!h.Diverged() && !h.IsEarly() && !r.Contact.Freshness(h.Height).Stale && r.Pressed() == Pressure{}
 		})
 		if h == nil {
 			return ctx.Err()

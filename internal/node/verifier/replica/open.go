@@ -125,6 +125,11 @@ func (r *Replica) CreateEngine(ctx context.Context, start follow.Start) (*replay
 	if err := replay.Remove(r.EngineConfig(ctx)); err != nil {
 		return nil, err
 	}
+	if start.Source != "" {
+		if err := r.noteStart(start.Batch); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.writeFirstCheckpoint(start); err != nil {
 		return nil, err
 	}
@@ -137,6 +142,10 @@ func (r *Replica) CreateEngine(ctx context.Context, start follow.Start) (*replay
 func (f *follower) open(engine *replay.Engine) (*ledger.State, error) {
 	var recorded uint64
 	saved, base, err := f.load(engine)
+	if err == nil && f.Player != nil && f.startedAfter(base.Final().Batch) {
+		f.Log.Warn("this node has been given a key, and started from a state that is not final yet; starting afresh from one that is")
+		err = errors.Join(replay.ErrEmpty, follow.ErrEmpty)
+	}
 	if err == nil {
 		recorded, err = f.Recorder.Open(base, engine)
 	}

@@ -31,6 +31,7 @@ type Replica struct {
 	ID      frame.ChainID
 	Up      *ledgerclient.Client
 	Sources []string        // verifiers that have a snapshot
+	Lenders []string        // verifiers whose word it takes
 	Lookout *follow.Lookout // from the start of its run
 	Contact *Contact
 	Metrics *Metrics

@@ -116,7 +116,7 @@ func (r *Replica) inherit(ctx context.Context) (found bool, _ error) {
 				continue
 			}
 			r.Log.Info("going on from before the restore's cut", "batch", batch, "with_files_of", data)
-			if err := errors.Join(writeCheckpoint(waypointPath(r.Data, batch), c), r.WriteCheckpoint(c)); err != nil {
+			if err := errors.Join(r.noteStart(c.Agreed), writeCheckpoint(waypointPath(r.Data, batch), c), r.WriteCheckpoint(c)); err != nil {
 				return false, err
 			}
 			return true, replay.Inherit(r.EngineConfig(ctx), old.Dir, batch)

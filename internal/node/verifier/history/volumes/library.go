@@ -81,8 +81,6 @@ type catalog struct {
 	Unchecked segmentlog.Spans
 	// Uncopied blocks have files that may be only in a peer's archive.
 	Uncopied segmentlog.Spans
-	// Reopened blocks are to be written anew.
-	Reopened segmentlog.Spans
 	// Disowned counts the times that unchecked blocks have proved false.
 	Disowned int
 }
@@ -152,7 +150,7 @@ func (s *state) replace(blocks segmentlog.Spans, refs ...Ref) {
 			s.Refs = append(s.Refs, r)
 		}
 	}
-	s.Uncopied, s.Reopened, s.lost = s.Uncopied.Without(blocks), s.Reopened.Without(blocks), s.lost.Without(blocks)
+	s.Uncopied, s.lost = s.Uncopied.Without(blocks), s.lost.Without(blocks)
 }
 
 // Within returns the parts of refs that have some blocks.
@@ -168,7 +166,7 @@ func Within(refs []Ref, blocks segmentlog.Spans) (parts []Ref) {
 // Archived says what the library has, for its log.
 func (l *Library) Archived() segmentlog.Archived {
 	s := l.state.Load()
-	return segmentlog.Archived{Archive: l, Spans: s.spans, Damaged: s.lost.With(s.Reopened...)}
+	return segmentlog.Archived{Archive: l, Spans: s.spans, Damaged: s.lost}
 }
 
 // Own returns the refs whose files are all in this node's archive, as far as it knows.
@@ -178,7 +176,7 @@ func (l *Library) Own() []Ref {
 }
 
 func (s *state) settled() segmentlog.Spans {
-	return s.spans.Without(s.Uncopied).Without(s.Reopened).Without(s.lost)
+	return s.spans.Without(s.Uncopied).Without(s.lost)
 }
 
 // Unchecked returns the blocks that the node has on another's word.
@@ -237,19 +235,6 @@ func (l *Library) Disown() error {
 		s.Unchecked = nil
 		s.Disowned++
 	})
-}
-
-// Reopen makes a gap of the volume that has a block, if one does. It is read until it has been replaced.
-func (l *Library) Reopen(ctx context.Context, height uint64) error {
-	for ref, err := range l.volumes(ctx, l.state.Load(), OneBlock(height), nil) {
-		if errors.Is(err, segmentlog.ErrDropped) {
-			break
-		} else if err != nil {
-			return err
-		}
-		return l.change(func(s *state) { s.Reopened = s.Reopened.With(ref.Span) })
-	}
-	return nil
 }
 
 // OneBlock returns the bounds of a block.
