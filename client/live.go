@@ -46,6 +46,7 @@ func (e *RelayError) Is(target error) bool { return e.Code == "restored" && targ
 type Live struct {
 	client *Client
 	asked  clock.Signal
+	stalls int // relays that it has left in a row because they had stalled
 
 	mu       sync.Mutex
 	channels map[string]*liveChannel

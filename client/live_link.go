@@ -23,6 +23,7 @@ const (
 	// relaySilence is over twice the longest that a relay goes without a heartbeat.
 	relaySilence = 6 * time.Second
 	// stallPatience outlasts a relay's own change of source, so that its readers do not all leave for that.
+	// It doubles with each stalled relay in a row, since the chain itself may have halted.
 	stallPatience = 2 * time.Second
 )
 
@@ -101,8 +102,9 @@ func (l *Live) attend(ctx context.Context, address string, hasOthers bool, take 
 		stall := l.stall(m)
 		stalledSince = cmp.Or(stalledSince, time.Now())
 		if stall == "" {
-			stalledSince = time.Time{}
-		} else if hasOthers && time.Since(stalledSince) > stallPatience {
+			stalledSince, l.stalls = time.Time{}, 0
+		} else if hasOthers && time.Since(stalledSince) > stallPatience<<l.stalls {
+			l.stalls = min(l.stalls+1, 5)
 			return fmt.Errorf("it has stalled: %s", stall)
 		}
 	}

@@ -28,7 +28,7 @@ func (s *site) setAside(dataDir string) []string {
 
 func TestNodesThatAreLeftRunningFollowTheLedgerThroughActs(t *testing.T) {
 	devnettest.Parallel(t)
-	s := foundWith(t, append([]string{"--gateways", hosts(t, 1)}, quickChanges...), 3)
+	s := foundWith(t, append([]string{"--gateways", hosts(t, 1), "--relays", hosts(t, 1)}, quickChanges...), 3)
 	ledgers, early, late := s.Of(deploy.Ledger), s.node("verifier1"), s.node("verifier2")
 	watcher, watched := s.watch("watcher")
 
@@ -46,6 +46,7 @@ func TestNodesThatAreLeftRunningFollowTheLedgerThroughActs(t *testing.T) {
 	s.start(early)
 	s.backUp("ledger.tar")
 	kept, old := s.cents(s.client, payee), s.dial()
+	feedEnded := s.endOf(s.dial().Live("payments/0"))
 	s.pay().finish()
 	s.run("decree", "operator", "lost.json", "--key", s.keyOf(early))
 	s.vote("lost.json", ledgers...)
@@ -73,6 +74,8 @@ func TestNodesThatAreLeftRunningFollowTheLedgerThroughActs(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrRestored)
 	_, err = signer.Do(s.ctx, client.Transfer(payee, usd, 1))
 	require.ErrorIs(t, err, client.ErrRestored)
+	require.ErrorIs(t, <-feedEnded, client.ErrRestored)
+	require.ErrorIs(t, <-s.endOf(resumed(s.dial(), old.CursorAt(1))), client.ErrRestored)
 	s.refuses("drafted before the ledger was restored", "decree", "send", "lost.json")
 
 	t.Log("new clients and commands need no word of it, by any route")

@@ -3,6 +3,7 @@ package operate
 import (
 	"fmt"
 	"iter"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,4 +60,28 @@ func TestAFeedResumesOnARelayThatWasAddedAfterItsOwnWasKilled(t *testing.T) {
 	act(3)
 	readUntil(func() bool { return len(credits) >= 3 && len(bids) == 3 })
 	require.Equal(t, []uint64{1, 2, 3}, credits)
+}
+
+func resumed(c *client.Client, after client.Cursor) *client.Live {
+	live := c.Live()
+	live.Resume(after, "payments/0")
+	return live
+}
+
+// endOf returns once a feed is subscribed or has failed, and reads it on in the background until it fails.
+func (s *site) endOf(live *client.Live) <-chan error {
+	ended, subscribed := make(chan error, 1), make(chan struct{})
+	begin := sync.OnceFunc(func() { close(subscribed) })
+	go func() {
+		defer begin()
+		for update, err := range live.Updates(s.ctx) {
+			if err != nil {
+				ended <- err
+			} else if update.Type == "subscribed" {
+				begin()
+			}
+		}
+	}()
+	<-subscribed
+	return ended
 }

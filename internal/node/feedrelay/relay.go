@@ -50,6 +50,8 @@ type Config struct {
 	serve.Config
 	Verifiers  []string `toml:"verifiers" comment:"Client addresses of the nodes whose posted blocks it passes on."`
 	Sequencers []string `toml:"sequencers" comment:"Client addresses of the sequencers. It passes on the books of one that follows."`
+
+	patience time.Duration // in tests, it replaces every wait for a source
 }
 
 type node struct {

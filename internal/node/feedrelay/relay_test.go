@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -178,6 +179,17 @@ func TestAProvisionalBookSaysWhenItResetsOrStalls(t *testing.T) {
 			v.expect(about + `"type": "snapshot", "sequence": 4, "ticket": 7, "reason": "new_source", "asks": [{"price": 21, "lots": 4}]}`)
 		}
 	}
+}
+
+func TestASourceThatFallsSilentIsReported(t *testing.T) {
+	t.Parallel()
+	s := newSource(t)
+	s.patience = 500 * time.Millisecond
+	v := s.startRelay(t, 0).visit()
+	s.change(func() { s.frozen = true })
+	v.until(func(m *api.RelayMessage) bool {
+		return strings.Contains(m.PostedStalled, "silent") && strings.Contains(m.ProvisionalStalled, "silent")
+	})
 }
 
 func TestARestoreEndsEveryFeedAndVoidsItsCursors(t *testing.T) {

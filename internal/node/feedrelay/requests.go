@@ -1,6 +1,7 @@
 package feedrelay
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -96,7 +97,7 @@ func (h *hub) serveRequest(r *reader, request *api.RelayRequest) {
 			r.send(newDraft("unsubscribed", name).done())
 		}
 	}
-	waiting, cancel := context.WithTimeout(r.life, behindPatience)
+	waiting, cancel := context.WithTimeout(r.life, cmp.Or(h.cfg.patience, behindPatience))
 	h.posted.await(waiting, request.GetAfter())
 	cancel()
 	for _, name := range request.Subscribe {

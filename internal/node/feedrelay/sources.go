@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// sourceSilence is when a source, which speaks every second while it is current, is given up.
-	sourceSilence = 3 * time.Second
+	// A source is given up after this much silence. While it is current, a verifier speaks every second, and a sequencer four times as often.
+	sourceSilence, levelsSilence = 3 * time.Second, time.Second
 	// stuckAfter is how long a stale verifier may bring no block, and staleAfter how long it may be stale before another is tried.
 	staleAfter     = 5 * time.Second
 	stuckAfter     = 500 * time.Millisecond
@@ -27,17 +27,17 @@ const (
 )
 
 var (
-	errSilent = fmt.Errorf("it has been silent for %s", sourceSilence)
+	errSilent = errors.New("it has fallen silent")
 	errEnded  = errors.New("it ended its feed")
 )
 
 // receive passes a stream's messages to take, until either fails.
 func receive[Request, T any](ctx context.Context, open func(context.Context, Request) (*connect.ServerStreamForClient[T], error),
-	request Request, take func(*T) error,
+	request Request, patience time.Duration, take func(*T) error,
 ) error {
 	ctx, hangUp := context.WithCancelCause(ctx)
 	defer hangUp(nil)
-	silence := time.AfterFunc(sourceSilence, func() { hangUp(errSilent) })
+	silence := time.AfterFunc(max(patience, sourceSilence), func() { hangUp(errSilent) })
 	defer silence.Stop()
 	stream, err := open(ctx, request)
 	if err != nil {
@@ -45,7 +45,7 @@ func receive[Request, T any](ctx context.Context, open func(context.Context, Req
 	}
 	defer stream.Close()
 	defer hangUp(nil) // first, since Close reads what is left
-	for ; stream.Receive(); silence.Reset(sourceSilence) {
+	for ; stream.Receive(); silence.Reset(patience) {
 		silence.Stop() // the relay's time is not the source's
 		if err := take(stream.Msg()); err != nil {
 			return err
@@ -58,7 +58,7 @@ func receive[Request, T any](ctx context.Context, open func(context.Context, Req
 func (h *hub) receiveBlocks(ctx context.Context, address string, request *api.WatchBlocksRequest, take func(*news) error) error {
 	verifier := apiconnect.NewVerifierServiceClient(h.pin.Hold(h.http), call.URL(address), connect.WithReadMaxBytes(maxSourceBytes))
 	n := new(news)
-	return receive(ctx, verifier.WatchBlocks, request, func(m *api.WatchBlocksResponse) error {
+	return receive(ctx, verifier.WatchBlocks, request, cmp.Or(h.cfg.patience, sourceSilence), func(m *api.WatchBlocksResponse) error {
 		if err := n.add(m); err != nil || m.More {
 			return err
 		}
@@ -138,7 +138,7 @@ func (h *hub) followSequencers(ctx context.Context) {
 	for turn := rand.N(len(sequencers)); ; turn++ {
 		address, first := sequencers[turn%len(sequencers)], true
 		source := apiconnect.NewLevelServiceClient(h.sequencersPin.Hold(h.http), call.URL(address), connect.WithReadMaxBytes(maxSourceBytes))
-		err := receive(ctx, source.WatchLevels, &api.WatchLevelsRequest{}, func(m *api.WatchLevelsResponse) error {
+		err := receive(ctx, source.WatchLevels, &api.WatchLevelsRequest{}, cmp.Or(h.cfg.patience, levelsSilence), func(m *api.WatchLevelsResponse) error {
 			err := h.provisional.take(m, first)
 			first = false
 			if err == nil && !m.More {

@@ -33,20 +33,21 @@ var (
 // source is a verifier and a sequencer whose streams the test writes. It has markets 0 and 1.
 type source struct {
 	apiconnect.UnimplementedVerifierServiceHandler
-	address string
-	changed clock.Signal
+	address  string
+	patience time.Duration // that relays have with it
+	changed  clock.Signal
 
 	mu sync.Mutex
 	script
 }
 
 type script struct {
-	signingID frame.ChainID
-	blocks    [][]*api.WatchBlocksResponse // from block 1
-	oldest    uint64                       // it lacks the blocks up to this
-	levels    []*api.WatchLevelsResponse
-	down      bool
-	backfills int
+	signingID    frame.ChainID
+	blocks       [][]*api.WatchBlocksResponse // from block 1
+	oldest       uint64                       // it lacks the blocks up to this
+	levels       []*api.WatchLevelsResponse
+	down, frozen bool
+	backfills    int
 }
 
 func inBackground(t *testing.T, run func(ctx context.Context, listen string) error) (address string, stop func()) {
@@ -66,7 +67,7 @@ func inBackground(t *testing.T, run func(ctx context.Context, listen string) err
 
 func newSource(t *testing.T) *source {
 	t.Helper()
-	s := &source{signingID: testChain, levels: []*api.WatchLevelsResponse{{StartOver: true}}}
+	s := &source{patience: patience, signingID: testChain, levels: []*api.WatchLevelsResponse{{StartOver: true}}}
 	s.post(&api.WatchBlocksResponse{Books: []*api.BookChanges{{Market: 0}, {Market: 1}}, Tickers: []*api.Ticker{{Market: 0}}})
 	server := serve.New(testChain, func() error { return nil })
 	signingID := func() (frame.ChainID, bool) { return s.now().signingID, true }
@@ -114,7 +115,9 @@ func (s *source) follow(ctx context.Context, step func(script) error) error {
 		if now.down || now.signingID != history {
 			return connect.NewError(connect.CodeUnavailable, errors.New("it is down"))
 		}
-		if err := step(now); err != nil {
+		if now.frozen {
+			<-ctx.Done()
+		} else if err := step(now); err != nil {
 			return err
 		}
 		select {
@@ -209,7 +212,7 @@ func (s *source) startRelay(t *testing.T, maxConnections uint32) *relay {
 	t.Helper()
 	r := &relay{t: t}
 	r.address, r.stop = inBackground(t, func(ctx context.Context, listen string) error {
-		cfg := Config{Listen: listen, MaxConnections: maxConnections, Verifiers: []string{s.address}, Sequencers: []string{s.address}}
+		cfg := Config{Listen: listen, MaxConnections: maxConnections, Verifiers: []string{s.address}, Sequencers: []string{s.address}, patience: s.patience}
 		return Serve(ctx, testChain, cfg, slog.New(slog.DiscardHandler))
 	})
 	r.awaitReady()

@@ -1,6 +1,7 @@
 package feedrelay
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -14,7 +15,7 @@ const warmBlocks, warmTime = 64, 5 * time.Second
 
 func (h *hub) warm(ctx context.Context) {
 	defer close(h.warmed)
-	ctx, cancel := context.WithTimeout(ctx, warmTime)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(h.cfg.patience, warmTime))
 	defer cancel()
 	verifiers := h.cfg.Verifiers
 	for height, wanted := h.posted.keepEarlier(nil); wanted && len(verifiers) > 0; {

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -9,10 +10,14 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/node/sequencer/front"
+	"github.com/tidewell/quayside/internal/node/sequencer/posted"
 )
 
 // booksPatience is how many heartbeats the books may be out of date before their feed ends.
 const booksPatience = 2
+
+// booksPulse lets a relay tell a quiet market from a frozen node within a second.
+const booksPulse = 250 * time.Millisecond
 
 var errLeads = errors.New("this node leads, and leaves the books to its followers; try another node")
 
@@ -30,7 +35,7 @@ func (s service) WatchLevels(ctx context.Context, _ *api.WatchLevelsRequest, str
 	books, unwatch := s.preview.OpenBooks()
 	defer unwatch()
 	stale, ran := 0, s.view.Ran()
-	for tick := time.Tick(front.Heartbeat); ctx.Err() == nil; {
+	for check, pulse := time.Tick(front.Heartbeat), time.Tick(booksPulse); err == nil && ctx.Err() == nil; {
 		moved, deposed := s.preview.Moved.Next(), s.roleChanged.Next()
 		if err := s.refusesBooks(); err != nil {
 			return err
@@ -45,22 +50,26 @@ func (s service) WatchLevels(ctx context.Context, _ *api.WatchLevelsRequest, str
 		case <-deposed:
 		case <-s.stopping.Done():
 		case <-ctx.Done():
-		case <-tick:
-			// A follower whose log lacks what was posted a heartbeat ago has books that are older than a verifier's.
-			current := books.Whole() && s.preview.Feed.Current() && s.router.Connected() && !s.missesBlocks(ran) &&
-				(ran == nil || s.replica.Log().LastChunk() >= ran.Chunk.Number)
-			stale, ran = stale+1, s.view.Ran()
-			if current {
-				stale, err = 0, stream.Send(&api.WatchLevelsResponse{Ticket: books.Ticket()})
+		case <-check:
+			stale++
+			if books.Whole() && s.keepsUp(ran) {
+				stale = 0
 			} else if stale >= booksPatience {
-				err = connect.NewError(connect.CodeUnavailable, errFeedStale)
+				return connect.NewError(connect.CodeUnavailable, errFeedStale)
 			}
-			if err != nil {
-				return err
+			ran = s.view.Ran()
+		case <-pulse:
+			if books.Whole() && s.preview.Feed.Current() {
+				err = stream.Send(&api.WatchLevelsResponse{Ticket: books.Ticket()})
 			}
 		}
 	}
-	return ctx.Err()
+	return cmp.Or(err, ctx.Err())
+}
+
+// keepsUp is given the last block that had been run a heartbeat ago. A follower whose log lacks that has older books than a verifier.
+func (n *node) keepsUp(ran *posted.Head) bool {
+	return n.preview.Feed.Current() && n.router.Connected() && !n.missesBlocks(ran) && (ran == nil || n.replica.Log().LastChunk() >= ran.Chunk.Number)
 }
 
 func (n *node) refusesBooks() error {

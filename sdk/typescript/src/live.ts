@@ -12,7 +12,7 @@ import type { Whole } from "./operations.js";
 import { SigningPin } from "./signing.js";
 import { type OpenSocket, RelaySocket } from "./socket.js";
 
-/** Outlasts a relay's own change of source, so that its readers do not all leave for that. */
+/** Outlasts a relay's own change of source. It doubles with each stalled relay in a row, as the chain may have halted. */
 const STALL_PATIENCE_MS = 2000;
 /** A connection that has lasted this long wipes out the failures before it. */
 const STEADY_MS = 60_000;
@@ -98,6 +98,7 @@ export class Live {
   /** How often each channel has yet to be told `unsubscribed`. */
   readonly #leaving = new Map<string, number>();
   #socket: RelaySocket | undefined;
+  #stalls = 0;
 
   constructor(parts: LiveParts) {
     if (parts.relays.length === 0) {
@@ -193,7 +194,9 @@ export class Live {
         if (message.type === "heartbeat") {
           const stall = this.#stall(message);
           stalledSince = stall ? Math.min(stalledSince, Date.now()) : Infinity;
-          if (this.#parts.relays.length > 1 && Date.now() - stalledSince > STALL_PATIENCE_MS) {
+          this.#stalls = stall ? this.#stalls : 0;
+          if (this.#parts.relays.length > 1 && Date.now() - stalledSince > STALL_PATIENCE_MS * 2 ** this.#stalls) {
+            this.#stalls = Math.min(this.#stalls + 1, 5);
             throw new Error(`it has stalled: ${stall}`);
           }
         }
