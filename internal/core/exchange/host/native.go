@@ -3,6 +3,7 @@
 package host
 
 import (
+	"cmp"
 	"crypto/sha512"
 	"encoding/binary"
 
@@ -17,11 +18,19 @@ type Base struct {
 	Recorder *events.Recorder // nil records nothing
 
 	writer *state.Writer // nil if the store is only loaded and set
+	finder *state.Writer // the same, or else one that finds nothing
 	copies copies
 }
 
 // On returns a base that edits a store in place, through one of its writers. With none, it loads and sets whole cells, as the guest does.
-func On(store *state.Store, writer *state.Writer) *Base { return &Base{State: store, writer: writer} }
+func On(store *state.Store, writer *state.Writer) *Base {
+	return &Base{State: store, writer: writer, finder: cmp.Or(writer, &noWriter)}
+}
+
+var noWriter state.Writer
+
+// Find is the part of Get and Peek that a caller can inline. It returns nil if the rest is needed.
+func (h *Base) Find(index uint64) *state.Cell { return h.finder.Find(state.Index(index)) }
 
 // Load copies a cell out of the state.
 func (h *Base) Load(index uint64, c *[64]byte) {

@@ -46,6 +46,7 @@ const (
 	toCancel               // that order, and all that its removal writes
 	toAll                  // every order of an account
 	toQueue                // the end of the queue at a price
+	toEmptied              // a queue of the side in the key, and the way to it if a cancel or two would empty it
 	toLeaf                 // a key, and no further
 	toFirst                // the lowest key below a fork
 	toStakes               // a market, on the way to the balances that the account in the key trades there
@@ -65,7 +66,10 @@ func (h *Host) site(market uint16) (s site) {
 }
 
 func (h *Host) fetch(index uint64) *state.Cell {
-	c := h.Peek(index)
+	c := h.Find(index)
+	if c == nil {
+		c = h.Peek(index)
+	}
 	if s := &h.scout; s.want(c) {
 		s.flush()
 	}
@@ -103,7 +107,11 @@ func (h *Host) finishScouting() {
 			} else if next := as[fork](at.at)[at.link.digit(at.key)]; next == 0 || at.goal == toAll || at.goal == toFirst {
 				h.advanceAtFork(at, next)
 			} else { // most steps are these, so they make few calls
-				c := h.Peek(next.ref().in(h.partOf(at.market)))
+				index := next.ref().in(h.partOf(at.market))
+				c := h.Find(index)
+				if c == nil {
+					c = h.Peek(index)
+				}
 				s.next = append(s.next, search{at: c, key: at.key, link: next, market: at.market, goal: at.goal})
 				if s.want(c) {
 					s.flush()
@@ -198,11 +206,14 @@ func (h *Host) advance(s *search) {
 		h.fetch(as[queueCell](s.at).newest.in(h.partOf(s.market)))
 	case toCancel, toAll:
 		order, base := as[restingCell](s.at), h.partOf(s.market)
-		h.fetch(order.queue.in(base))
+		h.search(order.queue.in(base), toEmptied, s.market, uint64(order.side))
 		h.fetchGrant(s.market, order)
 		h.fetch(order.older.in(base))
 		h.fetch(order.newer.in(base))
-		h.scoutPrice(s.market, order.side, order.price, toLeaf)
+	case toEmptied:
+		if queue, side := as[queueCell](s.at), frame.Side(s.key); queue.orders <= 2 {
+			h.scoutPrice(s.market, side, rank(side, uint32(queue.rank)), toLeaf)
+		}
 	case toMakers:
 		order := as[restingCell](s.at)
 		if s.key > 1 {
