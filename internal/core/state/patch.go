@@ -140,7 +140,6 @@ var spareShares = sync.Pool{New: func() any { return new(share) }}
 
 func freeShares(shares []*share) {
 	for _, s := range shares {
-		freeShares(s.later)
 		clear(s.sections)
 		*s = share{sections: s.sections[:0]}
 		spareShares.Put(s)
@@ -216,6 +215,7 @@ func (s *Store) forShares(shares []*share, task func(*climber, *share) error) er
 		for _, piece := range share.later {
 			c.sections = append(c.sections, piece.sections...)
 		}
+		freeShares(share.later)
 		share.sections = c.sections
 		errs[n] = task(c, share)
 		share.sections = own

@@ -34,6 +34,8 @@ type request struct {
 // needsSurvey says that it costs as much as a hundred other requests.
 func (r *request) needsSurvey() bool { return r.wantsRoot && r.key.index%replay.StretchFrames == 0 }
 
+func byPlace(a, b *request) int { return cmp.Compare(a.key.index, b.key.index) }
+
 func byUrgency(a, b *request) int {
 	return cmp.Or(a.job.due.Compare(b.job.due), cmp.Compare(a.job.number, b.job.number))
 }
@@ -104,11 +106,23 @@ func dropAbandoned(requests []*request) []*request {
 func (t *Trace) fetch() {
 	time.Sleep(gatherTime)
 	for batch, requests := t.next(); requests != nil; batch, requests = t.next() {
-		began := time.Now()
-		err := t.load(batch, requests)
-		coming := t.beginStay(batch, requests)
-		t.handOut(requests, err)
-		sequels := t.endStay(coming, time.Since(began)/stayShare)
+		for slices.SortStableFunc(requests, byPlace); len(requests) > 0; { // so that the probe crosses the batch once
+			count := 1
+			for count < len(requests) && requests[count].wantsRoot == requests[0].wantsRoot {
+				count++
+			}
+			t.serve(batch, requests[:count])
+			requests = requests[count:]
+		}
+	}
+}
+
+func (t *Trace) serve(batch uint64, requests []*request) {
+	began := time.Now()
+	err := t.load(batch, requests)
+	coming := t.beginStay(batch, requests)
+	t.handOut(requests, err)
+	if sequels := t.endStay(coming, time.Since(began)/stayShare); len(sequels) > 0 {
 		t.handOut(sequels, t.load(batch, sequels))
 	}
 }
@@ -130,7 +144,7 @@ func (t *Trace) next() (batch uint64, requests []*request) {
 	pressing := t.waiting[:countPressing(t.waiting, time.Now())]
 	batch = nextBatch(pressing, t.sweptTo)
 	// If they need several passes, each goes on from where the last stopped.
-	slices.SortStableFunc(pressing, func(a, b *request) int { return cmp.Compare(a.key.index, b.key.index) })
+	slices.SortStableFunc(pressing, byPlace)
 	// Other witnesses are on the way and cost little, which a survey does not.
 	surveys := slices.ContainsFunc(pressing, func(r *request) bool { return r.needsSurvey() && r.key.batch == batch })
 	t.waiting = slices.DeleteFunc(t.waiting, func(r *request) bool {
@@ -189,14 +203,14 @@ func (t *Trace) handOut(requests []*request, err error) {
 	t.dispatch()
 }
 
-// load gives each request what it wants, or returns why it could not.
+// load gives each request what it wants, or returns why it could not. They are all of one kind.
 func (t *Trace) load(batch uint64, requests []*request) error {
-	if err := t.loadRoots(batch, requests); err != nil {
-		return err
+	if requests[0].wantsRoot {
+		return t.loadRoots(batch, requests)
 	}
 	wanted := map[uint32][]*request{}
 	for _, r := range requests {
-		if r.run == nil && !r.wantsRoot {
+		if r.run == nil {
 			wanted[r.key.index] = append(wanted[r.key.index], r)
 		}
 	}
@@ -224,10 +238,6 @@ func (t *Trace) load(batch uint64, requests []*request) error {
 }
 
 func (t *Trace) loadRoots(batch uint64, requests []*request) error {
-	requests = slices.DeleteFunc(slices.Clone(requests), func(r *request) bool { return !r.wantsRoot })
-	if len(requests) == 0 {
-		return nil
-	}
 	indexes := make([]uint32, len(requests))
 	for i, r := range requests {
 		indexes[i] = r.key.index
