@@ -9,6 +9,7 @@ import (
 	"github.com/tidewell/quayside/internal/lab/hostile"
 	"github.com/tidewell/quayside/internal/lab/load"
 	"github.com/tidewell/quayside/internal/lab/siege"
+	"github.com/tidewell/quayside/internal/sys/gctune"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 	"github.com/tidewell/quayside/internal/user/network"
 )
@@ -37,6 +38,7 @@ type benchDrillCmd struct {
 	VerifierCPUs string            `group:"A cluster of its own" name:"verifier-cpus" placeholder:"LIST" help:"Hold the verifier to these CPUs, such as 0-7. Linux only."`
 	AVX512       bool              `group:"A cluster of its own" name:"avx512" default:"true" negatable:"" help:"Let the verifier use AVX-512, if the processor has it."`
 	Disk         string            `group:"A cluster of its own" type:"existingdir" placeholder:"DIR" help:"Put the verifier's files under this folder, and not with the rest. It should be on a real disk."`
+	DiskGB       int               `group:"A cluster of its own" name:"disk-gb" placeholder:"N" help:"If that disk cannot hold a window: keep files past N GB in memory, and read as much from the disk whenever one is opened. It needs root."`
 	Keep         string            `group:"A cluster of its own" type:"path" help:"Put its files and logs in this new folder, and keep them."`
 
 	Network     string `group:"A running cluster" type:"path" and:"running" help:"Its network.toml. The first verifier must be the only one with a key."`
@@ -51,11 +53,12 @@ func (benchDrillCmd) Help() string {
 }
 
 func (c *benchDrillCmd) Run(ctx context.Context, out *Output) (err error) {
+	gctune.Keep(ctx)
 	config := bench.DrillConfig{
 		Hostile: c.config(c.Attack, c.Swell), Overtime: c.Overtime, MemoryGB: c.MemoryGB, Seed: seedOrDraw(c.Seed), Progress: out.Progress,
 		Liars:   siege.Plan{Mob: c.Mob, Apart: c.Apart, Crowd: c.FalseRoots, Batches: c.Batches, Delay: c.Delay},
 		Genesis: load.Genesis(c.BlockTime), Accounts: c.Accounts, Ledgers: c.Ledger, Keep: c.Keep,
-		VerifierCPUs: c.VerifierCPUs, NoAVX512: !c.AVX512, Disk: c.Disk,
+		VerifierCPUs: c.VerifierCPUs, NoAVX512: !c.AVX512, Disk: c.Disk, DiskGB: c.DiskGB,
 	}
 	if c.Caps != "" {
 		if err := useCaps(config.Genesis, c.Caps); err != nil {
@@ -90,6 +93,7 @@ func (c *benchDrillCmd) attach(config *bench.DrillConfig) (err error) {
 	if config.Network, err = network.Load(c.Network); err != nil {
 		return err
 	}
+	config.Genesis = config.Network.Genesis
 	if config.Operator, err = keyfile.Read(c.OperatorKey); err != nil {
 		return err
 	}

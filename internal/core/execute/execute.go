@@ -51,6 +51,9 @@ func NewLaned(store *state.Store) *Executor { return newOnLanes(store, store.Lan
 // NewUnrecorded is [NewLaned] for a caller that wants only the state. It is the fastest, and returns no pieces.
 func NewUnrecorded(store *state.Store) *Executor { return newOnLanes(store, store.UnrecordedLane) }
 
+// NewMarking is [NewLaned] for a caller that also takes the store's roots.
+func NewMarking(store *state.Store) *Executor { return newOnLanes(store, store.MarkingLane) }
+
 func newOn(store *state.Store, writer *state.Writer) *Executor {
 	return &Executor{host: exchange.NewHostOn(store, writer), writer: writer, leastShared: wakingWork}
 }

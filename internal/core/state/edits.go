@@ -77,6 +77,10 @@ func (w *Writer) Cut() *Wave {
 	w.compare(e)
 	if !w.isLane {
 		w.markStale(e)
+	} else if l := w.store.lanes; l.mark {
+		l.mu.Lock()
+		w.markStale(e)
+		l.mu.Unlock()
 	}
 	if len(e.indexes) > recentCells/32 {
 		clear(w.recent[:])

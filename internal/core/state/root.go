@@ -14,7 +14,7 @@ func (s *Store) Root() merkle.Hash {
 	defer s.hashing.Unlock()
 	var changed []*chunk
 	for _, c := range s.chunks {
-		if c.unmarked {
+		if c.unmarked && (c.nodes == nil || !s.lanes.mark) {
 			c.markAll()
 		}
 		if c.changed {

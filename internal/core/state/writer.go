@@ -33,6 +33,7 @@ type directory [Regions][]atomic.Pointer[slab]
 type lanes struct {
 	mu    sync.Mutex // guards the store's chunks, and all of the outbox
 	slabs atomic.Pointer[directory]
+	mark  bool // see [Store.MarkingLane]
 }
 
 // Writer returns a writer that goes through the store's own methods, and records nothing.
@@ -62,6 +63,13 @@ func (s *Store) Lane() *Writer {
 
 // UnrecordedLane is [Store.Lane] for a caller that has no use for waves. Its waves are empty.
 func (s *Store) UnrecordedLane() *Writer { return s.asLane(&Writer{store: s}) }
+
+// MarkingLane is [Store.Lane] for a store whose lanes are all of this kind. Each cut marks its cells, so Root hashes only those.
+func (s *Store) MarkingLane() *Writer {
+	w := s.Lane()
+	s.lanes.mark = true
+	return w
+}
 
 func (s *Store) asLane(w *Writer) *Writer {
 	if s.lanes == nil {

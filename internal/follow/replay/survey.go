@@ -55,6 +55,17 @@ func (e *Engine) surveyOf(b batch) (survey, error) {
 	return s, err
 }
 
+// StretchRoots reads the root before each stretch of a batch, from the folder of an engine that may be running.
+func StretchRoots(cfg Config, batch uint64) (roots []merkle.Hash, _ error) {
+	err := folder(cfg).surveyFile(batch).read(nil, func(body []byte) bool {
+		for ; len(body) >= surveyedBytes; body = body[surveyedBytes:] {
+			roots = append(roots, merkle.Hash(body))
+		}
+		return len(body) == 0
+	})
+	return roots, err
+}
+
 // SkipSurveysThrough says that the ledger has made every batch up to number final, though
 // replay may not have got there. No duel can need those, so catching up need not survey them.
 func (e *Engine) SkipSurveysThrough(number uint64) { e.unsurveyedThrough.Store(number) }

@@ -60,17 +60,18 @@ type DrillConfig struct {
 	VerifierCPUs      string // as for taskset
 	NoAVX512          bool   // for the verifier
 	Disk              string // a folder on the disk that the verifier is to use; by default, the cluster's
+	DiskGB            int    // if it is not 0, files past so much of that disk are spilled
 	Binary            string // the quayside command; by default, this process's own
 	Keep              string // a folder for the cluster, kept afterwards; by default, a temporary one
 }
 
 // WholeDrill returns the operator and the liars that a chain's caps must bear.
 func WholeDrill(width uint32) (hostile.Config, siege.Plan) {
-	tricks := hostile.Tricks{ForgedEvery: 16, Decoys: true}
-	if width > 1 { // a frame with decoys has no turn
-		tricks.Decoys, tricks.Turns = false, 512
+	attack, tricks := hostile.Lanes, hostile.Tricks{ForgedEvery: 16, Decoys: true}
+	if width > 1 { // a frame with decoys has no turn, and in lanes a turn would need a signature for each operation
+		attack, tricks.Decoys, tricks.Turns = hostile.Combs, false, 512
 	}
-	return hostile.Config{Attack: hostile.Combs, Tricks: tricks, Swell: 100},
+	return hostile.Config{Attack: attack, Tricks: tricks, Swell: 100},
 		siege.Plan{Mob: game.DefaultParams().MaxOwnDuels(), Apart: 200, Crowd: 201, Batches: 18, Delay: 280}
 }
 
@@ -82,6 +83,9 @@ func Drill(ctx context.Context, c DrillConfig) (*DrillResult, error) {
 	}
 	if c.Accounts < 1 || c.Ledgers < 1 || c.MemoryGB < 0 {
 		return nil, errors.New("a drill needs at least one account, one ledger node and some memory")
+	}
+	if c.DiskGB < 0 || c.DiskGB > 0 && (c.Disk == "" || !canChill(c.Disk)) {
+		return nil, errors.New("--disk-gb must be above 0, and needs a --disk that is not in memory")
 	}
 	if c.Overtime {
 		c.Genesis.Game = withCrowd(c.Genesis.Game)
@@ -110,10 +114,20 @@ func Drill(ctx context.Context, c DrillConfig) (*DrillResult, error) {
 		}
 		defer os.RemoveAll(w.files)
 	}
+	if c.DiskGB != 0 {
+		var err error
+		if w.spill, err = newSpill(w.files, filepath.Join(dir, "spill"), int64(c.DiskGB)*1e9); err != nil {
+			return nil, err
+		}
+		defer w.spill.close()
+	}
 	if err := w.found(ctx, dir); err != nil {
 		return nil, err
 	}
 	defer w.cluster.Close()
+	if err := w.spill.start(w.cluster.Of(deploy.Ledger)); err != nil {
+		return nil, err
+	}
 	if err := w.start(); err != nil {
 		return nil, err
 	}

@@ -2,11 +2,13 @@ package bench
 
 import (
 	"context"
+	"path/filepath"
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/follow/replay"
 	"github.com/tidewell/quayside/internal/lab/siege"
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/ledgerclient"
@@ -29,6 +31,9 @@ func (w *drillWatch) shadow(r *referee) error {
 			return nil
 		}
 		targets, splitsFirst := w.Liars.Targets(effects.Sealed.Number)
+		if w.files != "" && !splitsFirst { // they are stolen
+			targets = 0
+		}
 		batch, err := shadow.Replay(w.ctx, frames, targets, splitsFirst)
 		if err != nil {
 			return err
@@ -37,8 +42,11 @@ func (w *drillWatch) shadow(r *referee) error {
 		r.truth.Store(batch.Number, batch.Root)
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.gang.Learn(batch)
-		w.result.WorkUsed = float64(shadow.Used+1) / float64(shadow.Declared+1)
+		if targets > 0 {
+			w.gang.Learn(batch)
+		}
+		w.result.WorkUsed = float64(shadow.Used+1) / float64(shadow.Declared+1) / float64(w.width())
+		w.shadowed = batch.Number
 		return nil
 	})
 }
@@ -47,20 +55,48 @@ func (w *drillWatch) shadow(r *referee) error {
 func (w *drillWatch) checkRoots(r *referee, v *ledgerView) {
 	for _, event := range v.effects.Game {
 		if e, ok := event.(game.Backed); ok && r.honest(e.Owner) {
-			w.backed[e.Batch] = e.Root
+			w.backed[e.Batch] = e.Entry
 		}
 	}
-	for batch, backed := range w.backed {
-		root, known := r.truth.Load(batch)
-		if !known {
-			continue
-		}
-		if root != backed {
-			r.broke("the verifier's root of batch %d is %s, and the liars' replay gives %s", batch, backed, root)
+	w.spy(r, v)
+	for batch := uint64(w.result.RootsChecked + 1); batch <= min(w.shadowed, uint64(len(w.backed))); batch++ {
+		if root, _ := r.truth.Load(batch); root != w.backed[batch].Root {
+			r.broke("the verifier's root of batch %d is %s, and the liars' replay gives %s", batch, w.backed[batch].Root, root)
 		}
 		w.result.RootsChecked++
-		delete(w.backed, batch)
 	}
+}
+
+// spy lets the liars read the verifier's surveys. Their own replay is no faster than its, and liars who come late are easy ones.
+// The referee takes the verifier's root for true until that replay has checked it.
+func (w *drillWatch) spy(r *referee, v *ledgerView) {
+	if w.files == "" {
+		return
+	}
+	open := len(w.works) - 1
+	w.works[open] = append(w.works[open], siege.Works(v.effects.Frames)...)
+	if v.effects.Sealed != nil {
+		w.works = append(w.works, nil)
+	}
+	next := w.gang.Known() + 1
+	backed, isBacked := w.backed[next]
+	targets, splitsFirst := w.Liars.Targets(next)
+	if !isBacked || splitsFirst {
+		return
+	}
+	roots, unwritten := replay.StretchRoots(replay.Config{Dir: filepath.Join(w.files, "replay"), Chain: w.operator.Chain}, next)
+	if unwritten == nil || next <= v.Final().Batch { // a final batch has no survey, and needs none
+		r.truth.LoadOrStore(next, backed.Root)
+		w.gang.Learn(siege.Steal(backed, roots, w.works[next-1], w.width(), targets))
+	}
+}
+
+// width returns how many times its declared work each of the operator's frames should use.
+func (w *drillWatch) width() int {
+	if w.Hostile.Turns == 0 {
+		return 1
+	}
+	return int(w.cluster.Genesis.Limits.Width)
 }
 
 // lie does what the gang wants after a block, and reports whether all its waves are out.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/parallel"
 	"github.com/tidewell/quayside/internal/data"
 	"github.com/tidewell/quayside/internal/lab/hostile"
 	"github.com/tidewell/quayside/internal/ledgerclient"
@@ -87,7 +88,7 @@ func (o *drillOperator) run(ctx context.Context, up *ledgerclient.Client, blockT
 
 type draftedBlock struct {
 	*nextBlock
-	sign func() [][]byte
+	sign func(cores int) [][]byte
 }
 
 // draft makes a whole block at a time, so that its working frames lie together. The heaviest stretches are the slowest to dispute.
@@ -106,11 +107,12 @@ func (o *drillOperator) draft(ctx context.Context, drafted chan<- draftedBlock) 
 	}
 }
 
+// sign takes a third of the cores, since the workers of the liars' replay wait for one another.
 func (o *drillOperator) sign(ctx context.Context, drafted <-chan draftedBlock, made chan<- []data.Posting) {
 	var last ledger.Summary
 	for block := range drafted {
 		var chunks []data.Posting
-		for _, frames := range block.cut(block.sign()) {
+		for _, frames := range block.cut(block.sign((parallel.Cores() + 2) / 3)) {
 			chunk := (&ledger.Chunk{Number: last.Number + 1, Prev: last.Hash, Frames: frames}).Data()
 			last = chunk.Summary
 			chunks = append(chunks, data.Posting{Label: chunk.Sign(o.key, o.Chain), Data: chunk, Since: time.Now()})

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/ledger"
-	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/lab/hostile"
 	"github.com/tidewell/quayside/internal/lab/siege"
@@ -40,6 +39,7 @@ type drillWatch struct {
 	*DrillConfig
 	cluster  *devnet.Cluster // with no nodes, if they are not the drill's own
 	files    string          // the verifier's, if it is the drill's own
+	spill    *spill          // nil unless the disk is too small for them
 	opening  *state.Store
 	operator *drillOperator
 
@@ -48,15 +48,17 @@ type drillWatch struct {
 	tasks *errgroup.Group
 	up    *ledgerclient.Client
 
-	mu      sync.Mutex // guards the rest
-	gang    *siege.Gang
-	wave    *WaveFigures           // that is under way
-	backed  map[uint64]merkle.Hash // the verifier's roots that are not checked yet
-	beaten  int                    // false roots of undecided batches whose backers are all out
-	height  uint64                 // the verifier's, when it last answered
-	rssMB   int64
-	started float64
-	excess  uint64 // the ledger's
+	mu       sync.Mutex // guards the rest
+	gang     *siege.Gang
+	wave     *WaveFigures          // that is under way
+	backed   map[uint64]game.Entry // by the verifier
+	works    [][]int               // of each batch's frames
+	beaten   int                   // false roots of undecided batches whose backers are all out
+	height   uint64                // the verifier's, when it last answered
+	rssMB    int64
+	shadowed uint64 // the last batch that the liars have replayed
+	started  float64
+	excess   uint64 // the ledger's
 	// The ledger's height and the verifier's when the last liar went out.
 	overAt, overHeight uint64
 	result             DrillResult
@@ -67,7 +69,7 @@ func (w *drillWatch) describe() {
 	r.Seed, r.Attack, r.Tricks = w.Seed, w.Hostile.Attack, w.Hostile.Tricks
 	r.Caps, r.Floor, r.Cells = g.Limits.AtCaps(), g.Limits.AtFloor(), hostile.Cells(w.opening)
 	r.MemoryGB = cmp.Or(w.MemoryGB, g.Limits.Size().MemoryGB)
-	w.backed = map[uint64]merkle.Hash{}
+	w.backed, w.works = map[uint64]game.Entry{}, [][]int{nil}
 }
 
 func (w *drillWatch) block(r *referee, v *ledgerView) {
@@ -85,8 +87,8 @@ func (w *drillWatch) block(r *referee, v *ledgerView) {
 	lag := now - min(now, w.height)
 	w.result.LagMaxBlocks, w.result.LagEndBlocks = max(w.result.LagMaxBlocks, lag), lag
 	if now%drillReportBlocks == 0 {
-		w.Progress("Block %d: blocks are %.0f%% full. The verifier is %d behind, holds %d MB, has braked through %d, and has used %d of its clock.",
-			now, 100*w.result.Fill, lag, w.rssMB, v.Game().BrakedThrough(), r.HonestClockMaxBlocks)
+		w.Progress("Block %d: blocks are %.0f%% full. The verifier is %d behind, holds %d MB, has braked through %d, and has used %d of its clock. The liars have replayed %d batches.",
+			now, 100*w.result.Fill, lag, w.rssMB, v.Game().BrakedThrough(), r.HonestClockMaxBlocks, w.shadowed)
 	}
 	w.checkRoots(r, v)
 	over := w.lie(r, v, lag)
@@ -159,8 +161,16 @@ func (w *drillWatch) sample() error {
 	if w.files == "" {
 		return nil
 	}
+	w.mu.Lock()
+	every := w.cluster.Genesis.Limits.BatchBlocks
+	needed := min(w.shadowed*every, w.height-min(w.height, 3*every)) // by the liars, or after a restart
+	w.mu.Unlock()
+	spilled, err := w.spill.tend(needed, w.operator.next.Load().height)
+	if err != nil {
+		return err
+	}
 	chill(w.files)
-	disk := bytesUnder(w.files) >> 20
+	disk := (bytesUnder(w.files) + spilled) >> 20
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.result.VerifierDiskMB = max(w.result.VerifierDiskMB, disk)

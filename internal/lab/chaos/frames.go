@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 )
 
@@ -115,7 +116,7 @@ func (s *strike) badChunk(last *ledger.Data, honest []byte) *ledger.Data {
 	tampered := bytes.Clone(honest)
 	tampered[frame.HeaderSize+s.random.IntN(len(honest)-frame.HeaderSize)] ^= 1 << s.random.IntN(8)
 	forged := [][]byte{
-		s.population.ForgeFrame(victim, theft, work),
+		workload.ForgeFrame(theft, work),
 		s.population.SignFrame(frame.ChainID{1}, victim, theft, work),
 		s.population.SignFrame(s.chain, []uint64{firstFlooder}, theft, work), // by another's key
 		s.population.SignFrame(s.chain, []uint64{leaver, leaver}, [][]byte{theft[0], body(farAhead, 0)}, work),

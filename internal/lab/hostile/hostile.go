@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -59,6 +60,7 @@ type Tricks struct {
 type Operator struct {
 	Config
 	rng        *rand.Rand
+	keyring    func() *workload.Keyring
 	sequences  []uint32 // by key
 	holders    []uint64 // the account of each key past the population's that can sign
 	dealers    []uint64 // hold every asset
@@ -111,6 +113,7 @@ func New(cfg Config) (*Operator, error) {
 		return nil, fmt.Errorf("this attack, decoys or swelling need edition 2, and the rules are edition %d", cfg.Setup.Edition)
 	}
 	o := &Operator{Config: cfg, rng: rand.New(rand.NewPCG(cfg.Seed, 0)), sequences: make([]uint32, cfg.Population.Size())}
+	o.keyring = sync.OnceValue(cfg.Population.Keyring)
 	number, markets := uint64(0), len(cfg.Setup.Markets)
 	o.books.markets = make([]market, markets)
 	for account := range cfg.Population.Opening() {
@@ -127,10 +130,12 @@ func New(cfg Config) (*Operator, error) {
 }
 
 // Next returns frames that fill a load, within so many bytes. Those that work come first. It signs on all cores.
-func (o *Operator) Next(load ledger.Load, bytes int) [][]byte { return o.Draft(load, bytes)() }
+func (o *Operator) Next(load ledger.Load, bytes int) [][]byte {
+	return o.Draft(load, bytes)(parallel.Cores())
+}
 
 // Draft is [Operator.Next] in two steps. The second may run beside later calls.
-func (o *Operator) Draft(load ledger.Load, bytes int) (sign func() [][]byte) {
+func (o *Operator) Draft(load ledger.Load, bytes int) (sign func(cores int) [][]byte) {
 	o.drafts, o.left = nil, room{load, bytes}
 	var fresh uint64
 	if o.FreshKeys || o.Attack == Young {
@@ -147,22 +152,20 @@ func (o *Operator) Draft(load ledger.Load, bytes int) (sign func() [][]byte) {
 	o.fresh = fresh
 
 	drafts := o.drafts
-	return func() [][]byte {
+	return func(cores int) [][]byte {
 		frames := make([][]byte, len(drafts))
-		parallel.For(len(frames), func(i int) {
+		parallel.ForOn(cores, len(frames), func(i int) {
 			if d := &drafts[i]; d.forged {
-				frames[i] = o.forge(d)
+				frames[i] = d.forge()
 			} else {
-				frames[i] = d.declare(o.Population.SignFrame(o.Chain, d.signers, d.bodies, d.work))
+				frames[i] = d.declare(o.keyring().SignFrame(o.Chain, d.signers, d.bodies, d.work))
 			}
 		})
 		return frames
 	}
 }
 
-func (o *Operator) forge(d *draft) []byte {
-	return d.declare(o.Population.ForgeFrame(d.signers, d.bodies, d.work))
-}
+func (d *draft) forge() []byte { return d.declare(workload.ForgeFrame(d.bodies, d.work)) }
 
 // spendWork stops while the largest transaction would still fit, with its tricks, since each is made only once.
 func (o *Operator) spendWork() {

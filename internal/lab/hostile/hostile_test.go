@@ -77,7 +77,7 @@ func requireFullBlocks(t *testing.T, attack Attack, tricks Tricks, expected []ex
 		size := 0
 		o.Draft(block, bytes)
 		for i, d := range o.drafts {
-			data := o.forge(&d)
+			data := d.forge()
 			load, size = load.Plus(ledger.LoadOf(frame.Sequenced, data)), size+len(data)
 			host.Recorder.Reset()
 			host.Apply(frame.Placed{Kind: frame.Sequenced, First: i == 0, Height: height, Bytes: data}, !d.forged)

@@ -57,7 +57,7 @@ func (p preparer) block(count int, next func(i int) tx) {
 		}
 		var frames []frame.Placed
 		for _, d := range p.drafts {
-			frames = append(frames, frame.Placed{Kind: frame.Sequenced, First: first, Height: longAgo + 1, Bytes: p.forge(&d)})
+			frames = append(frames, frame.Placed{Kind: frame.Sequenced, First: first, Height: longAgo + 1, Bytes: d.forge()})
 			first = false
 		}
 		p.runs <- frames

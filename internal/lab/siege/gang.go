@@ -2,7 +2,7 @@
 //
 // A liar needs no engine for that. A verifier must check every hash of a split, true or not, and
 // then follow the first false one. So a liar posts true hashes as far as the frame that it wants,
-// and noise after that. One [Shadow] supplies those few hashes.
+// and noise after that. One [Shadow] supplies those few hashes, unless the liars can [Steal] them sooner.
 //
 // A [Gang] comes in three waves, each once the last is out:
 //
@@ -98,8 +98,14 @@ func NewGang(key game.Key, plan Plan, batchBlocks, seed uint64) *Gang {
 	return g
 }
 
-// Learn takes the next batch from the shadow.
+// Known returns how many batches it has learned.
+func (g *Gang) Known() uint64 { return uint64(len(g.batches)) }
+
+// Learn takes the next batch, and ignores one that it knows.
 func (g *Gang) Learn(b *Batch) {
+	if b.Number <= g.Known() {
+		return
+	}
 	g.batches = append(g.batches, b)
 	g.aimed = append(g.aimed, 0)
 }

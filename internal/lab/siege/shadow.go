@@ -1,7 +1,6 @@
 package siege
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -9,27 +8,10 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/execute"
 	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/core/parallel"
 	"github.com/tidewell/quayside/internal/core/state"
 )
-
-const (
-	// A duel's first split cuts a batch into groups, its second a group into stretches, and its third a stretch into frames.
-	stretchFrames = 64
-	groupFrames   = stretchFrames * stretchFrames
-	// stepsPerWork is under what the machine takes for any attack's unit of work, so that a lie falls on a real step.
-	stepsPerWork = 200
-)
-
-// Batch is all that the liars know of one.
-type Batch struct {
-	Number       uint64
-	Parent, Root merkle.Hash
-
-	targets []uint64               // positions in its heaviest frames
-	roots   map[uint32]merkle.Hash // before some frames: those that lead a duel to a target
-}
 
 // A Shadow runs the rules on one state, with no signature check, journal or file. It shares
 // nothing with a verifier's store, so its roots also check the verifier's.
@@ -40,6 +22,7 @@ type Shadow struct {
 	store    *state.Store
 	executor *execute.Executor
 	recorder exchange.Recorder
+	work     []uint64 // of each frame of the batch so far: what it declared or used, whichever is more
 	forged   func([]byte) bool
 	rng      *rand.Rand
 	last     Batch
@@ -48,10 +31,11 @@ type Shadow struct {
 // NewShadow takes over the opening state. Forged says whether a frame's signatures are false.
 func NewShadow(opening *state.Store, forged func([]byte) bool, seed uint64) *Shadow {
 	s := &Shadow{
-		store: opening, executor: execute.New(opening), recorder: exchange.Recorder{NoEvents: true},
-		forged: forged, rng: rand.New(rand.NewPCG(seed, 1)), last: Batch{Root: opening.Root()},
+		store: opening, executor: execute.NewMarking(opening), recorder: exchange.Recorder{NoEvents: true},
+		forged: forged, rng: rand.New(rand.NewPCG(seed, 1)),
 	}
-	s.executor.Cores = 2
+	width := int(exchange.NewView(opening).Width())
+	s.executor.Cores, s.last.Root = min(width, parallel.Cores()/3), opening.Root()
 	return s
 }
 
@@ -60,9 +44,9 @@ func NewShadow(opening *state.Store, forged func([]byte) bool, seed uint64) *Sha
 func (s *Shadow) Replay(ctx context.Context, frames []frame.Placed, targets int, splitsFirst bool) (*Batch, error) {
 	b := &Batch{Number: s.last.Number + 1, Parent: s.last.Root, roots: map[uint32]merkle.Hash{}}
 	var stops []uint32
-	for _, target := range s.heaviest(frames, targets) {
-		steps := uint64(workOf(frames[target:target+1])) * stepsPerWork
-		b.targets = append(b.targets, uint64(target)*machine.FrameSteps+steps-s.rng.Uint64N(steps/8+1))
+	chosen := heaviest(s.rng, Works(frames), targets, splitsFirst)
+	s.work = s.work[:0]
+	for _, target := range chosen {
 		stops = appendCuts(stops, target, stretchFrames)
 		if splitsFirst {
 			stops = appendCuts(appendCuts(stops, target, groupFrames), target, 1)
@@ -80,55 +64,11 @@ func (s *Shadow) Replay(ctx context.Context, frames []frame.Placed, targets int,
 	}
 	s.run(frames[at:])
 	b.Root = s.store.Root()
+	for _, target := range chosen {
+		b.aim(s.rng, target, s.work[target])
+	}
 	s.last = *b
 	return b, nil
-}
-
-// appendCuts appends the cuts, every span frames, that come before target in the split which has it.
-func appendCuts(cuts []uint32, target, span uint32) []uint32 {
-	for cut := target - target%(span*stretchFrames) + span; cut <= target; cut += span {
-		cuts = append(cuts, cut)
-	}
-	return cuts
-}
-
-func workOf(frames []frame.Placed) (sum int) {
-	for i := range frames {
-		_, work := frame.Cost(frames[i].Kind, frames[i].Bytes)
-		sum += int(work)
-	}
-	return sum
-}
-
-// heaviest returns up to count frames, all different. It deals them from the stretches with nearly the most work,
-// and takes the last heavy frames of each, which have the most to run before them.
-func (s *Shadow) heaviest(frames []frame.Placed, count int) (chosen []uint32) {
-	type stretch struct {
-		work  int
-		heavy []uint32
-	}
-	most := 0
-	for i := range frames {
-		most = max(most, workOf(frames[i:i+1]))
-	}
-	stretches := make([]stretch, (len(frames)+stretchFrames-1)/stretchFrames)
-	for i := range slices.Backward(frames) {
-		if in, work := &stretches[i/stretchFrames], workOf(frames[i:i+1]); 2*work >= most {
-			in.work += work
-			in.heavy = append(in.heavy, uint32(i))
-		}
-	}
-	s.rng.Shuffle(len(stretches), func(i, j int) { stretches[i], stretches[j] = stretches[j], stretches[i] })
-	const grain = stretchFrames * frame.MaxFrameWork / 4
-	slices.SortStableFunc(stretches, func(a, b stretch) int { return cmp.Compare((b.work-1)/grain, (a.work-1)/grain) })
-	for round := range stretchFrames {
-		for _, in := range stretches {
-			if round < len(in.heavy) && len(chosen) < count {
-				chosen = append(chosen, in.heavy[round])
-			}
-		}
-	}
-	return chosen
 }
 
 func (s *Shadow) run(frames []frame.Placed) {
@@ -138,10 +78,15 @@ func (s *Shadow) run(frames []frame.Placed) {
 			authentic[i] = !s.forged(some[i].Bytes)
 		}
 		s.recorder.Reset()
-		s.executor.Run(some, authentic[:len(some)], &s.recorder)
-		s.Declared += uint64(workOf(some))
-		for i := range s.recorder.Txs {
-			s.Used += uint64(s.recorder.Txs[i].Work)
+		for _, change := range s.executor.Run(some, authentic[:len(some)], &s.recorder) {
+			change.Discard()
+		}
+		for i, work := range Works(some) {
+			declared, used := uint64(work), uint64(0)
+			for _, tx := range s.recorder.TxsOf(s.recorder.Frames[i]) {
+				used += uint64(tx.Work)
+			}
+			s.Declared, s.Used, s.work = s.Declared+declared, s.Used+used, append(s.work, max(declared, used))
 		}
 	}
 }
