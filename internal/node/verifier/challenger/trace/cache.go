@@ -9,8 +9,8 @@ import (
 const (
 	// maxCachedRuns is twice the duels that one stake can be in.
 	maxCachedRuns = 2560
-	// maxCachedBytes holds 350 ordinary frames, but only some of the heaviest. The source saves the others.
-	maxCachedBytes = 1 << 30
+	// maxCachedBytes holds 90 ordinary frames, but only some of the heaviest. The source saves the others.
+	maxCachedBytes = 256 << 20
 )
 
 type runKey struct {
