@@ -2,6 +2,8 @@ package feedrelay
 
 import (
 	"bufio"
+	"encoding/binary"
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -10,38 +12,44 @@ import (
 
 var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 32<<10) }}
 
-// corked is a socket that can gather writes, since the WebSocket library makes one for each
-// message, and the kernel's time for a write is most of what a relay spends. It holds no buffer while idle.
+// corked is a socket that can write many messages in one call. The WebSocket library makes one for
+// each, and the kernel's time for a write is most of what a relay spends. It holds no buffer while idle.
 type corked struct {
 	net.Conn
-	mu     sync.Mutex // the library answers pings from the reading goroutine
-	buffer *bufio.Writer
-}
-
-func (c *corked) cork() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.buffer = writeBuffers.Get().(*bufio.Writer)
-	c.buffer.Reset(c.Conn)
-}
-
-func (c *corked) uncork() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	err := c.buffer.Flush()
-	c.buffer.Reset(nil)
-	writeBuffers.Put(c.buffer)
-	c.buffer = nil
-	return err
+	mu sync.Mutex // the library writes control frames, each in one call, from the reading goroutine too
 }
 
 func (c *corked) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.buffer != nil {
-		return c.buffer.Write(p)
-	}
 	return c.Conn.Write(p)
+}
+
+func (c *corked) writeTexts(texts [][]byte) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	buffer := writeBuffers.Get().(*bufio.Writer)
+	defer writeBuffers.Put(buffer)
+	buffer.Reset(c.Conn)
+	defer buffer.Reset(nil)
+	for _, text := range texts { // Flush reports any failure
+		_, _ = buffer.Write(appendHeader(buffer.AvailableBuffer(), len(text)))
+		_, _ = buffer.Write(text)
+	}
+	return buffer.Flush()
+}
+
+// appendHeader starts a whole text frame from a server, as in section 5.2 of RFC 6455.
+func appendHeader(to []byte, length int) []byte {
+	const finalText, length16, length64 = 0x81, 126, 127
+	switch {
+	case length < length16:
+		return append(to, finalText, byte(length))
+	case length <= math.MaxUint16:
+		return binary.BigEndian.AppendUint16(append(to, finalText, length16), uint16(length))
+	default:
+		return binary.BigEndian.AppendUint64(append(to, finalText, length64), uint64(length))
+	}
 }
 
 // SetWriteDeadline does nothing, or the library would clear the relay's with each message.

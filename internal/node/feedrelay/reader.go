@@ -138,18 +138,11 @@ func (r *reader) write(closed <-chan struct{}) error {
 	}
 }
 
-func (r *reader) writeBatch(batch [][]byte, farewell *refused) (err error) {
-	r.socket.cork()
-	for i := 0; i < len(batch) && err == nil; i++ {
-		err = r.ws.WriteMessage(websocket.TextMessage, batch[i])
+func (r *reader) writeBatch(batch [][]byte, farewell *refused) error {
+	if err := r.socket.writeTexts(batch); err != nil || farewell == nil {
+		return err
 	}
-	if err == nil && farewell != nil {
-		err = r.ws.WriteMessage(websocket.CloseMessage, websocket.FormatCloseMessage(closeStatus, string(farewell.code)))
-	}
-	if flushErr := r.socket.uncork(); err == nil {
-		return flushErr
-	}
-	return err
+	return r.ws.WriteControl(websocket.CloseMessage, websocket.FormatCloseMessage(closeStatus, string(farewell.code)), time.Time{})
 }
 
 // closeStatus is the first that WebSocket leaves to applications.
