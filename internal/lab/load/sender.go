@@ -30,7 +30,7 @@ const (
 	dialLead, dialsAtOnce = 20 * time.Second, 128
 	// A stream stops reading at 256 unanswered requests.
 	maxBatchesOut = 256
-	maxTxsOut     = 1 << 16
+	maxTxsOut     = 1 << 18
 	// answerTimeout is when a silent node is left for the next.
 	answerTimeout = 5 * time.Second
 	// The pause before resending. It is capped, since arrivals do not wait for it.

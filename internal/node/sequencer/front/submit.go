@@ -20,7 +20,7 @@ import (
 const (
 	// A stream stops reading while this much is unanswered.
 	streamRequests = 256
-	streamTxs      = 1 << 16
+	streamTxs      = 1 << 18 // over half a second of the heaviest sender that a gateway can check
 	// A request waits to be posted for the longer of these.
 	postedWait       = 30 * time.Second
 	postedWaitBlocks = 15
@@ -160,6 +160,7 @@ func (d *Desk) receiveRequests(ctx context.Context, stream *submitStream, admitt
 			return err
 		}
 		admitted <- sub
+		d.gate.Follow(ctx, sub.Request)
 	}
 }
 

@@ -46,6 +46,9 @@ const (
 	usualWeight   = txWeight + 75
 )
 
+// streamsQueue is how full one stream can make the queue for signature checks. Pressure begins at twice that.
+const streamsQueue = 0.25
+
 const probeEvery = 50 * time.Millisecond
 
 // Signer is what the posted state says of a key.
@@ -80,6 +83,7 @@ type Request struct {
 	job             job.Job // the transactions that are still in the running
 	places          []int   // where each of them is in the request
 	signers         []Signer
+	checkEnded      chan struct{} // nil unless it has joined a lane
 	source          *source
 	lane            *lane
 	host            string // its place in the lane's queue, in a lane that is shared out
@@ -227,11 +231,26 @@ func (g *Gate) Admit(address, pass string, transactions [][]byte) *Request {
 	r.lane.held.Add(r.weight)
 	r.lane.hosts.hold(r.host, r.weight)
 	r.lane.load.Add(r.load)
+	r.checkEnded = make(chan struct{})
 	if len(r.job.Txs) == 0 || !r.lane.enqueue(r) {
+		r.checkEnded = nil
 		r.sift(func(int) job.Verdict { return full })
 		r.finish()
 	}
 	return r
+}
+
+// Follow returns when the request after r on its stream should be admitted. A stream that has been held up sends all its
+// arrears at once. They must not fill the queue, since the refusals would hold it up again, and so on for ever.
+// Nor may the next overtake r, as it could in the faster lane once the connection is proven.
+func (g *Gate) Follow(ctx context.Context, r *Request) {
+	if r.checkEnded == nil || r.lane == g.proven && r.lane.queued() < streamsQueue {
+		return
+	}
+	select {
+	case <-r.checkEnded:
+	case <-ctx.Done():
+	}
 }
 
 // laneOf returns the lane that a sender's record has earned, or unproven.
@@ -308,6 +327,7 @@ func (r *Request) sift(refusal func(i int) job.Verdict) {
 
 // pass sends on what is left of a request whose signatures have been checked.
 func (g *Gate) pass(r *Request) {
+	defer close(r.checkEnded)
 	if len(r.job.Txs) == 0 {
 		r.finish()
 		return
