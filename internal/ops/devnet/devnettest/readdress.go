@@ -18,8 +18,9 @@ var address = regexp.MustCompile(`[0-9.]*:([0-9]+)'`)
 func Readdress(t testing.TB, dir string) {
 	t.Helper()
 	files, _ := filepath.Glob(filepath.Join(dir, "*", "node.toml"))
+	lists, _ := filepath.Glob(filepath.Join(dir, "*.toml"))
 	moved := map[string]string{}
-	for _, file := range append(files, filepath.Join(dir, "network.toml")) {
+	for _, file := range append(files, lists...) {
 		old, err := os.ReadFile(file)
 		require.NoError(t, err)
 		changed := address.ReplaceAllFunc(old, func(match []byte) []byte {
