@@ -6015,7 +6015,9 @@ type GetStatementResponse struct {
 	Closing []*AssetAmount   `protobuf:"bytes,7,rep,name=closing,proto3" json:"closing,omitempty"`
 	Lines   []*StatementLine `protobuf:"bytes,8,rep,name=lines,proto3" json:"lines,omitempty"`
 	// The node lacks history that this answer would have drawn on.
-	Partial       bool `protobuf:"varint,9,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,9,opt,name=partial,proto3" json:"partial,omitempty"`
+	// If the request has a time: that of the block at `position`. Until it reaches `to_time_ms`, more lines may come.
+	TimeMs        int64 `protobuf:"varint,10,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6111,6 +6113,13 @@ func (x *GetStatementResponse) GetPartial() bool {
 		return x.Partial
 	}
 	return false
+}
+
+func (x *GetStatementResponse) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 type AssetAmount struct {
@@ -11284,7 +11293,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"fromTimeMs\x12\x1c\n" +
 	"\n" +
 	"to_time_ms\x18\b \x01(\x03R\btoTimeMsB\a\n" +
-	"\x05_from\"\xef\x02\n" +
+	"\x05_from\"\x88\x03\n" +
 	"\x14GetStatementResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12\x12\n" +
@@ -11294,7 +11303,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\aopening\x18\x06 \x03(\v2\x18.quayside.v1.AssetAmountR\aopening\x122\n" +
 	"\aclosing\x18\a \x03(\v2\x18.quayside.v1.AssetAmountR\aclosing\x120\n" +
 	"\x05lines\x18\b \x03(\v2\x1a.quayside.v1.StatementLineR\x05lines\x12\x18\n" +
-	"\apartial\x18\t \x01(\bR\apartial\";\n" +
+	"\apartial\x18\t \x01(\bR\apartial\x12\x17\n" +
+	"\atime_ms\x18\n" +
+	" \x01(\x03R\x06timeMs\";\n" +
 	"\vAssetAmount\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x9c\x03\n" +

@@ -167,10 +167,18 @@ const statementPage = 50_000
 // it starts as early as any verifier can, and the first page's Partial says whether
 // earlier lines may be missing. Tell that to the statement's reader.
 func (c *Client) Statement(ctx context.Context, account uint64, from *uint64) iter.Seq2[*api.GetStatementResponse, error] {
+	return c.statement(ctx, account, from, Span{})
+}
+
+func (c *Client) statement(ctx context.Context, account uint64, from *uint64, span Span) iter.Seq2[*api.GetStatementResponse, error] {
 	return func(yield func(*api.GetStatementResponse, error) bool) {
 		for next := from; ; {
 			request := &api.GetStatementRequest{Account: account, From: next, Limit: statementPage, Partial: next == nil, AtLeast: c.atLeast()}
+			request.FromTimeMs, request.ToTimeMs = milliseconds(span.Since), milliseconds(span.Before)
 			page, err := read(ctx, c, verifier.GetStatement, request)
+			if err == nil && max(request.FromTimeMs, request.ToTimeMs) > 0 && page.TimeMs == 0 {
+				page, err = nil, errOldVerifier
+			}
 			if !yield(page, err) || !page.GetMore() {
 				return
 			}

@@ -61,6 +61,7 @@ func (w *world) lane(t *testing.T) {
 	w.requireOnlyFirstAssets(t, maker)
 	w.run(t, 0, "statement --key 2.key", "closing balance,,MAR27,,,40.0")
 
+	w.usualReads(t, market)
 	w.run(t, 0, "withdraw 40 MAR27 --key 2.key --to "+issuer)
 	w.run(t, 3, "asset redeem 1001 MAR27 --key 1.key", "insufficient funds")
 	w.run(t, 0, "asset redeem 1000 MAR27 --key 1.key", "Outstanding: 4,000.0 MAR27")

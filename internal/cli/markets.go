@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"iter"
 	"slices"
 	"strings"
 
@@ -98,75 +97,4 @@ func (b bookCmd) Run(ctx context.Context, out *Output) error {
 		}
 		return out.Result(book, "%s", orNothing(lines))
 	})
-}
-
-type tradesCmd struct {
-	clusterFlags
-	Market string  `arg:"" help:"The market's name."`
-	Follow bool    `help:"Print trades as they are posted, until Ctrl-C. With --json, one object a line."`
-	From   *uint64 `help:"Follow from the transaction with this number."`
-}
-
-func (tradesCmd) Help() string { return "Example:\n\n  quayside trades LAX-USD --follow" }
-
-func (t tradesCmd) Run(unhurried context.Context, out *Output) error {
-	const latest = 20
-	return t.with(unhurried, func(ctx context.Context, c *client.Client) error {
-		market, err := c.Market(t.Market)
-		if err != nil {
-			return usage(err)
-		}
-		list, err := c.Trades(ctx, market, latest)
-		if err != nil {
-			return err
-		}
-		warnIfStale(out, list.Freshness)
-		if t.From != nil {
-			return followTrades(unhurried, out, c, market, *t.From)
-		} else if t.Follow {
-			return followTrades(unhurried, out, c, market, list.Position.Transactions)
-		}
-		if list.Partial {
-			out.Progress("No verifier keeps the whole history, so earlier trades may be missing.")
-		}
-		heading := fmt.Sprintf("The latest trades, as of block %d:", list.Position.Height)
-		return out.Result(list, "%s", orNothing(append([]string{heading}, describeTrades(c, list.Trades)...)))
-	})
-}
-
-func followTrades(ctx context.Context, out *Output, c *client.Client, market uint16, next uint64) error {
-	return followFeed(ctx, out, c.WatchTrades(ctx, next, client.Filter{Market: new(uint32(market))}), next,
-		func(update *api.WatchTradesResponse) []string { return describeTrades(c, update.Trades) })
-}
-
-// followFeed prints the messages that have anything in them, from a feed that starts at transaction next.
-func followFeed[Message interface{ GetNext() uint64 }](ctx context.Context, out *Output, feed iter.Seq2[Message, error], next uint64, describe func(Message) []string) error {
-	for update, err := range feed {
-		if ctx.Err() != nil {
-			out.Progress("Go on from here with --from %d.", next)
-			break
-		}
-		if err == nil {
-			if lines := describe(update); len(lines) > 0 {
-				err = out.Result(update, "%s", strings.Join(lines, "\n"))
-			}
-		}
-		if err != nil {
-			return fmt.Errorf("%w; the feed stopped before transaction %d", err, next)
-		}
-		next = update.GetNext()
-	}
-	return nil
-}
-
-func describeTrades(c *client.Client, trades []*api.Trade) (lines []string) {
-	for _, t := range trades {
-		verb := "bought"
-		if t.TakerSide == api.OrderSide_ORDER_SIDE_SELL {
-			verb = "sold"
-		}
-		lines = append(lines, fmt.Sprintf("  block %d: account %s %s %s at %s, against account %s",
-			t.Height, client.FormatAccount(t.Taker), verb, c.FormatLots(uint16(t.Market), t.Lots), c.FormatPrice(uint16(t.Market), t.Price), client.FormatAccount(t.Maker)))
-	}
-	return lines
 }

@@ -19,6 +19,7 @@ type orderCmd struct {
 	CancelAll   orderCancelAllCmd   `cmd:"" help:"Cancel all of an account's orders."`
 	CancelAfter orderCancelAfterCmd `cmd:"" help:"Set a dead man's switch, which ends all of an account's orders unless it is set again."`
 	List        orderListCmd        `cmd:"" help:"List an account's open orders."`
+	Show        orderShowCmd        `cmd:"" help:"Show what became of an order."`
 	Watch       orderWatchCmd       `cmd:"" help:"Follow every change of an account's orders."`
 }
 

@@ -19,7 +19,10 @@ type root struct {
 	Pay        payCmd        `cmd:"" group:"Use" help:"Pay every row of a CSV file, once."`
 	Markets    marketsCmd    `cmd:"" group:"Use" help:"List the assets, markets and fees."`
 	Book       bookCmd       `cmd:"" group:"Use" help:"Show a market's book."`
-	Trades     tradesCmd     `cmd:"" group:"Use" help:"Show or follow a market's trades."`
+	Trades     tradesCmd     `cmd:"" group:"Use" help:"List or follow a market's trades, or an account's."`
+	Tickers    tickersCmd    `cmd:"" group:"Use" help:"Show each market's prices, and its last 24 hours."`
+	Candles    candlesCmd    `cmd:"" group:"Use" help:"Show a market's candles."`
+	Payments   paymentsCmd   `cmd:"" group:"Use" help:"Follow an account's payments."`
 	Tx         txCmd         `cmd:"" group:"Use" help:"Look up a transaction's state and outcome."`
 	Statement  statementCmd  `cmd:"" group:"Use" help:"Export an account's statement as CSV."`
 	Proof      proofCmd      `cmd:"" group:"Use" help:"Get or check a proof of an account's balances."`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"time"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
@@ -18,14 +19,19 @@ type statementCmd struct {
 	accountFlags
 	Out  string  `short:"o" placeholder:"CSV" help:"Where to save it. By default, it goes to standard output."`
 	From *uint64 `help:"Start at the transaction with this number, such as the last statement's next. By default, at the first."`
+	spanFlags
 }
 
 func (statementCmd) Help() string {
 	return "For each asset, the opening balance plus the credits, less the debits, is the closing balance.\n\n" +
-		"Example:\n\n  quayside statement --account 42 --out statement.csv"
+		"Example:\n\n  quayside statement --account 42 --since 2027-03 --before 2027-04 --out march.csv"
 }
 
 func (s statementCmd) Run(ctx context.Context, out *Output) error {
+	span := s.span()
+	if s.From != nil && span != (client.Span{}) {
+		return usage(errors.New("give --from or dates, and not both"))
+	}
 	if s.Out == "" && out.JSON {
 		return usage(errors.New("with --json, name the CSV file with --out"))
 	} else if s.Out != "" {
@@ -41,9 +47,13 @@ func (s statementCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
+		pages := c.Statement(ctx, account, s.From)
+		if span != (client.Span{}) {
+			pages = c.StatementIn(ctx, account, span)
+		}
 		var summary statement.Summary
 		export := func(w io.Writer) (err error) {
-			summary, err = statement.Write(w, account, c.AssetInfo, whole(c.Statement(ctx, account, s.From)))
+			summary, err = statement.Write(w, account, c, span.Before, whole(pages, span.Before))
 			return err
 		}
 		if s.Out == "" {
@@ -58,18 +68,24 @@ func (s statementCmd) Run(ctx context.Context, out *Output) error {
 		if s.Out == "" {
 			return nil
 		}
-		return out.Result(summary, "%s has account %s's %s entries up to block %d, and adds up. The next statement starts with --from %d.",
-			s.Out, client.FormatAccount(account), amount.Count(summary.Lines), summary.Height, summary.Next)
+		end := fmt.Sprint("up to block ", summary.Height)
+		if !span.Before.IsZero() {
+			end = "before " + span.Before.Format(time.RFC3339)
+		}
+		return out.Result(summary, "%s has account %s's %s entries %s, and adds up. The next statement starts with --from %d.",
+			s.Out, client.FormatAccount(account), amount.Count(summary.Lines), end, summary.Next)
 	})
 }
 
-// whole refuses a statement that may lack its first lines, which would add up all the same.
-func whole(pages iter.Seq2[*api.GetStatementResponse, error]) iter.Seq2[*api.GetStatementResponse, error] {
+// whole refuses a statement that may lack its first or last lines, which would add up all the same.
+func whole(pages iter.Seq2[*api.GetStatementResponse, error], before time.Time) iter.Seq2[*api.GetStatementResponse, error] {
 	return func(yield func(*api.GetStatementResponse, error) bool) {
 		for page, err := range pages {
 			if err == nil && page.Partial {
 				err = exitError{fmt.Errorf("no verifier keeps history before transaction %d, so earlier entries may be missing; "+
 					"for a statement that opens there, add --from %[1]d", page.From), exitShortHistory}
+			} else if err == nil && !before.IsZero() && page.TimeMs < before.UnixMilli() {
+				err = fmt.Errorf("the verifier's last block is of %s, so later entries could be missing; wait, or leave out --before", formatTime(page.TimeMs))
 			}
 			if !yield(page, err) {
 				return

@@ -1,9 +1,9 @@
 // Package statement writes an account's statement as CSV, and checks as it goes that it adds up.
 //
-//	time,block,transaction,id,reason,counterparty,asset,credit,debit,balance,reference,invoice
-//	,,,,opening balance,,USD,,,100.00,,
-//	2027-01-05T10:00:02Z,31,7,5bfd...,transfer,42,USD,,12.50,87.50,April @42,April
-//	,33,,,closing balance,,USD,,,87.50,,
+//	time,block,transaction,id,reason,counterparty,asset,credit,debit,balance,reference,invoice,market,order,side,price,fee
+//	,,,,opening balance,,USD,,,100.00,,,,,,,
+//	2027-01-05T10:00:02Z,31,7,5bfd...,transfer,42,USD,,12.50,87.50,April @42,April,,,,,
+//	,33,,,closing balance,,USD,,,87.50,,,,,,,
 package statement
 
 import (
@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/user/amount"
@@ -35,10 +36,18 @@ type Summary struct {
 	Freshness *api.Freshness    `json:"-"`
 }
 
+// Catalog names a chain's assets and markets.
+type Catalog interface {
+	AssetInfo(uint16) (genesis.Asset, bool)
+	MarketInfo(uint16) (client.MarketInfo, bool)
+	// FormatPrice writes a price, and then its asset.
+	FormatPrice(market uint16, ticks uint64) string
+}
+
 type writer struct {
 	*sheet.Writer
 	account  uint64
-	lookUp   func(uint16) (genesis.Asset, bool)
+	catalog  Catalog
 	balances []uint64
 	used     map[uint16]opened
 }
@@ -49,11 +58,12 @@ type opened struct {
 	unit   amount.Step
 }
 
-// Write writes the pages of one statement. It fails if they do not add up.
-func Write(w io.Writer, account uint64, lookUp func(asset uint16) (genesis.Asset, bool), pages iter.Seq2[*api.GetStatementResponse, error]) (Summary, error) {
+// Write writes the pages of one statement, which ends before a time unless that is zero. It fails if they do not add up.
+func Write(w io.Writer, account uint64, catalog Catalog, before time.Time, pages iter.Seq2[*api.GetStatementResponse, error]) (Summary, error) {
 	out := &writer{
-		Writer:  sheet.NewWriter(w, "time", "block", "transaction", "id", "reason", "counterparty", "asset", "credit", "debit", "balance", "reference", "invoice"),
-		account: account, lookUp: lookUp, used: map[uint16]opened{},
+		Writer: sheet.NewWriter(w, "time", "block", "transaction", "id", "reason", "counterparty", "asset", "credit", "debit", "balance", "reference", "invoice",
+			"market", "order", "side", "price", "fee"),
+		account: account, catalog: catalog, used: map[uint16]opened{},
 	}
 	summary := Summary{Closing: map[string]string{}}
 	for page, err := range pages {
@@ -73,8 +83,12 @@ func Write(w io.Writer, account uint64, lookUp func(asset uint16) (genesis.Asset
 		summary.Lines += len(page.Lines)
 		summary.Next, summary.Height, summary.Freshness = page.Next, page.Position.GetHeight(), page.Freshness
 	}
+	when, block := "", number(summary.Height)
+	if !before.IsZero() {
+		when, block = before.UTC().Format(time.RFC3339), ""
+	}
 	for _, asset := range slices.Sorted(maps.Keys(out.used)) {
-		out.balanceRow("closing balance", number(summary.Height), asset)
+		out.balanceRow("closing balance", when, block, asset)
 		summary.Closing[out.used[asset].symbol] = out.used[asset].unit.Plain(out.balances[asset])
 	}
 	return summary, out.Flush()
@@ -94,17 +108,17 @@ func (w *writer) open(asset uint16) error {
 	if _, used := w.used[asset]; used {
 		return nil
 	}
-	listed, known := w.lookUp(asset)
+	listed, known := w.catalog.AssetInfo(asset)
 	if !known {
 		return fmt.Errorf("the statement has asset %d, and the ledger does not say what that is", asset)
 	}
 	w.used[asset] = opened{listed.Symbol, amount.Unit(listed.Decimals)}
-	w.balanceRow("opening balance", "", asset)
+	w.balanceRow("opening balance", "", "", asset)
 	return nil
 }
 
-func (w *writer) balanceRow(reason, block string, asset uint16) {
-	w.Row("", block, "", "", reason, "", w.used[asset].symbol, "", "", w.used[asset].unit.Plain(w.balances[asset]), "", "")
+func (w *writer) balanceRow(reason, when, block string, asset uint16) {
+	w.Row(when, block, "", "", reason, "", w.used[asset].symbol, "", "", w.used[asset].unit.Plain(w.balances[asset]), "", "", "", "", "", "", "")
 }
 
 func (w *writer) page(page *api.GetStatementResponse, from uint64) error {
@@ -131,13 +145,34 @@ func (w *writer) page(page *api.GetStatementResponse, from uint64) error {
 		if line.Debit > 0 {
 			credit, debit = "", unit.Plain(line.Debit)
 		}
+		market, order, side, price, fee := w.trade(line)
 		w.Row(time.UnixMilli(line.TimeMs).UTC().Format(time.RFC3339), number(line.Height), number(line.Transaction), line.TransactionId,
-			line.Reason, counterparty, w.used[asset].symbol, credit, debit, unit.Plain(line.Balance), line.Reference, w.invoice(line))
+			line.Reason, counterparty, w.used[asset].symbol, credit, debit, unit.Plain(line.Balance), line.Reference, w.invoice(line),
+			market, order, side, price, fee)
 	}
 	if !slices.Equal(w.byAsset(page.Closing), w.balances) {
 		return wrong(page.Next)
 	}
 	return nil
+}
+
+// trade returns a line's last cells. Only one of a trade's lines has its fee, so that the column can be summed.
+func (w *writer) trade(line *api.StatementLine) (market, order, side, price, fee string) {
+	fill := line.Fill
+	if fill == nil {
+		return "", "", "", "", ""
+	}
+	m, _ := w.catalog.MarketInfo(uint16(fill.Market))
+	price, _, _ = strings.Cut(w.catalog.FormatPrice(uint16(fill.Market), fill.Price), " ")
+	side = "buy"
+	if fill.Side == api.OrderSide_ORDER_SIDE_SELL {
+		side = "sell"
+	}
+	if line.Asset == uint32(m.Base) {
+		quote, _ := w.catalog.AssetInfo(m.Quote)
+		fee = amount.Unit(quote.Decimals).Plain(fill.Fee)
+	}
+	return m.Name, number(uint64(fill.OrderId)), side, strings.ReplaceAll(price, ",", ""), fee
 }
 
 // invoice returns a line's reference without the payee's number that pay may have added. One that was typed looks the same.

@@ -36,3 +36,4 @@ export { Reader, type FeedOptions, type ReaderOptions } from "./reader.js";
 export { type SellOptions, signSale, type UnsignedSale } from "./sales.js";
 export type { Sent } from "./sent.js";
 export type { SendOptions, Signer } from "./signer.js";
+export type { Span, TradeOptions } from "./spans.js";

@@ -24,6 +24,7 @@ import { type Attempt, isFinal, type Link, Ring } from "./ring.js";
 import { feeLimit, saleOfSettled, sell, type SellOptions } from "./sales.js";
 import { SigningPin } from "./signing.js";
 import type { OpenSocket } from "./socket.js";
+import { checkUnderstood, type Interval, type Span, timesOf, TRADE_OPTIONS, type TradeOptions } from "./spans.js";
 
 /** Two for a transaction to be posted, and one more in the book before its last. */
 const MIN_LIFE_BLOCKS = 4;
@@ -276,15 +277,66 @@ export class Reader {
     return this.#read(options, (node, atLeast, call) => node.getBook({ ...request, atLeast }, call));
   }
 
-  /** A market's latest trades, oldest first. `partial` is set if no verifier keeps all of them. */
-  async trades(market: string | number, options: CallOptions & { limit?: number } = {}) {
-    checkCall(options, "limit");
+  /**
+   * A page of a market's trades, oldest first: the first that match with `since` or `afterId`, and otherwise the last.
+   * While `more` is set, pass `next` as `afterId` or else `beforeId`. `partial` is set if no verifier keeps them all.
+   */
+  async trades(market: string | number, options: TradeOptions & { account?: Whole } = {}) {
+    checkCall(options, "account", ...TRADE_OPTIONS);
+    return this.#trades(await this.#findMarket(market, options), optional("account", options.account), options);
+  }
+
+  /** A page of an account's trades in all markets, as `trades` gives it. */
+  async fills(account: Whole, options: TradeOptions = {}) {
+    checkCall(options, ...TRADE_OPTIONS);
+    return this.#trades(undefined, whole("account", account), options);
+  }
+
+  async #trades(market: number | undefined, account: bigint | undefined, options: TradeOptions) {
+    const picked = { account, after: options.afterId, before: options.beforeId, ...timesOf(options) };
+    const limit = size("limit", options.limit);
+    const request = { ...picked, market, allMarkets: market === undefined, limit, partial: true };
+    const page = await this.#read(options, (node, atLeast, call) => node.listTrades({ ...request, atLeast }, call));
+    checkUnderstood(picked, page.trades[0]?.id !== "");
+    return page;
+  }
+
+  /** What became of an account's latest order with an id, and its last events. `before` is a transaction's number. */
+  async order(
+    account: Whole,
+    market: string | number,
+    id: number,
+    options: CallOptions & { limit?: number; before?: Whole } = {},
+  ) {
+    checkCall(options, "limit", "before");
+    const request = {
+      account: whole("account", account),
+      market: await this.#findMarket(market, options),
+      id: Number(whole("id", id, 32)),
+      limit: size("limit", options.limit),
+      before: optional("before", options.before),
+    };
+    return this.#read(options, (node, atLeast, call) => node.getOrder({ ...request, atLeast }, call));
+  }
+
+  /** The best prices, last price and last 24 hours of every market, or of one. */
+  async tickers(options: CallOptions & { market?: string | number } = {}) {
+    checkCall(options, "market");
+    const request = { market: await this.#findMarket(options.market, options), partial: true };
+    return this.#read(options, (node, atLeast, call) => node.listTickers({ ...request, atLeast }, call));
+  }
+
+  /** A market's candles, for `limit` intervals from `since`, or else the last. An interval with no trade has none. */
+  async candles(market: string | number, interval: Interval, options: CallOptions & Span & { limit?: number } = {}) {
+    checkCall(options, "since", "before", "limit");
     const request = {
       market: await this.#findMarket(market, options),
+      interval,
       limit: size("limit", options.limit),
       partial: true,
+      ...timesOf(options),
     };
-    return this.#read(options, (node, atLeast, call) => node.listTrades({ ...request, atLeast }, call));
+    return this.#read(options, (node, atLeast, call) => node.listCandles({ ...request, atLeast }, call));
   }
 
   /** A posted transaction: by its id, by its number, or by the sequence number that it used up. */
@@ -307,19 +359,27 @@ export class Reader {
 
   /**
    * One page of an account's statement. While `more` is set, ask again from `next`. If no verifier keeps its start,
-   * it fails when `from` is given. Otherwise it starts as early as any can, and sets `partial`: say so to its reader.
+   * it fails when `from` or `since` is given. Otherwise it starts as early as any can, and sets `partial`: say so to
+   * its reader. Until `timeMs` has reached `before`, more lines may come.
    */
-  async statement(account: Whole, options: CallOptions & { from?: Whole; limit?: number; latest?: boolean } = {}) {
-    checkCall(options, "from", "limit", "latest");
+  async statement(
+    account: Whole,
+    options: CallOptions & Span & { from?: Whole; limit?: number; latest?: boolean } = {},
+  ) {
+    checkCall(options, "from", "limit", "latest", "since", "before");
+    const times = timesOf(options);
     const { from, limit, latest } = options;
     const request = {
       account: whole("account", account),
       from: optional("from", from),
       limit: size("limit", limit),
       latest,
-      partial: from === undefined || latest,
+      partial: (from ?? options.since) === undefined || latest,
+      ...times,
     };
-    return this.#read(options, (node, atLeast, call) => node.getStatement({ ...request, atLeast }, call));
+    const page = await this.#read(options, (node, atLeast, call) => node.getStatement({ ...request, atLeast }, call));
+    checkUnderstood(times, page.timeMs > 0n || !Object.values(times).some(Boolean));
+    return page;
   }
 
   /** Which of up to 1,024 references an account has paid under. It comes from the state, and needs no history. */
@@ -459,6 +519,13 @@ export class Reader {
     checkFeed(options, "from", "market", "account");
     const request = { market: this.#marketId(options.market), account: optional("account", options.account) };
     return this.#feed(options, (node, from, call) => node.watchTrades({ ...request, from }, call));
+  }
+
+  /** Follows an account's transfers, deposits, withdrawals and fees, with no gap or repeat. */
+  watchPayments(account: Whole, options: FeedOptions = {}) {
+    checkFeed(options, "from");
+    const request = { account: whole("account", account) };
+    return this.#feed(options, (node, from, call) => node.watchPayments({ ...request, from }, call));
   }
 
   /** Follows every change of an account's orders, with no gap or repeat. `OpenOrders` applies them. */

@@ -62,6 +62,23 @@ test("a running client learns of a listing, and trades in a market past 255", as
     balances.map(({ asset, available }) => client.catalog.formatAmount(asset, available)),
     ["8.00 USD", "2.5 N299"],
   );
+  const [trade] = (await client.fills(buyer.signer.account)).trades;
+  const since = new Date(Number(trade?.timeMs));
+  assert.deepEqual((await client.trades("N299-USD", { since })).trades, [trade]);
+  assert.deepEqual((await client.trades("N299-USD", { afterId: trade?.id })).trades, []);
+  assert.equal((await client.order(issuer.signer.account, "N299-USD", 1)).status, "filled");
+  assert.equal((await client.tickers()).tickers[order.market]?.lastPrice, 100n);
+  assert.equal((await client.candles("N299-USD", "1d")).candles[0]?.value, 200n);
+  const { lines } = await client.statement(buyer.signer.account, { since });
+  assert.deepEqual(
+    lines.map(({ fill }) => fill?.tradeId),
+    [trade?.id, trade?.id],
+  );
+  await assert.rejects(client.trades("N299-USD", { since: new Date("March") }), quayside.InputError);
+  for await (const payments of client.watchPayments(buyer.signer.account, { from: 0 })) {
+    assert.equal(payments.lines.at(-1)?.credit, 5n);
+    break;
+  }
   await devnet.quayside("market", "halt", "N299-USD", "--key", devnet.faucet);
   await assert.rejects(buyer.signer.execute(placeOrder({ ...order, side: "buy" })), { outcome: "market_halted" });
   assert.equal((await client.refreshCatalog()).market("N299-USD").status, quayside.verifier.MarketStatus.HALTED);

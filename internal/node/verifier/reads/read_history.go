@@ -273,6 +273,9 @@ func (s *Service) GetStatement(ctx context.Context, r *api.GetStatementRequest) 
 	}
 	err = s.withHistory(ctx, view, func(view history.View) (err error) {
 		out, err = statement(view, holdings, r, limit)
+		if err == nil && (r.FromTimeMs != 0 || r.ToTimeMs != 0) {
+			out.TimeMs, err = timeAt(view, h.Position)
+		}
 		return err
 	})
 	if err != nil {
