@@ -57,6 +57,8 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | | [new-leader](new-leader.md) | Why did a new or cold leader refuse, and what does a light load cost? |
 | | [the-wait](the-wait.md) | Where does the wait for `accepted` go, and when does a leader make turns? |
 | | [gateways](gateways.md) | How does admission grow with machines, and what overload fed itself? |
+| | [spreading-clients](spreading-clients.md) | How does a busy node pass clients on, and why did one hot account stop the cluster? |
+| | [leader-with-turns](leader-with-turns.md) | How does a leader choose turns on several cores? |
 | | [log-id](log-id.md) | When must the log take a new id, so that `posted` is never false? |
 | | [storm](storm.md) | How are retries and reconnections kept from feeding an overload? |
 | | [an-hour](an-hour.md) | Does memory stay flat for an hour, and is three a second as prompt? |
@@ -102,6 +104,7 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | | [cluster-speed](cluster-speed.md) | Where was the cluster's bottleneck, after each fix? |
 | | [million-cluster](million-cluster.md) | What gave way on separate machines on the way to a million a second? |
 | | [final-runs](final-runs.md) | What did the released code hold on separate machines, and what gave way? |
+| | [whole-cluster](whole-cluster.md) | Does a cluster hold its named caps, with kills, liars and one challenger? |
 | | [brief-day](brief-day.md) | How did a day of faults, the ceiling and 50 verifiers go on separate machines? |
 | | [separate-machines](separate-machines.md) | What gave way over three sites, on thin links and in crowds, and why does every socket ask for BBR? |
 | | [thirty-million](thirty-million.md) | What do 30 million accounts and 20,000 connections cost a cluster? |

@@ -1,0 +1,34 @@
+# Passing clients on, and the hot account
+
+On [separate machines](final-runs.md) a flood left one gateway with twice its share for good, and one hot account held the cluster to 676,000 a second.
+`BenchmarkRecovery` showed both on one machine: after a surge, the gateway with the hot account's stream was still refusing when the run ended.
+
+## Passing clients on
+
+| option | trouble |
+| --- | --- |
+| refuse as `UNAVAILABLE`, which every client already heeds | it refuses what could be served, and only once the node is full |
+| a client asks two nodes how busy they are | a call more for every client, whether or not any node is busy |
+| the node names an idle one | it does not know the addresses that its clients use, and all would go to one place |
+| **a flag on an ordinary answer, and the client takes the next in its own list** | a client may need a second move; chosen |
+
+These were weighed on paper. We first meant to measure a node by its processor time. But where tunnels or the kernel take a third of the cores, a full node shows 67%.
+So it samples how many goroutines are running or ready to. A node passes nobody on unless another has room, which keeps [a storm](storm.md) from gaining reconnections.
+
+## The hot stream
+
+The study blamed the stream's window of 65,536, which is 205 ms of that account. There was a second cause. After any refusal a sender waits, and then has arrears.
+It sent them at once, they filled half the queue for signature checks, and the heaviest key was refused again. One stream alone, sending a million as fast as it could to an idle gateway of 4 cores, had 12,288 refused.
+A larger window would have made that worse. So a stream now waits for its own checks once the queue is a quarter full. The same burst then had none refused, in the same 1.3 s, and the window is four times as large.
+
+A stream that has just moved starts in the slower lane for new connections, and its later requests could overtake its first. It now waits for each check until it is proven.
+
+## Recovery
+
+Each row is one run of `BenchmarkRecovery`, on a shared 32-core AMD EPYC machine that other work kept full. One account sends 40% of the steady load. Times are from the surge's end until no request is refused or waits a second.
+
+| build | the limit | steady, and surge | for | served in the surge | streams | heaviest Go client | other Go clients |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | two gateways of one core | 200,000; 400,000 | 30 s | 289,000 | **not in 25 s** | 0 s | 1.4 s |
+| passing clients on | the same | the same | 30 s | 375,000 | 1 s | 0 s | 0 s |
+| and the stream's changes | the `110k` caps | 85,000; 100,000 | 40 s | 93,000 | 2 s | 0.5 s | 0 s |
