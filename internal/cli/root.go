@@ -68,5 +68,6 @@ type benchCmd struct {
 	Dispute benchDisputeCmd `cmd:"" help:"Attack one honest verifier with false roots, on a real cluster."`
 	Feeds   benchFeedsCmd   `cmd:"" help:"Read a loaded cluster through a relay, on many connections, and check every message."`
 	Flood   benchFloodCmd   `cmd:"" help:"Set every known kind of stranger on the nodes of a running devnet."`
+	Reads   benchReadsCmd   `cmd:"" help:"Read accounts from one verifier of a loaded cluster, and check every answer."`
 	Replay  benchReplayCmd  `cmd:"" help:"Time one verifier, from posted bytes to the root."`
 }
