@@ -25,9 +25,11 @@ import (
 var week = flag.Bool("week", false, "give the long window's test 15,120 blocks and 200 liars, and an outage in slices too; each takes 10 minutes")
 
 func TestAChainMovesToALongWindowAndOutlastsItsVerifiersOutage(t *testing.T) {
-	t.Run("at once", func(t *testing.T) { outlast(t, 1) })
+	t.Run("at once", func(t *testing.T) { outlast(t, 1, false) })
 	if *week {
-		t.Run("in slices", func(t *testing.T) { outlast(t, 8) })
+		t.Run("in slices", func(t *testing.T) { outlast(t, 8, false) })
+		t.Run("at once, with an upgrade", func(t *testing.T) { outlast(t, 1, true) })
+		t.Run("in slices, with an upgrade", func(t *testing.T) { outlast(t, 8, true) })
 	}
 }
 
@@ -76,13 +78,16 @@ func oneOfEach(t *testing.T, g *genesis.Genesis, binary string) *site {
 	return s
 }
 
-// outlast freezes the only verifier for its whole allowance, in so many slices. With -week the rules are upgraded halfway through that.
-func outlast(t *testing.T, cuts uint64) {
+// outlast freezes the only verifier for its whole allowance, in so many slices. An upgrade comes halfway through that.
+func outlast(t *testing.T, cuts uint64, upgrades bool) {
 	devnettest.Parallel(t)
 	g, window, liars := load.Genesis(50*time.Millisecond), 700, 4
-	binary := devnettest.Binary(t)
 	if *week {
-		g.BlockMillis, window, liars, binary = 30, 15_120, 200, nextRelease(t)
+		g.BlockMillis, window, liars = 30, 15_120, 200
+	}
+	binary := devnettest.Binary(t)
+	if upgrades {
+		binary = nextRelease(t)
 	}
 	g.UseWindow(100, 1)
 	s := oneOfEach(t, g, binary)
@@ -104,7 +109,7 @@ func outlast(t *testing.T, cuts uint64) {
 
 	traffic := s.pay()
 	upgradeAt := uint64(window/7 + window*3/14)
-	if *week { // while its notice is still short
+	if upgrades { // while its notice is still short
 		s.run("decree", "upgrade", "upgrade.json", "--at", fmt.Sprint(upgradeAt))
 		s.decree("upgrade.json")
 	}
@@ -132,7 +137,7 @@ func outlast(t *testing.T, cuts uint64) {
 	await("the verifier has a duel", func() bool {
 		return len(story.Duels) > 0 && story.Rivals[0].Verdict == api.Verdict_VERDICT_VALID && (story.Duels[0].Higher == story.Rivals[0].Stake || story.Duels[0].Lower == story.Rivals[0].Stake)
 	})
-	require.True(t, !*week || reach(0) < upgradeAt, "the upgrade came before the dispute")
+	require.True(t, !upgrades || reach(0) < upgradeAt, "the upgrade came before the dispute")
 	for range cuts {
 		verifier.Pause()
 		back := reach(reach(0) + terms.Long.Allowance/cuts)
@@ -157,5 +162,5 @@ func outlast(t *testing.T, cuts uint64) {
 	s.run("proof", "get", "--out", "proof.json", "--account", "50")
 	require.Contains(t, s.run("proof", "check", "proof.json"), "batch")
 	traffic.finish()
-	require.Equal(t, *week, s.settle().Image != s.Genesis.Image.String())
+	require.Equal(t, upgrades, s.settle().Image != s.Genesis.Image.String())
 }

@@ -416,12 +416,13 @@ func TestAllThreeDisksLost(t *testing.T) {
 
 func TestUpgradePause(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, func(g *genesis.Genesis) { g.BlockMillis = 20 })
+	c := startCluster(t, pausing)
 	decree := func(d *ledger.Decree) {
 		d.Votes = []ledger.Vote{d.Vote(validatortest.Keys(1)[0], c.record.chain)}
 		c.sendToLedger("rich", d)
 	}
 	l := c.startLoad(1, 5, 20*time.Millisecond)
+	l.advance(1)
 	height := must(c.ledger.Client().Cursors(t.Context())).Height + 2*c.genesis.Game.Window + 100
 	decree(&ledger.Decree{Action: ledger.ScheduleUpgrade, Upgrade: ledger.Upgrade{Image: [32]byte{1}, Height: height}})
 	for i := range c.members {

@@ -7,13 +7,14 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 )
 
 // The pause outlasts the chunks' receipts, and their leader. The audit then requires every ticket to be posted, in order.
 func TestWhatWasAcceptedOutlastsALongPause(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, func(g *genesis.Genesis) { g.BlockMillis = 20 })
+	c := startCluster(t, pausing)
 	up := c.ledger.Client()
 	height := func() uint64 { return must(up.Cursors(t.Context())).Height }
 	decree := func(d *ledger.Decree) {
@@ -43,3 +44,6 @@ func TestWhatWasAcceptedOutlastsALongPause(t *testing.T) {
 	decree(&ledger.Decree{Serial: 1, Action: ledger.CancelUpgrade})
 	require.Equal(t, uint64(11), c.awaitOneLog().Ticket)
 }
+
+// pausing is a chain of edition 1, whose upgrade pauses data until every batch is final. With no verifier that is for ever.
+func pausing(g *genesis.Genesis) { g.BlockMillis, g.Image = 20, retired.Images()[1].Hash }
