@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -360,6 +361,15 @@ func BenchmarkArchive(b *testing.B) {
 					_ = id.UnmarshalText([]byte(must(view.ByNumber(rand.Uint64N(c.at.Transactions))).Id))
 					must(view.ByID(id))
 				}
+			})
+			b.Run("statement", func(b *testing.B) {
+				view, slowest := store.View().WithArchive(b.Context(), nil), time.Duration(0)
+				for b.Loop() {
+					holdings, began := c.holdings(must(view.ByNumber(rand.Uint64N(c.at.Transactions))).Account), time.Now()
+					must(view.Statement(holdings, 0, 1000))
+					slowest = max(slowest, time.Since(began))
+				}
+				b.ReportMetric(slowest.Seconds()*1000, "slowest-ms")
 			})
 		})
 	}
