@@ -46,7 +46,7 @@ type root struct {
 	Market       marketCmd       `cmd:"" group:"Operate" help:"List a market, halt, reopen or close it, or set its fees."`
 	Backup       backupCmd       `cmd:"" group:"Operate" help:"Back up the ledger while it runs."`
 	CheckBackup  checkBackupCmd  `cmd:"" group:"Operate" help:"Look for damaged files and missing chunks in a backup of the ledger."`
-	CheckArchive checkArchiveCmd `cmd:"" group:"Operate" help:"Read every old block in a ledger node's archive, and mend it."`
+	CheckArchive checkArchiveCmd `cmd:"" group:"Operate" help:"Read all of a ledger node's or a verifier's archive, and mend it."`
 	Act          actCmd          `cmd:"" group:"Operate" help:"Let a stopped ledger go on: after a restore, a lost block or a lost key."`
 	Rotate       rotateCmd       `cmd:"" group:"Operate" help:"Replace the key with which the sequencers post."`
 	Decree       decreeCmd       `cmd:"" group:"Operate" help:"Have the validators change the rules, the game, the caps or the posting key."`

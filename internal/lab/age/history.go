@@ -62,7 +62,7 @@ func NewHistory(ctx context.Context, g *genesis.Genesis, people *workload.Popula
 	if h.traffic, err = people.NewGenerator(workload.Config{Chain: g.ID(), Mix: workload.Exchange}); err != nil {
 		return nil, err
 	}
-	dir := filepath.Join(homeDir, home.DataDir, "history")
+	dir := filepath.Join(homeDir, home.DataDir, history.Dir)
 	if err := errors.Join(disk.MkdirAll(dir), h.archive(ctx, homeDir, dir, blocks-min(blocks/2, localBlocks))); err != nil {
 		return nil, err
 	}

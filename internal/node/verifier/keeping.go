@@ -18,8 +18,8 @@ import (
 const (
 	// localHistoryMiB is 24 minutes at 40,000 a second, so that feeds and most lookups never need the archive.
 	localHistoryMiB = 4 << 10
-	// archiveKeyFile stands in for node.key in a watcher's home, to sign its catalogs in the archive.
-	archiveKeyFile = "archive.key"
+	// ArchiveKeyFile stands in for node.key in a home that has none, to sign its catalogs in the archive.
+	ArchiveKeyFile = "archive.key"
 )
 
 // dropsHistory reports whether the settings are a limit on all the disk that history takes, which the default archive would defeat.
@@ -45,7 +45,7 @@ func (n *node) keeping(homeDir string, key ed25519.PrivateKey) (k reads.Keeping,
 
 // archiveSecret comes from a key that outlasts data/. A watcher keeps its own when it is given a node.key.
 func archiveSecret(homeDir string, nodeKey ed25519.PrivateKey) ([]byte, error) {
-	path := filepath.Join(homeDir, archiveKeyFile)
+	path := filepath.Join(homeDir, ArchiveKeyFile)
 	key, err := keyfile.Read(path)
 	if errors.Is(err, os.ErrNotExist) && nodeKey != nil {
 		key, err = nodeKey, nil

@@ -5,7 +5,7 @@
 //	ledger0/ ...                  node.toml, node.key, genesis.json, opening.bin
 //	sequencer0/ ...               node.toml, node.key, genesis.json, operator.key
 //	gateway0/ ...                 node.toml, node.key, genesis.json
-//	verifier0/ ...                node.toml, genesis.json, and node.key if it also challenges
+//	verifier0/ ...                node.toml, genesis.json, and archive.key, or node.key if it also challenges
 //	verifier-challenger0/ ...     node.toml, node.key, genesis.json
 //	relay0/ ...                   node.toml, genesis.json
 //

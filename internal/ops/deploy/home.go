@@ -32,6 +32,11 @@ func (p Plan) furnish(homeDir string, node *Node, operator ed25519.PrivateKey, o
 		return errors.Join(err, os.Link(opening, filepath.Join(homeDir, home.OpeningFile)))
 	case Sequencer:
 		return errors.Join(err, keyfile.Write(filepath.Join(homeDir, sequencer.OperatorKeyFile), operator))
+	case Verifier: // so that a copy of this home finds its history in an archive
+		if _, missing := os.Stat(filepath.Join(homeDir, verifier.ArchiveKeyFile)); missing != nil && node.key == nil {
+			return errors.Join(err, keyfile.Write(filepath.Join(homeDir, verifier.ArchiveKeyFile), newKey()))
+		}
+		return err
 	default:
 		return err
 	}

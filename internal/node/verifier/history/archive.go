@@ -59,6 +59,7 @@ type archiver struct {
 	// recalled is what an earlier life archived, as far as that is not yet adopted.
 	recalled   volumes.Head
 	copyFailed int
+	surveyed   uint64 // the height
 	nextStory  uint64 // to borrow, or 0 until that is known
 	// borrowing is held for a step of that, and to disown what it has brought.
 	borrowing sync.Mutex
@@ -91,7 +92,7 @@ type chore struct {
 func (s *Store) newChores() (chores []*chore) {
 	reindex := &chore{step: func(context.Context) (bool, error) { return s.log.Load().Reindex() }}
 	if a := s.archiver; a != nil {
-		return []*chore{{step: a.borrow, borrows: true}, {step: a.pack}, {step: a.library.Gather}, {step: a.copyAndMend}, reindex}
+		return []*chore{{step: a.borrow, borrows: true}, {step: a.pack}, {step: a.library.Gather}, {step: a.copyAndMend}, {step: a.survey}, reindex}
 	}
 	return []*chore{reindex}
 }
@@ -263,4 +264,10 @@ func (a *archiver) copyAndMend(ctx context.Context) (bool, error) {
 	before := a.library.Archived().Damaged
 	err = errors.Join(err, a.library.Mend(ctx))
 	return more || len(before) > len(a.library.Archived().Damaged), err
+}
+
+// survey looks for one volume in each block, and so for a year's in two days.
+func (a *archiver) survey(ctx context.Context) (_ bool, err error) {
+	a.surveyed, err = a.library.Survey(ctx, a.surveyed)
+	return false, err
 }

@@ -310,6 +310,18 @@ func TestALostVolumeIsBorrowedAgain(t *testing.T) {
 	require.Empty(t, c.readAll(t, k.Store))
 }
 
+func TestALostVolumeIsFoundThoughNobodyReadsIt(t *testing.T) {
+	t.Parallel()
+	c, folder := newChain(t, 20), newFolder(t)
+	k := c.keeper(t, folder, 0).follow(c.blocks)
+	require.NoError(t, os.Remove(must(filepath.Glob(filepath.Join(folder.String(), "history/*/0/1-*-0-0.*")))[0]))
+	for range c.blocks {
+		_ = k.tend() // each looks for one volume
+	}
+	require.ErrorIs(t, k.ArchiveFailure(), archive.ErrMissing)
+	require.Len(t, k.Gaps(), 1)
+}
+
 func TestAStoryThatComesLateDisplacesNoLaterDispute(t *testing.T) {
 	store, s := open(t, 1<<30), newSource(50, workload.Transfers)
 	var final uint64

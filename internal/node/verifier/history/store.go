@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -10,6 +11,9 @@ import (
 	"github.com/tidewell/quayside/internal/node/verifier/history/segmentlog"
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
+
+// Dir is the name of history's folder, in a node's data.
+const Dir = "history"
 
 // retryBlocks pass before a store that has failed opens its files again.
 const retryBlocks = 15
@@ -49,7 +53,8 @@ func OpenWith(dir string, chain frame.ChainID, budget int64, start Position, arc
 		if err != nil {
 			return nil, err
 		}
-		s.archiver = &archiver{Archiving: *archiving, store: s, library: library}
+		library.DiscardScratch()
+		s.archiver = &archiver{Archiving: *archiving, store: s, library: library, surveyed: rand.Uint64N(start.Height + 1)} // so that restarts starve no part
 	}
 	s.chores = s.newChores()
 	if err := s.open(start); errors.Is(err, disk.ErrVersion) {

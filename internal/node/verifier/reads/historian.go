@@ -70,7 +70,7 @@ func NewHistorian(r *replica.Replica, keeping Keeping) *Historian {
 // historyChainFormat is a file among history's that says whose it is. History outlives the state.
 var historyChainFormat = disk.Format{Name: "history of", Version: 1}
 
-func (h *Historian) historyDir() string { return filepath.Join(h.Data, "history") }
+func (h *Historian) historyDir() string { return filepath.Join(h.Data, history.Dir) }
 
 func (h *Historian) historyChainPath() string { return filepath.Join(h.historyDir(), "chain") }
 

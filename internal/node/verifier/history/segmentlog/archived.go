@@ -21,6 +21,8 @@ type Archived struct {
 	Spans   Spans
 	// Damaged blocks are still read from the archive, for what is left of them, but are otherwise a gap.
 	Damaged Spans
+	// Unseen blocks have files that have not been looked for in the archive yet.
+	Unseen Spans
 }
 
 func (a Archived) sound() Spans { return a.Spans.Without(a.Damaged) }
@@ -83,7 +85,7 @@ func (l *Log) trim() error {
 		if !full && v.Bytes() <= l.budget {
 			break
 		}
-		sound := v.archived.sound()
+		sound := v.archived.sound().Without(v.archived.Unseen)
 		i := slices.IndexFunc(v.all[:len(v.all)-2], func(s segment) bool { return sound.Covers(s.span()) })
 		if i < 0 && !full && v.archived.Archive != nil {
 			break

@@ -44,6 +44,10 @@ func TestWithAnArchiveOnlyAFullDiskCostsTheLastCopy(t *testing.T) {
 	m.check(m.log.LeaveFree(0))
 	require.Equal(t, before, m.log.View().Bytes())
 
+	m.log.SetArchived(Archived{Archive: elsewhere{}, Spans: Spans{ripe}, Unseen: Spans{ripe}})
+	m.check(m.log.LeaveFree(0))
+	require.Equal(t, before, m.log.View().Bytes())
+
 	m.log.SetArchived(Archived{Archive: elsewhere{}, Spans: Spans{ripe}})
 	m.check(m.log.LeaveFree(0))
 	require.Equal(t, ripe.To, m.log.View().all[0].start)

@@ -107,8 +107,12 @@ func Open(c Config, reached segmentlog.Position) (*Library, error) {
 		saved = catalog{Unchecked: segmentlog.Spans{}.With(segmentlog.Span{To: reached})}
 	}
 	l.state.Store(&state{catalog: saved, spans: spansOf(saved.Refs)})
-	_ = disk.RemoveAll(l.scratchDir()) // they only take room
 	return l, nil
+}
+
+// DiscardScratch removes what a crash has left. Only the node may call it, before it writes anything.
+func (l *Library) DiscardScratch() {
+	_ = disk.RemoveAll(l.scratchDir()) // it only takes room
 }
 
 func (l *Library) catalogPath() string { return filepath.Join(l.Dir, "catalog") }
@@ -166,7 +170,7 @@ func Within(refs []Ref, blocks segmentlog.Spans) (parts []Ref) {
 // Archived says what the library has, for its log.
 func (l *Library) Archived() segmentlog.Archived {
 	s := l.state.Load()
-	return segmentlog.Archived{Archive: l, Spans: s.spans, Damaged: s.lost}
+	return segmentlog.Archived{Archive: l, Spans: s.spans, Damaged: s.lost, Unseen: s.Uncopied}
 }
 
 // Own returns the refs whose files are all in this node's archive, as far as it knows.

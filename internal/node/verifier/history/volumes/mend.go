@@ -54,10 +54,7 @@ func (l *Library) Copy(ctx context.Context, giveUp bool) (bool, error) {
 		if n.Level == 0 && len(copied) > 0 && time.Since(began) > copyStretch {
 			return errStretchOver
 		}
-		files := n.files
-		if n.Level > 0 {
-			files = append(files, spareOf(n.Ref))
-		}
+		files := n.allFiles()
 		for i := 0; i < len(files) && err == nil; i++ {
 			if err = l.Archive.Probe(ctx, files[i]); archive.Lost(err) {
 				err = l.copyFile(ctx, files[i], err)
@@ -133,7 +130,8 @@ func (l *Library) suspect(ref Ref, f archive.File) {
 
 // Mend looks at the files that reads have found lost. Those that are lost still, it copies from a peer. Failing that, it writes
 // a directory anew from its children, and makes a gap of a volume, until the file is back or the gap is filled.
-func (l *Library) Mend(ctx context.Context) (failure error) {
+func (l *Library) Mend(ctx context.Context) error {
+	failure := l.takeReport()
 	l.suspects.Range(func(key, value any) bool {
 		f, ref := key.(archive.File), value.(Ref)
 		blocks, before := segmentlog.Spans{ref.Span}, l.state.Load()
@@ -159,7 +157,7 @@ func (l *Library) Mend(ctx context.Context) (failure error) {
 func (l *Library) mend(ctx context.Context, s *state, ref Ref, f archive.File) error {
 	var used *node
 	var unopened error
-	err := l.each(ctx, s.Refs, segmentlog.Spans{{From: ref.From, To: segmentlog.Position{Height: ref.From.Height + 1}}}, func(n *node, err error) error {
+	err := l.each(ctx, s.Refs, firstBlockOf(ref.Span), func(n *node, err error) error {
 		if n.Ref != ref {
 			return nil
 		}

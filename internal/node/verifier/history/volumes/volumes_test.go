@@ -86,6 +86,23 @@ func TestALostVolumeIsReplacedInsideItsDirectory(t *testing.T) {
 	require.NoError(t, m.readAll())
 }
 
+func TestWhatACheckFindsIsMendedByTheNode(t *testing.T) {
+	t.Parallel()
+	m, ctx := newModel(t, 3).grow(4), t.Context()
+	checker := must(Open(m.Config, segmentlog.Position{}))
+	require.Empty(t, must(checker.Check(ctx, func(uint64) {})))
+	last := m.Own()[1]
+	spoil(t, m.files(last.File.Name)[0], 0)
+	spoil(t, m.files("-footer")[0], 0)
+	faults := must(checker.Check(ctx, func(uint64) {}))
+	require.Len(t, faults, 2)
+
+	require.NoError(t, checker.Report(faults))
+	require.ErrorIs(t, m.Mend(ctx), archive.ErrDamaged)
+	require.Equal(t, segmentlog.Spans{last.Span}, m.Archived().Damaged)
+	require.Equal(t, faults[1:], must(checker.Check(ctx, func(uint64) {})))
+}
+
 // garbler changes what a peer sends.
 type garbler struct{ Peer }
 
