@@ -3,10 +3,10 @@ package cli
 import (
 	"context"
 	"errors"
+	"runtime/debug"
 	"time"
 
 	"github.com/tidewell/quayside/internal/lab/bench"
-	"github.com/tidewell/quayside/internal/sys/gctune"
 )
 
 type benchFeedsCmd struct {
@@ -33,7 +33,7 @@ func (benchFeedsCmd) Help() string {
 }
 
 func (c *benchFeedsCmd) Run(ctx context.Context, out *Output) error {
-	gctune.Keep(ctx)
+	debug.SetGCPercent(300) // each collection reads every reader's stack, and delays it
 	r, err := bench.Feeds(ctx, bench.FeedsConfig{
 		Connections: c.Connections, Books: min(c.Books, c.Connections), BooksEach: c.BooksEach, Pace: c.Pace, Accounts: c.Accounts, Rate: c.Rate,
 		Duration: c.Duration, AfterKill: c.AfterKill, Cold: c.Cold, Seed: seedOrDraw(c.Seed), Ledgers: c.Ledger, BlockTime: c.BlockTime,

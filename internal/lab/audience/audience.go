@@ -20,8 +20,9 @@ const (
 	// Depth is that of the books that are read.
 	Depth = 50
 	// dialers may be connecting at once, which fits a listener's usual backlog.
-	dialers  = 256
-	checkers = 2
+	dialers = 256
+	// maxUnfolded bytes of accounts' messages may wait until the end to be decoded, which takes longer than reading them.
+	maxUnfolded = 2 << 30
 	// Delays are counted in steps, and the last step has all that are longer.
 	delayStep, delaySteps = 100 * time.Microsecond, 600_000
 )
@@ -49,10 +50,9 @@ type Audience struct {
 	dialling chan struct{}
 	seated   []atomic.Int64 // by relay, the readers whose every channel is subscribed
 
-	shared    sync.Map // by the hash of its text, each *message of a book or a ticker
-	unchecked [checkers]chan func()
-	checking  sync.WaitGroup
+	shared sync.Map // by the hash of its text, each *message of a book or a ticker
 
+	unfolded  atomic.Int64 // bytes
 	measuring atomic.Bool
 	delays    [delaySteps]atomic.Int64
 }
@@ -61,14 +61,6 @@ type Audience struct {
 func Start(ctx context.Context, c Config) *Audience {
 	a := &Audience{Config: c, dialling: make(chan struct{}, dialers), seated: make([]atomic.Int64, len(c.Relays))}
 	ctx, a.stop = context.WithCancel(ctx)
-	for i := range a.unchecked {
-		a.unchecked[i] = make(chan func(), 1<<20)
-		a.checking.Go(func() {
-			for check := range a.unchecked[i] {
-				check()
-			}
-		})
-	}
 	for i := range c.Accounts {
 		r := a.newReader(i)
 		a.readers = append(a.readers, r)
@@ -79,16 +71,8 @@ func Start(ctx context.Context, c Config) *Audience {
 
 // Stop closes every connection, and finishes checking what came.
 func (a *Audience) Stop() {
-	if a.stop == nil {
-		return
-	}
 	a.stop()
-	a.stop = nil
 	a.running.Wait()
-	for _, queue := range a.unchecked {
-		close(queue)
-	}
-	a.checking.Wait()
 }
 
 func (a *Audience) blame(count *atomic.Int64, format string, args ...any) {

@@ -32,7 +32,6 @@ func (a *Audience) decode(m *message) *api.RelayMessage {
 	return whole
 }
 
-// takeEvents leaves the decoding for later, so that it is not counted against the next message.
 func (r *reader) takeEvents(c *channel, m *message) {
 	if c.after != nil && m.Height <= *c.after {
 		r.blame(&r.Wrong, "%s told of block %d after %d", m.Channel, m.Height, *c.after)
@@ -41,14 +40,25 @@ func (r *reader) takeEvents(c *channel, m *message) {
 	if m.More {
 		return
 	}
-	parts := c.parts
+	for _, part := range c.parts {
+		r.unfolded.Add(int64(len(part.text)))
+	}
+	c.unfolded = append(c.unfolded, c.parts...)
 	c.parts, c.after = nil, new(m.Height)
-	r.unchecked[r.index%checkers] <- func() {
-		for _, part := range parts {
-			whole := r.decode(part)
+	if r.unfolded.Load() > maxUnfolded {
+		r.foldAll()
+	}
+}
+
+func (r *reader) foldAll() {
+	for _, c := range r.channels {
+		for _, m := range c.unfolded {
+			whole := r.decode(m)
 			fold(&c.events, whole.Events)
 			fold(&c.events, whole.Payments)
+			r.unfolded.Add(-int64(len(m.text)))
 		}
+		c.unfolded = nil
 	}
 }
 

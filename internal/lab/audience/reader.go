@@ -71,6 +71,7 @@ type channel struct {
 	ofAccount bool
 	after     *uint64
 	events    digest
+	unfolded  []*message
 
 	// These are of the present connection.
 	subscribed bool
@@ -92,6 +93,7 @@ func (a *Audience) newReader(i int) *reader {
 }
 
 func (r *reader) run(ctx context.Context) {
+	defer r.foldAll()
 	for turn := 0; ; turn++ {
 		err := r.attend(ctx, turn%len(r.Relays))
 		if !clock.Sleep(ctx, rand.N(time.Second/2)) {

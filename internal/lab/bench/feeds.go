@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -54,6 +55,7 @@ type FeedsResult struct {
 	DeliveryP50Ms    float64 `json:"delivery_p50_ms"`
 	DeliveryP99Ms    float64 `json:"delivery_p99_ms"`
 	DeliveryMaxMs    float64 `json:"delivery_max_ms"`
+	WriteP99Ms       float64 `json:"write_p99_ms"` // a bound, by the relay's own count, which leaves out the readers' time
 	OrderToBookP50Ms float64 `json:"order_to_book_p50_ms"`
 	OrderToBookP99Ms float64 `json:"order_to_book_p99_ms"`
 	RelayPeakRSSMB   int64   `json:"relay_peak_rss_mb"`
@@ -69,7 +71,8 @@ func (r *FeedsResult) String() string {
 	text := fmt.Sprintf("%d connections got %.0f messages a second, at %.0f operations a second\n", r.Connections, r.MessagesPerS, r.OpsPerS) +
 		fmt.Sprintf("from the relay's source to a reader: %.1f ms at the median, %.1f ms at p99, %.1f ms at most\n", r.DeliveryP50Ms, r.DeliveryP99Ms, r.DeliveryMaxMs) +
 		fmt.Sprintf("from sending an order to another client's book: %.1f ms at the median, %.1f ms at p99\n", r.OrderToBookP50Ms, r.OrderToBookP99Ms) +
-		fmt.Sprintf("the relay held %d MB and kept %.1f cores busy; readers reconnected %d times\n", r.RelayPeakRSSMB, r.RelayCores, r.Reconnects)
+		fmt.Sprintf("the relay held %d MB and kept %.1f cores busy; 99%% of its writes left within %.0f ms; readers reconnected %d times\n",
+			r.RelayPeakRSSMB, r.RelayCores, r.WriteP99Ms, r.Reconnects)
 	if r.ResumeS > 0 {
 		text += fmt.Sprintf("once it was killed, all had resumed on another in %.1f s\n", r.ResumeS)
 	}
@@ -190,9 +193,12 @@ func (r *feedsRun) measure(ctx context.Context, signer *client.Signer) error {
 	relay, out := r.cluster.Of(deploy.Relay)[0], &r.result
 	var probing errgroup.Group
 	probing.Go(func() error { return r.probe(ctx, signer) })
-	before := cpuSeconds(relay)
+	busy := cpuSeconds(relay)
+	before, _ := scrape(ctx, relay.Address, delayMetric) // a relay that does not answer fails the run anyway
 	delivered := r.readers.Measure(ctx, r.Duration)
-	out.RelayCores, out.MessagesPerS = (cpuSeconds(relay)-before)/r.Duration.Seconds(), float64(delivered.Updates)/r.Duration.Seconds()
+	after, _ := scrape(ctx, relay.Address, delayMetric)
+	out.RelayCores, out.WriteP99Ms = (cpuSeconds(relay)-busy)/r.Duration.Seconds(), 1000*min(p99Bound(before, after), r.Duration.Seconds())
+	out.MessagesPerS = float64(delivered.Updates) / r.Duration.Seconds()
 	out.DeliveryP50Ms, out.DeliveryP99Ms, out.DeliveryMaxMs = inMillis(delivered.P50), inMillis(delivered.P99), inMillis(delivered.Max)
 	out.Reconnects = r.readers.Reconnects.Load()
 	if err := probing.Wait(); err != nil || r.AfterKill == 0 {
@@ -228,4 +234,15 @@ func cpuSeconds(node *devnet.Node) float64 {
 	}
 	stat, _ := process.Stat() // likewise
 	return stat.CPUTime()
+}
+
+var delayMetric = regexp.MustCompile(`(?m)^quayside_relay_write_delay_seconds_bucket\{le="(\S+)"\} (\S+)$`)
+
+// p99Bound returns the lowest bucket that has 99% of what a histogram gained between two readings.
+func p99Bound(from, to [][]float64) (bound float64) {
+	last := min(len(from), len(to)) - 1
+	for i := last; i >= 0 && to[i][1]-from[i][1] >= 0.99*(to[last][1]-from[last][1]); i-- {
+		bound = to[i][0]
+	}
+	return bound
 }

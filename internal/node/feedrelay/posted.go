@@ -103,13 +103,13 @@ func (h *hub) publish(n *news) {
 	if p.started && n.height > p.height {
 		b := new(n.block)
 		p.keep(b)
-		queue(p.eventPosts(b, n.arrived))
+		queue(p.eventPosts(b, n.arrived), n.arrived)
 	}
 	p.started, p.height = true, n.height
 	if n.last().CatchingUp {
 		p.ended = nil // the block may have removed them, and the next with a state tells them again
 	} else {
-		queue(slices.Concat(p.statePosts(n), p.bookPosts(n), p.endedPosts(n)))
+		queue(slices.Concat(p.statePosts(n), p.bookPosts(n), p.endedPosts(n)), n.arrived)
 	}
 	h.heartbeat()
 	p.advanced.Notify()

@@ -99,7 +99,8 @@ func (p *provisional) publish(due time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var posts []post
-	if changes := p.takeWaiting(); !changes.since.IsZero() {
+	changes := p.takeWaiting()
+	if !changes.since.IsZero() {
 		posts = p.apply(changes)
 	}
 	if !due.IsZero() {
@@ -108,7 +109,7 @@ func (p *provisional) publish(due time.Time) {
 		}
 		clear(p.due)
 	}
-	deliver(posts)
+	deliver(posts, cmp.Or(due, changes.since))
 }
 
 func (p *provisional) apply(c levelChanges) (posts []post) {
@@ -159,7 +160,7 @@ func (p *provisional) forget(why string) {
 	for _, t := range p.topics {
 		posts = append(posts, t.post(p.stalled(t)))
 	}
-	deliver(posts)
+	deliver(posts, time.Now())
 }
 
 func (p *provisional) stalled(t *topic) []byte {

@@ -122,15 +122,14 @@ func (r *reader) write(closed <-chan struct{}) error {
 		}
 		r.mu.Lock()
 		batch, r.queue = r.queue, batch[:0]
-		bytes, farewell := r.queuedBytes, r.farewell
-		r.queuedBytes, r.writingSince, r.queuedSince = 0, r.queuedSince, time.Time{}
+		bytes, since, farewell := r.queuedBytes, r.queuedSince, r.farewell
+		r.queuedBytes, r.writingSince, r.queuedSince = 0, since, time.Time{}
 		r.mu.Unlock()
 		r.drained.Notify()
 		if err := r.writeBatch(batch, farewell); err != nil || farewell != nil {
 			return err
 		}
-		r.metrics.messages.Add(float64(len(batch)))
-		r.metrics.bytes.Add(float64(bytes))
+		r.metrics.wrote(len(batch), bytes, since)
 		clear(batch)
 		r.mu.Lock()
 		r.writingSince = time.Time{}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -88,7 +89,16 @@ func (n *node) ready() error {
 type metrics struct {
 	messages, bytes, backfills prometheus.Counter
 	drops                      *prometheus.CounterVec
+	delays                     prometheus.Histogram
 	subscriptions              atomic.Int64
+}
+
+func (m *metrics) wrote(messages, bytes int, oldest time.Time) {
+	if messages > 0 {
+		m.messages.Add(float64(messages))
+		m.bytes.Add(float64(bytes))
+		m.delays.Observe(time.Since(oldest).Seconds())
+	}
 }
 
 func (n *node) newMetrics(registry prometheus.Registerer) *metrics {
@@ -102,6 +112,8 @@ func (n *node) newMetrics(registry prometheus.Registerer) *metrics {
 		backfills: counter("backfills_total", "Calls to a verifier, for blocks that the relay no longer has."),
 		drops: with.NewCounterVec(prometheus.CounterOpts{Name: "drops_total", Help: "Connections refused or ended, by the code that they were told."},
 			[]string{"code"}),
+		delays: with.NewHistogram(prometheus.HistogramOpts{Name: "write_delay_seconds", Help: "For each write, since the relay had its oldest update.",
+			Buckets: []float64{.001, .005, .01, .025, .05, .075, .1, .15, .25, .5, 1, 5}}),
 	}
 	gauge := func(name, help string, read func() int64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })

@@ -126,16 +126,15 @@ func visit(posts []post, do func(r *reader, messages [][]byte)) {
 }
 
 // queue wakes nobody, so that all of a reader's messages can leave together.
-func queue(posts []post) {
-	now := time.Now()
+func queue(posts []post, arrived time.Time) {
 	visit(posts, func(r *reader, messages [][]byte) {
 		for _, message := range messages {
-			r.add(message, now)
+			r.add(message, arrived)
 		}
 	})
 }
 
-func deliver(posts []post) {
-	queue(posts)
+func deliver(posts []post, arrived time.Time) {
+	queue(posts, arrived)
 	visit(posts, func(r *reader, _ [][]byte) { r.wake() })
 }
