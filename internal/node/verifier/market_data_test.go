@@ -135,6 +135,12 @@ func TestMarketData(t *testing.T) {
 		requireMessages(t, own[len(own)-1:], feed.Msg().Lines)
 		require.EqualValues(t, 7, feed.Msg().Lines[0].Credit)
 	})
+	testTheUsualReads(t, late, trades, cut)
+}
+
+// testTheUsualReads is given all of the first market's trades, and a block that comes between some of them.
+func testTheUsualReads(t *testing.T, late *peer, trades []*api.Trade, cut *api.BlockSummary) {
+	ctx, trader := patiently(t), trades[len(trades)-1].Maker
 	t.Run("candles and the ticker sum up the trades", func(t *testing.T) {
 		var lots, inCandles uint64
 		for _, trade := range trades {

@@ -91,6 +91,9 @@ func newNode(homeDir string, cfg Config, log *slog.Logger) (*node, error) {
 	}
 	n := &node{Replica: replica.New(g, up, homeDir, log), cfg: cfg}
 	n.Sources, n.Lenders, n.alertsRaised = cfg.Snapshot, cfg.HistoryFrom, newAlertCounter(n.Metrics)
+	if key != nil {
+		n.defender = defender.New(n.Replica, defender.Config{Key: key, Stake: cfg.Stake, MayBack: cfg.MayBack})
+	}
 	if !cfg.NoReads {
 		keeping, err := n.keeping(homeDir, key)
 		if err != nil {
@@ -99,9 +102,6 @@ func newNode(homeDir string, cfg Config, log *slog.Logger) (*node, error) {
 		}
 		n.historian = reads.NewHistorian(n.Replica, keeping)
 		n.service = reads.NewService(n.historian, n.status)
-	}
-	if key != nil {
-		n.defender = defender.New(n.Replica, defender.Config{Key: key, Stake: cfg.Stake, MayBack: cfg.MayBack})
 	}
 	return n, nil
 }

@@ -40,7 +40,7 @@ func unstakeable(state *ledger.State, bond uint64, verifier *health.Answer) stri
 	challenger := verifier.Verifier.GetChallenger()
 	owner, err := genesis.ParseAddress(challenger.GetAddress())
 	if err != nil {
-		return "it names no key: it only watches, or has just started"
+		return "it names no key: it only watches, or has just started. The cluster's own folder lists its challengers"
 	}
 	var steps []string
 	assets := amount.Of(state.Genesis().Assets)

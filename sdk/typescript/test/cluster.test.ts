@@ -76,8 +76,11 @@ test("a running client learns of a listing, and trades in a market past 255", as
   );
   await assert.rejects(client.trades("N299-USD", { since: new Date("March") }), quayside.InputError);
   for await (const payments of client.watchPayments(buyer.signer.account, { from: 0 })) {
-    assert.equal(payments.lines.at(-1)?.credit, 5n);
-    break;
+    const paid = payments.lines.find(({ reason }) => reason === "transfer");
+    if (paid) {
+      assert.equal(paid.credit, 5n);
+      break;
+    }
   }
   await devnet.quayside("market", "halt", "N299-USD", "--key", devnet.faucet);
   await assert.rejects(buyer.signer.execute(placeOrder({ ...order, side: "buy" })), { outcome: "market_halted" });

@@ -160,6 +160,7 @@ func (c *chain) readAll(t *testing.T, store *Store) (failures []error) {
 		same(func(v View) (proto.Message, error) { return v.BySequence(tx.Key, tx.Sequence, false) })
 		same(func(v View) (proto.Message, error) { return v.Statement(c.holdings(tx.Account), number, 20) })
 		same(func(v View) (proto.Message, error) { return v.Outcomes(number, true) })
+		same(func(v View) (proto.Message, error) { return usualReads(v, tx) })
 	}
 	same(func(v View) (proto.Message, error) {
 		blocks, err := v.Blocks(1, c.at.Height)

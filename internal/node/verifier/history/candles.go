@@ -275,7 +275,8 @@ func (v View) checkTallies(block Gap) error {
 		own, err := v.retally(stored.tallyHead)
 		if errors.Is(err, ErrDropped) { // then no read can use it
 			continue
-		} else if err != nil {
+		}
+		if err != nil {
 			return err
 		} else if own == nil || !bytes.Equal(own.encode(), r.Payload) {
 			return fmt.Errorf("%w: a tally of trades in block %d differs", ErrFalse, r.Height)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
@@ -167,4 +168,24 @@ func TestPagesOfTradesHaveEachOnceInEitherDirection(t *testing.T) {
 			require.Equal(t, want, got)
 		}
 	}
+}
+
+// usualReads returns the first trade from a transaction on, its maker's order and the candles since its block, for [chain.readAll].
+func usualReads(v View, tx *api.Transaction) (proto.Message, error) {
+	out := new(api.WatchBlocksResponse)
+	q := TradeQuery{Market: new(uint32(0)), From: TradeID{Transaction: tx.Number}, To: TradeID{Transaction: math.MaxInt64}, Limit: 1, First: true}
+	trades, _, err := v.ListTrades(q)
+	for _, trade := range trades {
+		var order *api.GetOrderResponse
+		order, err = v.Order(OrderName{Account: trade.Maker, ID: trade.MakerOrder}, trade.Transaction+1, 10, true)
+		out.Ended = order.GetEvents()
+	}
+	from, short, other := v.AtTime(int64(tx.Height) * 2000)
+	if err != nil || other != nil || short {
+		return nil, cmp.Or(err, other, ErrDropped)
+	}
+	var sum Candle
+	_, err = v.Candles(from, v.End(), 0, 0, func(_ int64, _ uint16, c Candle) { sum = sum.Then(c) })
+	out.Candles = []*api.MarketCandle{{Candle: &api.Candle{Open: sum.Open, Close: sum.Close, Value: sum.Value}}}
+	return out, err
 }

@@ -23,36 +23,33 @@ func (v View) AtTime(ms int64) (at Position, short bool, _ error) {
 	if err != nil || late.TimeMs < ms {
 		return v.End(), false, err
 	}
-	// Going back from the end keeps a recent time from touching the archive.
 	var early *api.BlockSummary
-	for back := uint64(1); early == nil; back *= 8 {
+	try := func(height uint64) error {
+		b, err := v.Block(height)
+		if b.GetTimeMs() < ms {
+			early = b
+		} else {
+			late = b
+		}
+		return err
+	}
+	// Going back from the end keeps a recent time from touching the archive.
+	for back := uint64(1); err == nil && early == nil; back *= 8 {
 		if late.Height == v.Start().Height+1 {
 			return v.Start(), v.LacksTransactions(), nil
 		}
-		b, err := v.Block(late.Height - min(back, late.Height-v.Start().Height-1))
-		if err != nil {
-			return at, false, err
-		} else if b.TimeMs < ms {
-			early = b
-		} else {
-			late = b
-		}
+		err = try(late.Height - min(back, late.Height-v.Start().Height-1))
 	}
 	// Blocks come evenly but for halts, so most guesses go by their times.
-	for guess := 1; early.Height+1 < late.Height; guess++ {
-		share := 0.5
+	for guess := 1; err == nil && early.Height+1 < late.Height; guess++ {
+		share, apart := 0.5, late.Height-early.Height
 		if guess%4 != 0 {
 			share = float64(ms-early.TimeMs) / float64(late.TimeMs-early.TimeMs)
 		}
-		apart := late.Height - early.Height
-		b, err := v.Block(early.Height + min(max(uint64(share*float64(apart)), 1), apart-1))
-		if err != nil {
-			return at, false, err
-		} else if b.TimeMs < ms {
-			early = b
-		} else {
-			late = b
-		}
+		err = try(early.Height + min(max(uint64(share*float64(apart)), 1), apart-1))
 	}
-	return Position{Height: early.Height, Transactions: late.FirstTransaction}, false, nil
+	if err != nil {
+		return at, false, err
+	}
+	return positionBefore(late), false, nil
 }

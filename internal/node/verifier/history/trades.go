@@ -87,7 +87,8 @@ func (v View) ListTrades(q TradeQuery) (trades []*api.Trade, reached *TradeID, _
 	for p, err := range pages(records) {
 		if err != nil {
 			return nil, nil, err
-		} else if p.first > q.To.Transaction || p.first+uint64(len(p.txs)) <= q.From.Transaction {
+		}
+		if p.first > q.To.Transaction || p.first+uint64(len(p.txs)) <= q.From.Transaction {
 			break
 		} else if budget <= 0 {
 			return trades, &last, nil

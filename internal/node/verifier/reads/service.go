@@ -31,9 +31,6 @@ const (
 	maxLookupBytes  = 64 << 10
 	// positionPatience is how long a read waits for the position that it asks for.
 	positionPatience = 2 * time.Second
-	// coresPerReader limits reads that take more than microseconds to a share of
-	// the cores, so that however many come, replay and duels keep the rest.
-	coresPerReader = 4
 )
 
 // Service is the public API.
@@ -62,11 +59,11 @@ type Service struct {
 	FeedLevels     int // the most in a book feed's message
 }
 
-// NewService returns the API of a node, which has that status.
+// NewService returns the API of a node, which has that status. Any player must be attached already.
 func NewService(h *Historian, status func() *api.GetVerifierStatusResponse) *Service {
 	s := &Service{
 		Historian: h, status: status, chain: sync.OnceValues(func() (*api.GetChainResponse, error) { return describeChain(h.Genesis) }),
-		board: saleboard.New(h.Genesis.BlockTime()), readers: budget.NewTurns(parallel.Cores() / coresPerReader),
+		board: saleboard.New(h.Genesis.BlockTime()), readers: budget.NewTurns(readerTurns(h.Player != nil)),
 		archiveWarnings: rate.Sometimes{Interval: time.Minute}, oldReaders: budget.NewTurns(max(leastOldReaders, parallel.Cores()/coresPerOldReader)),
 		feeds: budget.NewSeats(maxFeeds, "feeds"), snapshots: budget.NewSeats(MaxSnapshotReaders, "downloads of a snapshot"),
 		exports: newExportLimiter(h.Genesis.BlockTime()), FeedLevels: maxLevels,
@@ -75,6 +72,15 @@ func NewService(h *Historian, status func() *api.GetVerifierStatusResponse) *Ser
 	}
 	h.OnceOpen(s.keepTickers)
 	return s
+}
+
+// readerTurns limits reads that take more than microseconds to a share of
+// the cores, so that however many come, replay and any duels keep the rest.
+func readerTurns(staked bool) int {
+	if staked {
+		return parallel.Cores() / 4
+	}
+	return parallel.Cores() / 2
 }
 
 // Handler returns the API's path and handler.

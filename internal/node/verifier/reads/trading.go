@@ -44,7 +44,7 @@ func (t trading) advanced(view history.View, to history.Position) (_ trading, er
 	}
 	goesOn := func(interval int) bool {
 		each := history.Intervals[interval]
-		return last.day != nil && each.Start(last.timeMs) == each.Start(t.timeMs) && last.kept.Height <= t.kept.Height && t.kept.Height <= last.at.Height
+		return last.day != nil && each.Start(last.timeMs) == each.Start(t.timeMs) && last.kept == t.kept
 	}
 	// since reads from a time on, or else from the last position. It reports whether history lacks some.
 	since := func(fresh bool, ms int64, interval int, visit history.CandleVisitor) (short bool) {
