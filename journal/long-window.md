@@ -71,6 +71,8 @@ The first attempt made catching up cheaper: the chronicle had encoded every duel
 | --- | --- | --- | --- | --- | --- |
 | frozen at once | 8 | 50,551 | 201 | 0 | 15,120, which is the window |
 | in 8 slices | 11 | 35,930 | 188 | 13 | 15,120 |
+| at once, with an upgrade | 8 | 32,301 | 200 | 1 | 15,120 |
+| in slices, with an upgrade | 10 | 80,897 | 197 | 4 | 15,120 |
 
 ## The clock
 

@@ -99,13 +99,7 @@ func outlast(t *testing.T, cuts uint64, upgrades bool) {
 		return up.Tip().Height
 	}
 	verifier := s.node("verifier0")
-	defender, err := keyfile.Read(s.path("cluster", "verifier0", "node.key"))
-	require.NoError(t, err)
-	thief, err := keyfile.Generate(s.path("thief.key"))
-	require.NoError(t, err)
-	require.NoError(t, keyfile.Write(s.path("carrier.key"), seeded.PrivateKey(loadSeed, 50)))
-	require.NoError(t, s.client.LedgerSend(s.ctx, s.Faucet, client.AddressOf(defender), usd, s.Genesis.Game.MinBond)) // it then has one new bond
-	require.NoError(t, s.client.LedgerSend(s.ctx, s.Faucet, client.AddressOf(thief), usd, 11*s.Genesis.Game.MinBond))
+	s.fundTheDuellists()
 
 	traffic := s.pay()
 	upgradeAt := uint64(window/7 + window*3/14)
@@ -163,4 +157,15 @@ func outlast(t *testing.T, cuts uint64, upgrades bool) {
 	require.Contains(t, s.run("proof", "check", "proof.json"), "batch")
 	traffic.finish()
 	require.Equal(t, upgrades, s.settle().Image != s.Genesis.Image.String())
+}
+
+func (s *site) fundTheDuellists() {
+	t := s.t
+	defender, err := keyfile.Read(s.path("cluster", "verifier0", "node.key"))
+	require.NoError(t, err)
+	thief, err := keyfile.Generate(s.path("thief.key"))
+	require.NoError(t, err)
+	require.NoError(t, keyfile.Write(s.path("carrier.key"), seeded.PrivateKey(loadSeed, 50)))
+	require.NoError(t, s.client.LedgerSend(s.ctx, s.Faucet, client.AddressOf(defender), usd, s.Genesis.Game.MinBond)) // it then has one new bond
+	require.NoError(t, s.client.LedgerSend(s.ctx, s.Faucet, client.AddressOf(thief), usd, 11*s.Genesis.Game.MinBond))
 }
