@@ -390,6 +390,104 @@ func (x *GetHistoryStoryResponse) GetStory() *GetDisputeResponse {
 	return nil
 }
 
+type FindHistoryStoryRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	AfterHeight uint64                 `protobuf:"varint,1,opt,name=after_height,json=afterHeight,proto3" json:"after_height,omitempty"`
+	// Only batches below this one count.
+	Below         uint64 `protobuf:"varint,2,opt,name=below,proto3" json:"below,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindHistoryStoryRequest) Reset() {
+	*x = FindHistoryStoryRequest{}
+	mi := &file_quayside_v1_history_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindHistoryStoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindHistoryStoryRequest) ProtoMessage() {}
+
+func (x *FindHistoryStoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_history_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindHistoryStoryRequest.ProtoReflect.Descriptor instead.
+func (*FindHistoryStoryRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_history_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FindHistoryStoryRequest) GetAfterHeight() uint64 {
+	if x != nil {
+		return x.AfterHeight
+	}
+	return 0
+}
+
+func (x *FindHistoryStoryRequest) GetBelow() uint64 {
+	if x != nil {
+		return x.Below
+	}
+	return 0
+}
+
+type FindHistoryStoryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// `below`, if there is none.
+	Batch         uint64 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindHistoryStoryResponse) Reset() {
+	*x = FindHistoryStoryResponse{}
+	mi := &file_quayside_v1_history_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindHistoryStoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindHistoryStoryResponse) ProtoMessage() {}
+
+func (x *FindHistoryStoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_history_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindHistoryStoryResponse.ProtoReflect.Descriptor instead.
+func (*FindHistoryStoryResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_history_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FindHistoryStoryResponse) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
 var File_quayside_v1_history_proto protoreflect.FileDescriptor
 
 const file_quayside_v1_history_proto_rawDesc = "" +
@@ -412,12 +510,18 @@ const file_quayside_v1_history_proto_rawDesc = "" +
 	"\x16GetHistoryStoryRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\"P\n" +
 	"\x17GetHistoryStoryResponse\x125\n" +
-	"\x05story\x18\x01 \x01(\v2\x1f.quayside.v1.GetDisputeResponseR\x05story2\x96\x03\n" +
+	"\x05story\x18\x01 \x01(\v2\x1f.quayside.v1.GetDisputeResponseR\x05story\"R\n" +
+	"\x17FindHistoryStoryRequest\x12!\n" +
+	"\fafter_height\x18\x01 \x01(\x04R\vafterHeight\x12\x14\n" +
+	"\x05below\x18\x02 \x01(\x04R\x05below\"0\n" +
+	"\x18FindHistoryStoryResponse\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\x04R\x05batch2\xf7\x03\n" +
 	"\x0eHistoryService\x12b\n" +
 	"\x11GetHistoryCatalog\x12%.quayside.v1.GetHistoryCatalogRequest\x1a&.quayside.v1.GetHistoryCatalogResponse\x12\\\n" +
 	"\x0fReadHistoryFile\x12#.quayside.v1.ReadHistoryFileRequest\x1a$.quayside.v1.ReadHistoryFileResponse\x12d\n" +
 	"\x11ReadHistoryBlocks\x12%.quayside.v1.ReadHistoryBlocksRequest\x1a&.quayside.v1.ReadHistoryBlocksResponse0\x01\x12\\\n" +
-	"\x0fGetHistoryStory\x12#.quayside.v1.GetHistoryStoryRequest\x1a$.quayside.v1.GetHistoryStoryResponseB\x8e\x01\n" +
+	"\x0fGetHistoryStory\x12#.quayside.v1.GetHistoryStoryRequest\x1a$.quayside.v1.GetHistoryStoryResponse\x12_\n" +
+	"\x10FindHistoryStory\x12$.quayside.v1.FindHistoryStoryRequest\x1a%.quayside.v1.FindHistoryStoryResponseB\x8e\x01\n" +
 	"\x0fcom.quayside.v1B\fHistoryProtoP\x01Z github.com/tidewell/quayside/api\xa2\x02\x03QXX\xaa\x02\vQuayside.V1\xca\x02\vQuayside\\V1\xe2\x02\x17Quayside\\V1\\GPBMetadata\xea\x02\fQuayside::V1b\x06proto3"
 
 var (
@@ -432,7 +536,7 @@ func file_quayside_v1_history_proto_rawDescGZIP() []byte {
 	return file_quayside_v1_history_proto_rawDescData
 }
 
-var file_quayside_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_quayside_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_quayside_v1_history_proto_goTypes = []any{
 	(*GetHistoryCatalogRequest)(nil),  // 0: quayside.v1.GetHistoryCatalogRequest
 	(*GetHistoryCatalogResponse)(nil), // 1: quayside.v1.GetHistoryCatalogResponse
@@ -442,26 +546,30 @@ var file_quayside_v1_history_proto_goTypes = []any{
 	(*ReadHistoryBlocksResponse)(nil), // 5: quayside.v1.ReadHistoryBlocksResponse
 	(*GetHistoryStoryRequest)(nil),    // 6: quayside.v1.GetHistoryStoryRequest
 	(*GetHistoryStoryResponse)(nil),   // 7: quayside.v1.GetHistoryStoryResponse
-	(*HistoryRange)(nil),              // 8: quayside.v1.HistoryRange
-	(*GetDisputeResponse)(nil),        // 9: quayside.v1.GetDisputeResponse
+	(*FindHistoryStoryRequest)(nil),   // 8: quayside.v1.FindHistoryStoryRequest
+	(*FindHistoryStoryResponse)(nil),  // 9: quayside.v1.FindHistoryStoryResponse
+	(*HistoryRange)(nil),              // 10: quayside.v1.HistoryRange
+	(*GetDisputeResponse)(nil),        // 11: quayside.v1.GetDisputeResponse
 }
 var file_quayside_v1_history_proto_depIdxs = []int32{
-	8, // 0: quayside.v1.GetHistoryCatalogResponse.held:type_name -> quayside.v1.HistoryRange
-	8, // 1: quayside.v1.ReadHistoryBlocksRequest.blocks:type_name -> quayside.v1.HistoryRange
-	9, // 2: quayside.v1.GetHistoryStoryResponse.story:type_name -> quayside.v1.GetDisputeResponse
-	0, // 3: quayside.v1.HistoryService.GetHistoryCatalog:input_type -> quayside.v1.GetHistoryCatalogRequest
-	2, // 4: quayside.v1.HistoryService.ReadHistoryFile:input_type -> quayside.v1.ReadHistoryFileRequest
-	4, // 5: quayside.v1.HistoryService.ReadHistoryBlocks:input_type -> quayside.v1.ReadHistoryBlocksRequest
-	6, // 6: quayside.v1.HistoryService.GetHistoryStory:input_type -> quayside.v1.GetHistoryStoryRequest
-	1, // 7: quayside.v1.HistoryService.GetHistoryCatalog:output_type -> quayside.v1.GetHistoryCatalogResponse
-	3, // 8: quayside.v1.HistoryService.ReadHistoryFile:output_type -> quayside.v1.ReadHistoryFileResponse
-	5, // 9: quayside.v1.HistoryService.ReadHistoryBlocks:output_type -> quayside.v1.ReadHistoryBlocksResponse
-	7, // 10: quayside.v1.HistoryService.GetHistoryStory:output_type -> quayside.v1.GetHistoryStoryResponse
-	7, // [7:11] is the sub-list for method output_type
-	3, // [3:7] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	10, // 0: quayside.v1.GetHistoryCatalogResponse.held:type_name -> quayside.v1.HistoryRange
+	10, // 1: quayside.v1.ReadHistoryBlocksRequest.blocks:type_name -> quayside.v1.HistoryRange
+	11, // 2: quayside.v1.GetHistoryStoryResponse.story:type_name -> quayside.v1.GetDisputeResponse
+	0,  // 3: quayside.v1.HistoryService.GetHistoryCatalog:input_type -> quayside.v1.GetHistoryCatalogRequest
+	2,  // 4: quayside.v1.HistoryService.ReadHistoryFile:input_type -> quayside.v1.ReadHistoryFileRequest
+	4,  // 5: quayside.v1.HistoryService.ReadHistoryBlocks:input_type -> quayside.v1.ReadHistoryBlocksRequest
+	6,  // 6: quayside.v1.HistoryService.GetHistoryStory:input_type -> quayside.v1.GetHistoryStoryRequest
+	8,  // 7: quayside.v1.HistoryService.FindHistoryStory:input_type -> quayside.v1.FindHistoryStoryRequest
+	1,  // 8: quayside.v1.HistoryService.GetHistoryCatalog:output_type -> quayside.v1.GetHistoryCatalogResponse
+	3,  // 9: quayside.v1.HistoryService.ReadHistoryFile:output_type -> quayside.v1.ReadHistoryFileResponse
+	5,  // 10: quayside.v1.HistoryService.ReadHistoryBlocks:output_type -> quayside.v1.ReadHistoryBlocksResponse
+	7,  // 11: quayside.v1.HistoryService.GetHistoryStory:output_type -> quayside.v1.GetHistoryStoryResponse
+	9,  // 12: quayside.v1.HistoryService.FindHistoryStory:output_type -> quayside.v1.FindHistoryStoryResponse
+	8,  // [8:13] is the sub-list for method output_type
+	3,  // [3:8] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_history_proto_init() }
@@ -476,7 +584,7 @@ func file_quayside_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quayside_v1_history_proto_rawDesc), len(file_quayside_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

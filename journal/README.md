@@ -77,6 +77,7 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | | [exchange-execution](exchange-execution.md) | What is left to gain in the one thread that executes? |
 | | [signature-checks](signature-checks.md) | How cheap can a signature check be, with IFMA and without? |
 | | [ledger-archive](ledger-archive.md) | Where do a year's blocks go, and how does a node find the right ones in a store that it does not trust? |
+| | [old-history](old-history.md) | How is a year of history indexed, and given to a new verifier? |
 | | [history-store](history-store.md) | Why is history a log, and not a key-value store? |
 | users | [client-failover](client-failover.md) | What does the Go client do when nodes or other programs get in its way? |
 | | [clients-that-tell-the-truth](clients-that-tell-the-truth.md) | How does a client know which chain answered, and whose transaction ran? |

@@ -45,6 +45,9 @@ const (
 	// HistoryServiceGetHistoryStoryProcedure is the fully-qualified name of the HistoryService's
 	// GetHistoryStory RPC.
 	HistoryServiceGetHistoryStoryProcedure = "/quayside.v1.HistoryService/GetHistoryStory"
+	// HistoryServiceFindHistoryStoryProcedure is the fully-qualified name of the HistoryService's
+	// FindHistoryStory RPC.
+	HistoryServiceFindHistoryStoryProcedure = "/quayside.v1.HistoryService/FindHistoryStory"
 )
 
 // HistoryServiceClient is a client for the quayside.v1.HistoryService service.
@@ -57,6 +60,8 @@ type HistoryServiceClient interface {
 	ReadHistoryBlocks(context.Context, *api.ReadHistoryBlocksRequest) (*connect.ServerStreamForClient[api.ReadHistoryBlocksResponse], error)
 	// Gives the story of a final batch, as it is stored.
 	GetHistoryStory(context.Context, *api.GetHistoryStoryRequest) (*api.GetHistoryStoryResponse, error)
+	// Says which is the lowest batch whose story is stored after a block.
+	FindHistoryStory(context.Context, *api.FindHistoryStoryRequest) (*api.FindHistoryStoryResponse, error)
 }
 
 // NewHistoryServiceClient constructs a client for the quayside.v1.HistoryService service. By
@@ -94,6 +99,12 @@ func NewHistoryServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(historyServiceMethods.ByName("GetHistoryStory")),
 			connect.WithClientOptions(opts...),
 		),
+		findHistoryStory: connect.NewClient[api.FindHistoryStoryRequest, api.FindHistoryStoryResponse](
+			httpClient,
+			baseURL+HistoryServiceFindHistoryStoryProcedure,
+			connect.WithSchema(historyServiceMethods.ByName("FindHistoryStory")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -103,6 +114,7 @@ type historyServiceClient struct {
 	readHistoryFile   *connect.Client[api.ReadHistoryFileRequest, api.ReadHistoryFileResponse]
 	readHistoryBlocks *connect.Client[api.ReadHistoryBlocksRequest, api.ReadHistoryBlocksResponse]
 	getHistoryStory   *connect.Client[api.GetHistoryStoryRequest, api.GetHistoryStoryResponse]
+	findHistoryStory  *connect.Client[api.FindHistoryStoryRequest, api.FindHistoryStoryResponse]
 }
 
 // GetHistoryCatalog calls quayside.v1.HistoryService.GetHistoryCatalog.
@@ -137,6 +149,15 @@ func (c *historyServiceClient) GetHistoryStory(ctx context.Context, req *api.Get
 	return nil, err
 }
 
+// FindHistoryStory calls quayside.v1.HistoryService.FindHistoryStory.
+func (c *historyServiceClient) FindHistoryStory(ctx context.Context, req *api.FindHistoryStoryRequest) (*api.FindHistoryStoryResponse, error) {
+	response, err := c.findHistoryStory.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // HistoryServiceHandler is an implementation of the quayside.v1.HistoryService service.
 type HistoryServiceHandler interface {
 	// Says which blocks the node has, and which files of its archive have them.
@@ -147,6 +168,8 @@ type HistoryServiceHandler interface {
 	ReadHistoryBlocks(context.Context, *api.ReadHistoryBlocksRequest, *connect.ServerStream[api.ReadHistoryBlocksResponse]) error
 	// Gives the story of a final batch, as it is stored.
 	GetHistoryStory(context.Context, *api.GetHistoryStoryRequest) (*api.GetHistoryStoryResponse, error)
+	// Says which is the lowest batch whose story is stored after a block.
+	FindHistoryStory(context.Context, *api.FindHistoryStoryRequest) (*api.FindHistoryStoryResponse, error)
 }
 
 // NewHistoryServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -180,6 +203,12 @@ func NewHistoryServiceHandler(svc HistoryServiceHandler, opts ...connect.Handler
 		connect.WithSchema(historyServiceMethods.ByName("GetHistoryStory")),
 		connect.WithHandlerOptions(opts...),
 	)
+	historyServiceFindHistoryStoryHandler := connect.NewUnaryHandlerSimple(
+		HistoryServiceFindHistoryStoryProcedure,
+		svc.FindHistoryStory,
+		connect.WithSchema(historyServiceMethods.ByName("FindHistoryStory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/quayside.v1.HistoryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case HistoryServiceGetHistoryCatalogProcedure:
@@ -190,6 +219,8 @@ func NewHistoryServiceHandler(svc HistoryServiceHandler, opts ...connect.Handler
 			historyServiceReadHistoryBlocksHandler.ServeHTTP(w, r)
 		case HistoryServiceGetHistoryStoryProcedure:
 			historyServiceGetHistoryStoryHandler.ServeHTTP(w, r)
+		case HistoryServiceFindHistoryStoryProcedure:
+			historyServiceFindHistoryStoryHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -213,4 +244,8 @@ func (UnimplementedHistoryServiceHandler) ReadHistoryBlocks(context.Context, *ap
 
 func (UnimplementedHistoryServiceHandler) GetHistoryStory(context.Context, *api.GetHistoryStoryRequest) (*api.GetHistoryStoryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.HistoryService.GetHistoryStory is not implemented"))
+}
+
+func (UnimplementedHistoryServiceHandler) FindHistoryStory(context.Context, *api.FindHistoryStoryRequest) (*api.FindHistoryStoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.HistoryService.FindHistoryStory is not implemented"))
 }

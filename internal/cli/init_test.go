@@ -81,3 +81,10 @@ func TestAFounderCanSetTheRoomForReferences(t *testing.T) {
 	require.NoError(t, err)
 	require.Regexp(t, `"reference_room": ?64\b`, string(text))
 }
+
+func TestTheClustersFolderHasTheKeyToAVerifiersArchive(t *testing.T) {
+	t.Chdir(t.TempDir())
+	succeed(t, found("cluster")...)
+	require.FileExists(t, "cluster/verifier0/archive.key")
+	require.Contains(t, succeed(t, "check-archive", "--home", "cluster/verifier0"), "the history of 0 blocks")
+}

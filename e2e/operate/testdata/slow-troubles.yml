@@ -88,10 +88,11 @@ tests:
       - {series: 'quayside_trouble{instance="a", with="log"}', values: 0x4 1x4 0x5}
       - {series: 'quayside_trouble{instance="a", with="disk"}', values: 0x15}
       - {series: 'quayside_verifier_alert{instance="a", name="history_failed"}', values: 0x4 1x4 0x5}
+      - {series: 'quayside_verifier_alert{instance="a", name="archive_failed"}', values: 0x4 1x4 0x5}
       - {series: 'quayside_ledger_archive_trouble{instance="a"}', values: 0x4 1x4 0x5}
     promql_expr_test:
       - {eval_time: 3m, expr: ALERTS, exp_samples: []}
-      - {eval_time: 8m, expr: 'count(ALERTS{alertstate="firing", alertname=~"MachineTrouble|HistoryFailed|LedgerArchiveTrouble"})', exp_samples: [{labels: "{}", value: 3}]}
+      - {eval_time: 8m, expr: 'count(ALERTS{alertstate="firing", alertname=~"MachineTrouble|HistoryFailed|LedgerArchiveTrouble"})', exp_samples: [{labels: "{}", value: 4}]}
       - {eval_time: 12m, expr: ALERTS, exp_samples: []}
   - interval: 1m
     input_series:

@@ -26,8 +26,8 @@ type Config struct {
 	// A lender gives all history in seconds, where a refill of a year at 40,000 a second takes two months. It is off unless init
 	// has named the cluster's verifiers, since a false lender's history is served until that refill would have reached it. Name
 	// verifiers of your own. See journal/old-history.md.
-	HistoryFrom []string `toml:"history_from,omitempty" comment:"Verifiers to take missing history from. They are trusted until this node has replayed it."`
-	// With no archive, a limit saves 75 bytes for each transaction that it drops. It is off because old statements go
+	HistoryFrom []string `toml:"history_from,omitempty" comment:"Verifiers to take missing history, and a state, from. They are trusted until this node has replayed it."`
+	// With no archive, a limit saves 84 bytes for each transaction that it drops. It is off because old statements go
 	// with them. Set it alone only on a node that nobody asks for those. See journal/bugs/H3-history-of-ninety-minutes.md.
 	HistoryMiB uint64         `toml:"history_mib,omitempty" comment:"How much history stays in data/; 4096 by default. If you set it and name no archive, the rest is dropped."`
 	Archive    archive.Config `toml:"archive,omitempty" comment:"Where old history goes. By default, the folder archive in the node's home."`

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// localHistoryMiB is 24 minutes at 40,000 a second, so that feeds and most lookups never need the archive.
+	// localHistoryMiB is 21 minutes at 40,000 a second, so that feeds and most lookups never need the archive.
 	localHistoryMiB = 4 << 10
 	// ArchiveKeyFile stands in for node.key in a home that has none, to sign its catalogs in the archive.
 	ArchiveKeyFile = "archive.key"

@@ -56,10 +56,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is short of disk, and drops its oldest history to make room."
       - alert: HistoryFailed
-        expr: quayside_verifier_alert{name="history_failed"} == 1
+        expr: quayside_verifier_alert{name=~"history_failed|archive_failed|false_history"} == 1
         labels: {severity: warn}
         annotations:
-          summary: "The history files of {{ $labels.instance }} have failed. It defends without them."
+          summary: "The history of {{ $labels.instance }} is in trouble: {{ $labels.name }}. Replay and duels go on."
       - alert: SlowLink
         expr: >-
           quayside_verifier_alert{name="slow_link"} == 1 or increase(quayside_verifier_alerts_raised_total{name="slow_link"}[1m]) > 0

@@ -123,7 +123,9 @@ func (s *Store) Run(ctx context.Context, blockTime time.Duration, changed func()
 
 func (s *Store) step(ctx context.Context, c *chore) (bool, error) {
 	more, err := c.step(ctx)
-	if errors.Is(err, disk.ErrDamaged) {
+	if ctx.Err() != nil {
+		return false, nil
+	} else if errors.Is(err, disk.ErrDamaged) {
 		err = errors.Join(err, s.Mend(err))
 	}
 	c.failure.Store(&err)

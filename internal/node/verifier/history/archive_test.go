@@ -122,6 +122,10 @@ func (k keeper) Story(ctx context.Context, batch uint64) (*api.GetDisputeRespons
 	return k.View().WithArchive(ctx, nil).Dispute(batch)
 }
 
+func (k keeper) LowestStory(ctx context.Context, after, below uint64) (uint64, error) {
+	return k.View().WithArchive(ctx, nil).LowestStory(after, below)
+}
+
 func (k keeper) Blocks(ctx context.Context, span Gap) iter.Seq2[segmentlog.Record, error] {
 	return func(yield func(segmentlog.Record, error) bool) {
 		for r, err := range k.View().WithArchive(ctx, nil).Records(span) {
@@ -253,6 +257,14 @@ func TestANewcomerHasAllHistoryWithoutReplayAndThenChecksIt(t *testing.T) {
 		require.Empty(t, unchecked)
 	}
 	require.Empty(t, c.readAll(t, lender.Store))
+}
+
+func TestANewcomerGetsAStoryThatItsLenderStoredLate(t *testing.T) {
+	t.Parallel()
+	c, told := newChain(t, 14), newChain(t, 14)
+	told.blocks[3].Decided, told.blocks[12].Decided = nil, append(told.blocks[3].Decided, told.blocks[12].Decided...)
+	k := c.keeper(t, newFolder(t), 10, c.keeper(t, newFolder(t), 0).follow(told.blocks)).follow(c.blocks[10:])
+	require.Empty(t, c.readAll(t, k.Store))
 }
 
 func TestALendersLieIsFoundAndAllThatItLentIsForgotten(t *testing.T) {

@@ -21,6 +21,8 @@ type Lender interface {
 	Catalog(context.Context) (Catalog, error)
 	// Blocks yields the records of a span's first blocks, of at least one. They belong to the caller.
 	Blocks(context.Context, Gap) iter.Seq2[segmentlog.Record, error]
+	// LowestStory is [View.LowestStory].
+	LowestStory(ctx context.Context, after, below uint64) (uint64, error)
 	// Story returns a final batch's, as history has it.
 	Story(ctx context.Context, batch uint64) (*api.GetDisputeResponse, error)
 }
@@ -75,7 +77,8 @@ func (a *archiver) borrowFrom(ctx context.Context, lender Lender) (bool, error) 
 		return false, err
 	}
 	for _, gap := range a.store.Gaps() {
-		for _, span := range offered.Held.Within(gap) {
+		if held := offered.Held.Within(gap); len(held) > 0 {
+			span := held[0]
 			if adopted, err := a.adopt(offered.Refs, span); adopted || err != nil {
 				return true, err
 			}

@@ -2,8 +2,7 @@ package history
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"encoding/binary"
 	"slices"
 	"sync"
 
@@ -83,30 +82,67 @@ func (a *archiver) borrowStories(ctx context.Context) error {
 	if last == 0 || a.nextStory > last || a.store.View().Start().Height > 0 {
 		return nil
 	}
-	for first := last; a.nextStory == 0; first-- {
-		if has, err := a.store.HasDispute(ctx, first); err != nil {
+	if a.nextStory == 0 {
+		first, err := a.firstUntold(ctx, last)
+		if err != nil {
 			return err
-		} else if has || first == 0 {
-			a.nextStory = first + 1
 		}
+		a.nextStory = first
 	}
-	for end := min(last+1, a.nextStory+storiesPerBlock); a.nextStory < end; a.nextStory++ {
-		story, err := a.borrowStory(ctx, a.nextStory)
+	for asked := 0; a.nextStory <= last && asked < storiesPerBlock; a.nextStory++ {
+		if has, err := a.store.HasDispute(ctx, a.nextStory); err != nil {
+			return err
+		} else if has {
+			continue
+		}
+		story, err := askLenders(a, func(l Lender) (*api.GetDisputeResponse, error) { return l.Story(ctx, a.nextStory) })
 		if err != nil {
 			return err
 		}
 		a.store.late.add([]*api.GetDisputeResponse{story})
+		asked++
 	}
 	return nil
 }
 
-func (a *archiver) borrowStory(ctx context.Context, batch uint64) (_ *api.GetDisputeResponse, failures error) {
-	for _, lender := range a.Lenders {
-		story, err := lender.Story(ctx, batch)
-		if err == nil {
-			return story, nil
+// firstUntold returns the lowest batch, up to one more than last, whose story history may lack.
+func (a *archiver) firstUntold(ctx context.Context, last uint64) (uint64, error) {
+	for ; last > 0; last-- {
+		if has, err := a.store.HasDispute(ctx, last); err != nil {
+			return 0, err
+		} else if has {
+			break
 		}
-		failures = errors.Join(failures, fmt.Errorf("%v: %w", lender, err))
 	}
-	return nil, failures
+	borrowed, _ := a.store.Borrowed()
+	if len(borrowed) == 0 {
+		return last + 1, nil
+	}
+	// A lender may itself have stored earlier ones late, after the blocks that it lent.
+	return askLenders(a, func(l Lender) (uint64, error) { return l.LowestStory(ctx, borrowed[0].To.Height, last+1) })
+}
+
+// LowestStory returns the lowest batch below another whose story is stored after a height, or else that other.
+func (v View) LowestStory(after, below uint64) (uint64, error) {
+	const mostLate = 100_000 // five weeks' worth
+	lowest, count := below, 0
+	for r, err := range v.Between(after, v.End().Height).numbered(batches, 1, max(below, 1)-1) {
+		if err != nil {
+			return 0, err
+		} else if count == mostLate || len(r.Payload) < batchPrefixBytes {
+			return 1, nil
+		}
+		lowest, count = min(lowest, binary.LittleEndian.Uint64(r.Payload)), count+1
+	}
+	return lowest, nil
+}
+
+// askLenders returns the first answer.
+func askLenders[T any](a *archiver, ask func(Lender) (T, error)) (answer T, err error) {
+	for _, lender := range a.Lenders {
+		if answer, err = ask(lender); err == nil {
+			break
+		}
+	}
+	return answer, err
 }

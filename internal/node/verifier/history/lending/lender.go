@@ -71,6 +71,14 @@ func (l *Lender) Story(ctx context.Context, batch uint64) (*api.GetDisputeRespon
 	return answer.GetStory(), err
 }
 
+// LowestStory implements [history.Lender].
+func (l *Lender) LowestStory(ctx context.Context, after, below uint64) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	answer, err := l.history.FindHistoryStory(ctx, &api.FindHistoryStoryRequest{AfterHeight: after, Below: below})
+	return max(1, min(answer.GetBatch(), below)), err
+}
+
 // Blocks implements [history.Lender].
 func (l *Lender) Blocks(ctx context.Context, span history.Gap) iter.Seq2[segmentlog.Record, error] {
 	return func(yield func(segmentlog.Record, error) bool) {

@@ -94,6 +94,15 @@ func (s *Service) GetHistoryStory(ctx context.Context, r *api.GetHistoryStoryReq
 	})
 }
 
+// FindHistoryStory implements the API.
+func (s *Service) FindHistoryStory(ctx context.Context, r *api.FindHistoryStoryRequest) (*api.FindHistoryStoryResponse, error) {
+	out := new(api.FindHistoryStoryResponse)
+	return out, s.read(ctx, func(store *history.Store) (err error) {
+		out.Batch, err = store.View().WithArchive(ctx, nil).LowestStory(r.AfterHeight, r.Below)
+		return err
+	})
+}
+
 // ReadHistoryBlocks implements the API.
 func (s *Service) ReadHistoryBlocks(ctx context.Context, r *api.ReadHistoryBlocksRequest, stream *connect.ServerStream[api.ReadHistoryBlocksResponse]) error {
 	store, err := s.node.Store(ctx)

@@ -15,7 +15,10 @@ import (
 type Term uint64
 
 // TermBits are enough for the archive's largest indexes. A segment's ignores the lowest FineBits of them.
-const TermBits, FineBits = 41, 4
+const (
+	TermBits = 41
+	FineBits = 4
+)
 
 // An index entry is term ‖ offset/alignment, so sorting entries groups each
 // term's records in the order of the log.

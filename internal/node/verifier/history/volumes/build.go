@@ -23,7 +23,7 @@ const (
 // only the first blocks. Any number of goroutines may call it.
 func (l *Library) Write(ctx context.Context, span segmentlog.Span, records segmentlog.Records) (Ref, error) {
 	p := &packer{writer: l.newWriter(ctx, span, 0), sorter: sorter{library: l}}
-	defer p.writer.close()
+	defer p.close()
 	defer p.sorter.close()
 	var batch [][]segmentlog.Record
 	size, at := chunkBytes, span.From

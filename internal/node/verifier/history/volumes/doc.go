@@ -5,7 +5,7 @@
 // says which of them have a term. The node itself keeps only the catalog, which lists what no directory covers yet:
 //
 //	catalog   ┌─ directory ─┬─ directory ─┬─ directory ┬ directory ┬ volume ┬ volume ┐  segments
-//	          │  16 days    │  16 days    │  6 hours   │ 6 hours   │ 6 min  │ 6 min  │  on its disk
+//	          │  15 days    │  15 days    │  6 hours   │ 6 hours   │ 5 min  │ 5 min  │  on its disk
 //
 // So after a year at 40,000 a second, a search that finds nothing looks in about 90 tables, side by side.
 //

@@ -175,7 +175,7 @@ func (t *treeWriter) finish(w *writer) tree {
 	if len(*t) == 0 {
 		return tree{}
 	}
-	for depth := 0; depth < len(*t)-1; depth++ {
+	for depth := 0; depth+1 < len(*t); depth++ { // which may grow
 		t.endBranch(w, depth)
 	}
 	return tree{len(*t) - 1, (*t)[len(*t)-1]}
