@@ -49,3 +49,13 @@ Linking a running node's files races with the mover, and copies all history each
 - A node took a checkpoint only while the ledger moved. So an emptied one whose vote was needed replayed all history. Its disk counts as old already, so it now leaps.
 - Judging a reader's header needs the node's own block of that height, under a lock that consensus takes. An archived one is now read before the lock. Treating it as pruned would have hidden old rollbacks.
 - SeaweedFS 4.18 takes one write after it starts, and then none for 15 s. A test that waited for one write met a timeout on its first.
+
+## Second reading
+
+A model that wrote none of this found five faults, each now with a test:
+
+- A restore from an old backup gave up final blocks that lay whole in the archive, and said nothing. A lossy act now runs those first. Where two histories part, the volume that ends later by its date wins.
+- A file that was found whole was not synced before its owner removed its own copy.
+- Two writers of one file in a shared folder cut each other's temporary file.
+- A backup counted a volume of 0 bytes, since it went by names alone. Listings now compare sizes.
+- A tar file that was cut between two members passed `check-backup`.

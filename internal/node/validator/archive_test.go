@@ -2,6 +2,7 @@ package validator_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -215,10 +216,12 @@ func TestAPowerLossJustAfterAMoveLosesNothingAndLeavesNothingBehind(t *testing.T
 	w.eventually("the block is gone again", func() bool { return !w.onDisk(0, old.Height) })
 }
 
-// lyingDisk confirms each new file, and drops it.
+// lyingDisk confirms each new file, and drops its bytes.
 type lyingDisk struct{ disk.FS }
 
-func (d lyingDisk) Rename(from, _ string) error { return d.Remove(from) }
+func (d lyingDisk) Rename(from, to string) error {
+	return errors.Join(os.Truncate(from, 0), d.FS.Rename(from, to))
+}
 
 func TestBlocksStayUntilTheArchiveHasThemEvenOnAFullDisk(t *testing.T) {
 	t.Parallel()

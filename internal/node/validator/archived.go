@@ -82,15 +82,7 @@ func (k *keeper) load(ctx context.Context, height int64) (block ledgerclient.Blo
 		}
 		return block, err
 	}
-	b, err := k.Read(ctx, e.Volume, uint64(height), true)
-	if err == nil {
-		block = ledgerclient.NewBlock(b.Record)
-		err = b.Chunks(func(d *ledger.Data) bool {
-			block.Data = append(block.Data, d)
-			return true
-		})
-	}
-	return block, err
+	return k.Load(ctx, e.Volume, uint64(height))
 }
 
 // readArchived gives a client's request a seat of its own kind, so that a slow archive keeps nobody from a recent block.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"io"
+	"math"
 	"path"
 	"slices"
 	"strconv"
@@ -18,6 +19,9 @@ import (
 	"github.com/tidewell/quayside/internal/node/validator/oldblocks"
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
+
+// tarEndBytes follow the last file. Package tar does not miss them.
+const tarEndBytes = 1024
 
 // Contents describes a backup.
 type Contents struct {
@@ -34,7 +38,9 @@ type Contents struct {
 // which a block names is there, and that the blocks reach the checkpoint.
 func CheckBackup(backup io.Reader) (c Contents, _ error) {
 	found := inventory{seed: maphash.MakeSeed()}
-	err := eachFile(backup, func(name string, file io.Reader, size int64) error {
+	counted := &io.LimitedReader{R: backup, N: math.MaxInt64}
+	err := eachFile(counted, func(name string, file io.Reader, size int64) error {
+		defer func() { counted.N = math.MaxInt64 }()
 		c.Files++
 		return found.add(name, file, size)
 	})
@@ -42,6 +48,8 @@ func CheckBackup(backup io.Reader) (c Contents, _ error) {
 		return c, err
 	} else if c.Files == 0 {
 		return c, errors.New("it holds no file")
+	} else if math.MaxInt64-counted.N < tarEndBytes {
+		return c, errors.New("it is not a whole tar archive: it is cut short")
 	}
 	slices.SortFunc(found.blocks, func(a, b heldBlock) int { return cmp.Compare(a.height, b.height) })
 	for _, b := range found.blocks {

@@ -62,6 +62,8 @@ func TestABackupWithADamagedFileIsRefused(t *testing.T) {
 	require.Equal(t, Contents{Files: 1, First: 1, Last: 1}, found)
 	_, err = CheckBackup(bytes.NewReader(pack()[:520]))
 	require.Error(t, err, "cut off within the block")
+	_, err = CheckBackup(bytes.NewReader(pack()[:1024]))
+	require.ErrorContains(t, err, "cut short", "just after the block")
 
 	good, err := os.ReadFile(block)
 	require.NoError(t, err)

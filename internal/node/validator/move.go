@@ -59,6 +59,9 @@ func (k *keeper) moveFirst(ctx context.Context, heights []int64) (moved int, _ e
 		err = k.Check(ctx, e)
 	}
 	if listed && err == nil {
+		if err := k.Archive.Sync(ctx, k.File(e.Volume)); err != nil {
+			return 0, err
+		}
 		moved, _ = slices.BinarySearch(heights, int64(e.Through)+1)
 		return moved, k.remove(heights[:moved])
 	} else if err != nil && !archive.Lost(err) {

@@ -4,13 +4,19 @@ import (
 	"bytes"
 	"io"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator"
+	"github.com/tidewell/quayside/internal/ops/act"
 	"github.com/tidewell/quayside/internal/sys/archive"
+	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 func (w *world) backup(a *archive.Archive) validator.Backup {
@@ -62,6 +68,39 @@ func TestABackupOfARunningLedgerRestoresIt(t *testing.T) {
 	w.StartAll()
 	_, err := w.backup(nil).Write(t.Context(), io.Discard)
 	require.ErrorContains(t, err, "it lacks blocks from 1 on")
+}
+
+// The archive has a history that an act passed over, and the one that followed. No disk remembers that act.
+func TestARestoreKeepsTheLaterBlocksThatTheArchiveHas(t *testing.T) {
+	t.Parallel()
+	w := newArchivingWorld(t, 1)
+	n := w.Nodes[0]
+	w.StartAll()
+	var early bytes.Buffer
+	must(w.backup(nil).Write(t.Context(), &early))
+	w.age(&chunker{id: w.state.ID()})
+	w.awaitArchived(0)
+	w.Wipe(0)
+	must(validator.Unpack(n.Home, bytes.NewReader(early.Bytes())))
+	w.Act(era.Resume, nil) // which keeps what the test signs good
+	w.StartAll()
+	w.readAfresh()
+	w.followUntil("the act's batch", func(ledgerclient.Block, *ledger.Effects) bool { return w.state.Sealed() == 1 })
+	w.makeFinal(w.state.Sealed())
+	kept := w.age(&chunker{id: w.state.ID()})
+	w.awaitArchived(0)
+	archived := w.status(0).ArchivedHeight
+
+	w.Wipe(0)
+	check(os.Remove(filepath.Join(n.Home, home.HandoversFile)))
+	check(network.WriteTOML(filepath.Join(n.Home, home.ConfigFile), n.Config))
+	signed := must(act.One(t.Context(), n.Home, filepath.Join(t.TempDir(), "act.json"), act.Options{Backup: "-", Input: &early, Hooks: n.Hooks}))
+	require.Equal(t, archived, signed.Act.Cut.Height)
+	w.StartAll()
+	w.readAfresh()
+	w.awaitArchiveProblem(0, "")
+	w.advance(2)
+	require.Equal(t, kept.Record.Block.Hash(), must(w.up.Block(t.Context(), kept.Height)).Record.Block.Hash())
 }
 
 func TestCheckingAnArchiveFindsDamageThatNoReadHas(t *testing.T) {

@@ -58,6 +58,11 @@ func (o Options) say(format string, args ...any) {
 
 func (o Options) lossy() bool { return o.Lossy || o.Backup != "" }
 
+// restores reports whether a home drafts a lossy act, given why it cannot vouch for its last block.
+func (o Options) restores(mayLose error) bool {
+	return o.lossy() || o.Ask != nil && errors.Is(mayLose, validator.ErrMayLose)
+}
+
 // ErrRunning means that the other validators are making blocks.
 var ErrRunning = errors.New("the ledger is making blocks, so it needs no act")
 
@@ -80,6 +85,9 @@ func One(ctx context.Context, home, file string, o Options) (Outcome, error) {
 	}
 	defer s.close()
 	if err := s.askPeers(ctx, o); err != nil {
+		return Outcome{}, err
+	}
+	if err := s.reclaim(ctx, o); err != nil {
 		return Outcome{}, err
 	}
 	if draft == nil {
@@ -146,6 +154,15 @@ func All(ctx context.Context, homes []string, o Options) (*era.Act, error) {
 	}
 	if err := drafter.askPeers(ctx, o); err != nil {
 		return nil, err
+	}
+	known := drafter.Handovers()
+	for _, s := range all {
+		if err := s.reclaim(ctx, o, known...); err != nil {
+			return nil, err
+		}
+		if s.State().Height() > drafter.State().Height() {
+			drafter = s
+		}
 	}
 	willing, why := vouching(all, drafter)
 	draft, err := drafter.draft(o, why)
@@ -247,7 +264,7 @@ func Finish(ctx context.Context, home string, height uint64, o Options) error {
 // draft makes an act that loses nothing, unless the owner says otherwise or there is a reason why not.
 func (s *signer) draft(o Options, mayLose error) (*validator.Draft, error) {
 	kind := era.Resume
-	if o.lossy() || o.Ask != nil && errors.Is(mayLose, validator.ErrMayLose) {
+	if o.restores(mayLose) {
 		kind = era.Restore
 	} else if mayLose != nil {
 		return nil, s.explain(mayLose)

@@ -164,6 +164,34 @@ func (s *signer) askPeers(ctx context.Context, o Options) error {
 	return nil
 }
 
+// reclaim takes from the archive the blocks that a lossy act would give up. It comes after the peers have been asked, so that it takes none which an earlier act dropped.
+func (s *signer) reclaim(ctx context.Context, o Options, known ...era.Handover) error {
+	const reportBlocks = 10_000
+	before := s.State().Height()
+	if !o.restores(s.Lossless(before)) {
+		return nil
+	}
+	if err := s.Learn(known...); err != nil {
+		return err
+	}
+	unusable, err := s.Reclaim(ctx, func(height uint64) {
+		if height%reportBlocks == 0 {
+			o.say("Running the archive's later blocks; at block %d.", height)
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("the archive of %s may have later blocks: %w. Mend it, or give them up by naming an empty one in node.toml", s.home, err)
+	}
+	height, at := s.Last()
+	if height > before {
+		o.say("The archive of %s had later blocks, so it now has those up to %d, of %s.", s.home, height, date(at))
+	}
+	if unusable != nil {
+		o.say("Its archive has a block %d that is damaged, or that an earlier act gave up: %v", height+1, unusable)
+	}
+	return nil
+}
+
 // askVerifiers learns of eras that every validator's disk may have lost.
 func (s *signer) askVerifiers(ctx context.Context, o Options) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, peerPatience)

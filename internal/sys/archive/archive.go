@@ -23,6 +23,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -56,8 +57,10 @@ func Failed(err error) bool { return Lost(err) || errors.Is(err, ErrSlow) || err
 type store interface {
 	put(ctx context.Context, key string, content io.Reader, size int64) error
 	get(ctx context.Context, key string, offset, size int64) (io.ReadCloser, error)
-	// list returns the last elements of the keys that lie directly in dir.
-	list(ctx context.Context, dir string, progress func()) ([]string, error)
+	// sync makes sure that what can be read at key would survive a power loss.
+	sync(key string) error
+	// list tells found of the last element of each key that lies directly in dir.
+	list(ctx context.Context, dir string, found func(name string, size int64)) error
 }
 
 // Archive is safe for concurrent use.
@@ -86,7 +89,9 @@ func (a *Archive) Put(ctx context.Context, name string, write func(io.Writer) er
 	if err != nil {
 		return f, err
 	}
-	if err := a.Check(ctx, f); !Lost(err) {
+	if err := a.Check(ctx, f); err == nil {
+		return f, a.Sync(ctx, f)
+	} else if !Lost(err) {
 		return f, err
 	}
 	if err := a.upload(ctx, f, write, hashes); err != nil {
@@ -170,20 +175,25 @@ func (a *Archive) Check(ctx context.Context, f File) error {
 	return err
 }
 
-// List returns the files whose names lie directly in dir, by name. That is the archive's word: reads
+// Sync makes a file that was found, and not put, survive a power loss. A killed writer or a plain copy may have left it unsaved.
+func (a *Archive) Sync(ctx context.Context, f File) error {
+	_, err := call(ctx, a, f.Key(), func(context.Context, func()) (struct{}, error) { return struct{}{}, a.store.sync(f.Key()) })
+	return err
+}
+
+// List returns the files whose names lie directly in dir, by name, but for any that are cut short. That is the archive's word: reads
 // will match the hashes that it gives, but only the caller can judge whether the content is true.
 func (a *Archive) List(ctx context.Context, dir string) ([]File, error) {
-	names, err := call(ctx, a, dir, func(ctx context.Context, progress func()) ([]string, error) {
-		return a.store.list(ctx, dir, progress)
+	return call(ctx, a, dir, func(ctx context.Context, progress func()) (files []File, _ error) {
+		err := a.store.list(ctx, dir, func(name string, size int64) {
+			progress()
+			if f, ok := ParseKey(path.Join(dir, name)); ok && size >= rootOffset(f.Size)+sha256.Size {
+				files = append(files, f)
+			}
+		})
+		slices.SortStableFunc(files, func(a, b File) int { return strings.Compare(a.Name, b.Name) })
+		return files, err
 	})
-	slices.Sort(names)
-	var files []File
-	for _, name := range names {
-		if f, ok := ParseKey(path.Join(dir, name)); ok {
-			files = append(files, f)
-		}
-	}
-	return files, err
 }
 
 // Probe reads only a file's last bytes, which finds one that is missing or cut short.

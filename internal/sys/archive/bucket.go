@@ -76,13 +76,14 @@ func (b *bucket) get(ctx context.Context, key string, offset, size int64) (io.Re
 	return body, err
 }
 
-func (b *bucket) list(ctx context.Context, dir string, progress func()) (names []string, _ error) {
+func (*bucket) sync(string) error { return nil }
+
+func (b *bucket) list(ctx context.Context, dir string, found func(string, int64)) error {
 	for object := range b.core.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: path.Join(b.prefix, dir) + "/"}) {
 		if object.Err != nil {
-			return nil, object.Err
+			return object.Err
 		}
-		names = append(names, path.Base(object.Key))
-		progress()
+		found(path.Base(object.Key), object.Size)
 	}
-	return names, ctx.Err() // the library ends a cancelled listing as if it were whole
+	return ctx.Err() // the library ends a cancelled listing as if it were whole
 }

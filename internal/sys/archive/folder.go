@@ -2,14 +2,23 @@ package archive
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
+	"time"
 
 	"github.com/tidewell/quayside/internal/sys/disk"
+)
+
+const (
+	tempSuffix     = ".tmp"
+	ownLetters     = 8
+	abandonedAfter = time.Hour
 )
 
 // folder is a store with a file for each key.
@@ -23,6 +32,7 @@ func (f folder) put(_ context.Context, key string, content io.Reader, size int64
 	if err := disk.MkdirAll(dir); err != nil {
 		return err
 	}
+	sweep(dir)
 	free, err := disk.FreeBytes(dir)
 	if err != nil {
 		return err
@@ -30,10 +40,41 @@ func (f folder) put(_ context.Context, key string, content io.Reader, size int64
 	if free < 2*size {
 		return fmt.Errorf("the disk of %s is nearly full: %d bytes are free, and the file takes %d", f, free, size)
 	}
-	return disk.Replace(f.path(key), 0o644, func(w io.Writer) error {
+	own := f.path(key) + "." + rand.Text()[:ownLetters] + tempSuffix // another node may be storing the same key
+	if err := disk.Replace(own, 0o644, func(w io.Writer) error {
 		_, err := io.CopyBuffer(w, content, make([]byte, pieceBytes))
 		return err
-	})
+	}); err != nil {
+		return err
+	}
+	if err := disk.Rename(own, f.path(key)); err != nil {
+		return err
+	}
+	return f.sync(key)
+}
+
+// sweep removes what killed writers have left.
+func sweep(dir string) {
+	entries, _ := os.ReadDir(dir) // a later put tries again
+	for _, entry := range entries {
+		if name := entry.Name(); !strings.HasSuffix(name, tempSuffix) || !strings.Contains(name, "."+keySuffix+".") {
+			continue
+		}
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedAfter {
+			_ = disk.Remove(filepath.Join(dir, entry.Name()))
+		}
+	}
+}
+
+// sync saves the file, and each folder up to the one that holds the archive.
+func (f folder) sync(key string) error {
+	for name := key; name != ".."; name = filepath.Join(name, "..") {
+		if err := disk.SyncDir(f.path(name)); err != nil {
+			return err
+		}
+	}
+	_ = disk.SyncDir(f.path("..")) // the node may have no right to read it
+	return nil
 }
 
 func (f folder) get(_ context.Context, key string, offset, size int64) (io.ReadCloser, error) {
@@ -47,15 +88,20 @@ func (f folder) get(_ context.Context, key string, offset, size int64) (io.ReadC
 	}{io.NewSectionReader(file, offset, size), file}, nil
 }
 
-func (f folder) list(_ context.Context, dir string, _ func()) (names []string, _ error) {
+func (f folder) list(_ context.Context, dir string, found func(string, int64)) error {
 	entries, err := os.ReadDir(f.path(dir))
 	if errors.Is(err, os.ErrNotExist) {
-		return nil, nil
+		return nil
 	}
 	for _, entry := range entries {
-		names = append(names, entry.Name())
+		info, err := entry.Info()
+		if err == nil {
+			found(entry.Name(), info.Size())
+		} else if !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
 	}
-	return names, err
+	return err
 }
 
 // SharesDiskWith reports whether the archive is a folder on dir's file system. One that does not answer is not.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
 	"github.com/tidewell/quayside/internal/sys/archive"
 )
@@ -70,6 +71,32 @@ func (s *Store) index(ctx context.Context, v Volume) ([]place, error) {
 
 // Read returns one of a volume's blocks. With withData, the same request brings its first chunks.
 func (s *Store) Read(ctx context.Context, v Volume, height uint64, withData bool) (*Block, error) {
+	b, err := s.readUnchecked(ctx, v, height, withData)
+	if err != nil {
+		return nil, err
+	}
+	if b.Record, err = s.Record(b.Encoded, height); err != nil {
+		return nil, b.blame(err)
+	}
+	b.Labels = labelsOf(b.Record)
+	return b, nil
+}
+
+// Load returns one of a volume's blocks, with all its chunks in memory.
+func (s *Store) Load(ctx context.Context, v Volume, height uint64) (ledgerclient.Block, error) {
+	b, err := s.Read(ctx, v, height, true)
+	if err != nil {
+		return ledgerclient.Block{}, err
+	}
+	block := ledgerclient.NewBlock(b.Record)
+	err = b.Chunks(func(d *ledger.Data) bool {
+		block.Data = append(block.Data, d)
+		return true
+	})
+	return block, err
+}
+
+func (s *Store) readUnchecked(ctx context.Context, v Volume, height uint64, withData bool) (*Block, error) {
 	b := &Block{blame: func(err error) error { return s.blame(ctx, v, err) }}
 	index, err := s.index(ctx, v)
 	if err != nil {
@@ -90,10 +117,6 @@ func (s *Store) Read(ctx context.Context, v Volume, height uint64, withData bool
 	if _, err := io.ReadFull(b.ahead, b.Encoded); err != nil {
 		return nil, b.blame(err)
 	}
-	if b.Record, err = s.Record(b.Encoded, height); err != nil {
-		return nil, b.blame(err)
-	}
-	b.Labels = labelsOf(b.Record)
 	return b, nil
 }
 

@@ -12,6 +12,7 @@
 package oldblocks
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
@@ -48,6 +49,9 @@ type Options struct {
 // Store is one node's old blocks. It is safe for concurrent use.
 type Store struct {
 	Options
+	// Introduce, if set, is shown each block that the known validators have not signed. It may open an era.
+	Introduce func(*signed.Record)
+
 	*catalog
 	prefix  string
 	signers sync.Map // an era's id to its validators
@@ -66,10 +70,21 @@ func (s *Store) SpanStart(height uint64) uint64 { return max(height-height%s.Spa
 
 // Record decodes a block's record, and checks that the validators of that height signed it.
 func (s *Store) Record(encoded []byte, height uint64) (*signed.Record, error) {
+	record, err := s.signersAt(height).Record(encoded, height)
+	if s.Introduce == nil || !errors.Is(err, signed.ErrUnsigned) {
+		return record, err
+	}
+	if stranger, err := signed.DecodeRecord(encoded); err == nil {
+		s.Introduce(stranger)
+	}
+	return s.signersAt(height).Record(encoded, height)
+}
+
+func (s *Store) signersAt(height uint64) *signed.Validators {
 	e := s.Eras().At(height)
 	v, known := s.signers.Load(e.ID)
 	if !known {
 		v, _ = s.signers.LoadOrStore(e.ID, signed.ValidatorsOf(s.Genesis, e))
 	}
-	return v.(*signed.Validators).Record(encoded, height)
+	return v.(*signed.Validators)
 }
