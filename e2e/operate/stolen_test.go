@@ -15,9 +15,9 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/lab/chaos"
 	"github.com/tidewell/quayside/internal/node/gateway"
+	"github.com/tidewell/quayside/internal/node/sequencer/forward"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 	"github.com/tidewell/quayside/internal/node/sequencer/peer"
-	"github.com/tidewell/quayside/internal/node/sequencer/relay"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 	"github.com/tidewell/quayside/internal/sys/home"
@@ -47,8 +47,8 @@ func (s *site) forge(links *peer.Network, from uint64) job.Verdict {
 	var linked sync.WaitGroup
 	defer linked.Wait()
 	defer stop()
-	router := relay.NewRouter()
-	linked.Go(func() { router.Run(ctx, links, relay.GatewayProtocol, func() string { return leader.Name }) })
+	router := forward.NewRouter()
+	linked.Go(func() { router.Run(ctx, links, forward.GatewayProtocol, func() string { return leader.Name }) })
 
 	theft := []frame.Op{{Kind: frame.Transfer, Account: payee, Amount: 500}}
 	tx := frame.Sign(seeded.PrivateKey(loadSeed, payee), s.Genesis.ID(), frame.DomainSequenced, from, 0, theft)

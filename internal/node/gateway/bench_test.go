@@ -19,10 +19,10 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/lab/workload"
+	"github.com/tidewell/quayside/internal/node/sequencer/forward"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 	"github.com/tidewell/quayside/internal/node/sequencer/news"
 	"github.com/tidewell/quayside/internal/node/sequencer/peer"
-	"github.com/tidewell/quayside/internal/node/sequencer/relay"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
@@ -77,7 +77,7 @@ func startGateway(t testing.TB, leader *willing) (address string, chain frame.Ch
 	require.NoError(t, err)
 	network.AdmitGuest(keyfile.Public(validatortest.Key("gateway")))
 	network.HandleGuests(news.Protocol, func(ctx context.Context, conn net.Conn) { news.Serve(ctx, conn, leader.report) })
-	network.HandleGuests(relay.GatewayProtocol, func(ctx context.Context, conn net.Conn) { relay.Serve(ctx, conn, leader) })
+	network.HandleGuests(forward.GatewayProtocol, func(ctx context.Context, conn net.Conn) { forward.Serve(ctx, conn, leader) })
 	go network.Serve(t.Context(), listener)
 
 	address, err = serve.FreeAddress()

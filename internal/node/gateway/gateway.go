@@ -1,7 +1,7 @@
 // Package gateway is a sequencer with no vote. It takes clients' connections and
 // checks their signatures, so that admission grows with the number of machines.
 //
-// It serves the sequencers' API with their own code: packages front, intake and relay.
+// It serves the sequencers' API with their own code: packages front, intake and forward.
 // It runs no blocks, has no posting key and writes nothing to disk. Whatever it knows comes
 // from the sequencers by package news, and none of that can make an answer wrong by being old:
 //
@@ -28,12 +28,12 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
+	"github.com/tidewell/quayside/internal/node/sequencer/forward"
 	"github.com/tidewell/quayside/internal/node/sequencer/front"
 	"github.com/tidewell/quayside/internal/node/sequencer/intake"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 	"github.com/tidewell/quayside/internal/node/sequencer/news"
 	"github.com/tidewell/quayside/internal/node/sequencer/peer"
-	"github.com/tidewell/quayside/internal/node/sequencer/relay"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
@@ -50,7 +50,7 @@ type node struct {
 	signingID frame.ChainID
 	stop      func(error)
 	network   *peer.Network
-	router    *relay.Router
+	router    *forward.Router
 	gate      *intake.Gate
 	desk      *front.Desk
 	stopping  context.Context // ends when the node takes nothing new
@@ -112,7 +112,7 @@ func run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, sinc
 	for _, sequencer := range cfg.Sequencers {
 		parts.Go(func() { n.listenTo(running, sequencer.Name) })
 	}
-	parts.Go(func() { n.router.Run(running, n.network, relay.GatewayProtocol, n.leader) })
+	parts.Go(func() { n.router.Run(running, n.network, forward.GatewayProtocol, n.leader) })
 	parts.Go(func() { n.gate.Run(running) })
 	parts.Go(func() { front.LogProblems(running, log, n.problems) })
 	parts.Wait()
@@ -131,7 +131,7 @@ func open(homeDir string, cfg Config, since *restored) (n *node, blockTime time.
 	if err := cfg.validate(); err != nil {
 		return nil, 0, fmt.Errorf("gateway configuration: %w", err)
 	}
-	n = &node{cfg: cfg, chain: g.ID(), signingID: g.ID(), router: relay.NewRouter()}
+	n = &node{cfg: cfg, chain: g.ID(), signingID: g.ID(), router: forward.NewRouter()}
 	if since != nil {
 		n.signingID = since.signingID
 	}

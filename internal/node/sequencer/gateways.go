@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/node/sequencer/forward"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 	"github.com/tidewell/quayside/internal/node/sequencer/news"
-	"github.com/tidewell/quayside/internal/node/sequencer/relay"
 )
 
 // admitGateways opens two protocols to the gateways' keys, and no other.
@@ -17,7 +17,7 @@ func (n *node) admitGateways() {
 		n.network.AdmitGuest(key)
 	}
 	n.network.HandleGuests(news.Protocol, n.serveNews)
-	n.network.HandleGuests(relay.GatewayProtocol, n.serveGateway)
+	n.network.HandleGuests(forward.GatewayProtocol, n.serveGateway)
 }
 
 func (n *node) serveNews(ctx context.Context, conn net.Conn) {
@@ -44,7 +44,7 @@ func (n *node) serveGateway(_ context.Context, conn net.Conn) {
 	}
 	ctx, stop := context.WithCancel(s.ctx)
 	defer stop()
-	relay.Serve(ctx, conn, relay.Screen(ctx, s.orderer, n.refuseRevoked))
+	forward.Serve(ctx, conn, forward.Screen(ctx, s.orderer, n.refuseRevoked))
 }
 
 func (n *node) refuseRevoked(jobs []*job.Job) {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/tidewell/quayside/internal/node/sequencer/forward"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 	"github.com/tidewell/quayside/internal/node/sequencer/leader"
-	"github.com/tidewell/quayside/internal/node/sequencer/relay"
 	"github.com/tidewell/quayside/internal/node/sequencer/replication"
 )
 
@@ -91,7 +91,7 @@ func (n *node) leadOnce(ctx context.Context, r *raft.Raft) error {
 
 func (n *node) serveRelay(_ context.Context, conn net.Conn) {
 	if s := n.session.Load(); s != nil {
-		relay.Serve(s.ctx, conn, s.orderer)
+		forward.Serve(s.ctx, conn, s.orderer)
 	}
 }
 

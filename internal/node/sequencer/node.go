@@ -3,7 +3,7 @@
 // A transaction passes through its sub-packages in this order:
 //
 //	intake   any node checks its form, its sender's share and its signature
-//	relay    takes it to the leader, over a link from package peer
+//	forward  takes it to the leader, over a link from package peer
 //	leader   gives it a ticket and puts it in a frame, asking preview for its work
 //	replication commits the frame to a majority's disks: it is accepted
 //	backlog  is the committed state, in which frames become chunks
@@ -31,6 +31,7 @@ import (
 	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
+	"github.com/tidewell/quayside/internal/node/sequencer/forward"
 	"github.com/tidewell/quayside/internal/node/sequencer/front"
 	"github.com/tidewell/quayside/internal/node/sequencer/intake"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
@@ -39,7 +40,6 @@ import (
 	"github.com/tidewell/quayside/internal/node/sequencer/posted"
 	"github.com/tidewell/quayside/internal/node/sequencer/poster"
 	"github.com/tidewell/quayside/internal/node/sequencer/preview"
-	"github.com/tidewell/quayside/internal/node/sequencer/relay"
 	"github.com/tidewell/quayside/internal/node/sequencer/replication"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/disk"
@@ -70,7 +70,7 @@ type node struct {
 	standby leader.Standby
 	poster  *poster.Poster
 	keys    poster.Keys
-	router  *relay.Router
+	router  *forward.Router
 	gate    *intake.Gate
 	desk    *front.Desk
 
@@ -160,7 +160,7 @@ func run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) (err
 	parts.Go(func() { stop(n.view.Run(running)) })
 	parts.Go(func() { stop(n.lookout.Run(running)) })
 	parts.Go(func() { n.network.Serve(running, listener) })
-	parts.Go(func() { n.router.Run(running, n.network, relay.Protocol, n.member.Leader) })
+	parts.Go(func() { n.router.Run(running, n.network, forward.Protocol, n.member.Leader) })
 	parts.Go(func() { n.standby.Run(running, n.replica) })
 	parts.Go(func() { front.LogProblems(running, log, n.problems) })
 	for _, part := range []func(context.Context){n.preview.Run, n.poster.Run, n.gate.Run, n.lead, n.yield, epochs{n}.findHorizon} {
@@ -186,7 +186,7 @@ func open(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, sto
 		return nil, fmt.Errorf("sequencer configuration: %w", err)
 	}
 	n := &node{cfg: cfg, genesis: g, chain: g.ID(), log: log,
-		replica: backlog.NewReplica(stop), router: relay.NewRouter()}
+		replica: backlog.NewReplica(stop), router: forward.NewRouter()}
 	data := filepath.Join(homeDir, home.DataDir)
 	members := make([]peer.Member, len(cfg.Peers))
 	for i, p := range cfg.Peers {
@@ -218,7 +218,7 @@ func open(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, sto
 		Share:    poster.ShareOf(cfg.Name, members, func() string { return n.member.Leader() })}
 	n.gate = intake.New(admission{n}, n.signingID)
 	n.gate.Pace(g.BlockTime())
-	n.network.Handle(relay.Protocol, n.serveRelay)
+	n.network.Handle(forward.Protocol, n.serveRelay)
 	n.admitGateways()
 	return n, nil
 }

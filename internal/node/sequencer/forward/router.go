@@ -1,4 +1,4 @@
-// Package relay gets checked transactions to the leader, wherever it is.
+// Package forward gets checked transactions to the leader, wherever it is.
 //
 // A follower sends each job with the challenges from its signature check, so the
 // leader hashes nothing twice. Jobs share one connection and are answered in any
@@ -7,7 +7,7 @@
 // While there is no leader, jobs wait. Those that a dying leader took with it
 // are sent to the next, which is safe because ordering a transaction twice gives
 // the same ticket. So an election usually costs a client time and nothing else.
-package relay
+package forward
 
 import (
 	"cmp"
