@@ -31,6 +31,7 @@ var (
 	recoveryCaps   = flag.String("caps", "110k", "its chain's caps")
 	recoveryGates  = flag.Int("gateways", 2, "how many gateways it has")
 	recoveryCores  = flag.Int("gateway-cores", 2, "the cores of each")
+	recoveryLeader = flag.Int("sequencer-cores", 8, "the cores of each sequencer")
 	recoverySteady = flag.Float64("steady", 70_000, "the transactions a second that go on throughout, 40% from one account")
 	recoverySurge  = flag.Float64("surge", 200_000, "those that are added for a while")
 	recoveryFor    = flag.Duration("for", 3*time.Minute, "how long that is")
@@ -60,8 +61,8 @@ func BenchmarkRecovery(b *testing.B) {
 		Ledgers: 1, Verifiers: 1, Gateways: *recoveryGates, Genesis: g, Accounts: population.Opening(),
 		Command: func(node *devnet.Node, cmd *exec.Cmd) {
 			lowerVerifiers(node, cmd)
-			if node.Role == deploy.Gateway {
-				cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMAXPROCS=", *recoveryCores))
+			if cores := map[deploy.Role]int{deploy.Gateway: *recoveryCores, deploy.Sequencer: *recoveryLeader}[node.Role]; cores > 0 {
+				cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMAXPROCS=", cores))
 			}
 		}})
 	require.NoError(b, err)

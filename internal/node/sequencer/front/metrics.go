@@ -28,6 +28,7 @@ func newMetrics(d *Desk, ready func() error, registry prometheus.Registerer) *me
 	})
 	gauge("pressure", "From 0, where the heaviest senders are refused, to 1, where all are.", d.gate.Pressure)
 	gauge("busy", "Goroutines that are running or ready to, for each core.", d.gate.Spread.Busy)
+	gauge("most_room", "How far below 1.5 the least busy gateway or sequencer is, as this node has heard.", d.gate.Spread.MostRoom)
 	gauge("streams", "Open streams and feeds.", func() float64 { return float64(d.streams.Taken() + d.Feeds.Taken()) })
 	with.NewCounterFunc(prometheus.CounterOpts{Name: "signatures_total", Help: "Signatures checked by this node."},
 		func() float64 { return float64(d.gate.Checked()) })

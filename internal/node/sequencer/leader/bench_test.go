@@ -23,7 +23,7 @@ var (
 	benchTxs      = flag.Int("txs", 20_000_000, "how many transactions it sends")
 	benchRate     = flag.Int("rate", 0, "how many a second; 0 is as fast as they are accepted")
 	benchMix      = flag.String("mix", "exchange", "their mix")
-	benchSkew     = flag.String("skew", "zipf", "their skew; with hot, all but the hot account's")
+	benchSkew     = flag.String("skew", "zipf", "their skew")
 	benchWidth    = flag.Uint("width", 1, "the chain's width")
 	benchWork     = flag.Uint64("work", 25_000_000, "a block's cap on work")
 	benchSeed     = flag.Uint64("seed", 1, "the seed of its accounts and traffic")
@@ -32,7 +32,6 @@ var (
 )
 
 const (
-	shards      = 8
 	txsPerJob   = 128
 	jobsAtOnce  = 512
 	challengeOf = 64 // the rig checks no signatures, so any bytes of a transaction serve as its challenge
@@ -50,10 +49,13 @@ type requestTx struct {
 }
 
 func makeRequests(population *workload.Population, chain frame.ChainID, edition uint32, mix workload.Mix, txs int) []request {
-	requests := make([]request, txs/txsPerJob)
+	requests, shards := make([]request, txs/txsPerJob), 8
+	if workload.Skew(*benchSkew) == workload.Hot { // one key's traffic cannot be split
+		shards = 1
+	}
 	parallel.For(shards, func(shard int) {
 		generator := must(population.NewGenerator(
-			workload.Config{Chain: chain, Mix: mix, Skew: workload.Skew(*benchSkew), Part: workload.Others, Edition: edition, Shard: shard, Shards: shards}))
+			workload.Config{Chain: chain, Mix: mix, Skew: workload.Skew(*benchSkew), Edition: edition, Shard: shard, Shards: shards}))
 		var data, buffer []byte
 		for i := shard; i < len(requests); i += shards {
 			r := request{txs: make([]requestTx, txsPerJob)}
