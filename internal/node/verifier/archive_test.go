@@ -15,9 +15,8 @@ import (
 	"github.com/tidewell/quayside/internal/sys/archive"
 )
 
-// archiving returns a challenger whose first transactions are only in its archive, and where the chain then is.
-func (w *world) archiving() (*peer, *api.Position) {
-	p := w.challenger()
+// archiving starts a challenger, and returns where the chain is once its first transactions are only in its archive.
+func (w *world) archiving(p *peer) *api.Position {
 	p.config.HistoryMiB, p.config.Archive.Location = 1, archive.DefaultDir
 	end := p.start().settle(w.trade(8))
 	w.until("the first segment has left the disk", func() bool {
@@ -27,13 +26,14 @@ func (w *world) archiving() (*peer, *api.Position) {
 		_, err := os.Stat(filepath.Join(p.home, "data/history/00000000.log"))
 		return os.IsNotExist(err)
 	})
-	return p, p.settle(end)
+	return p.settle(end)
 }
 
 func TestANewVerifierServesAllHistoryBeforeItHasReplayedAny(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, setup{genesis: shortWindow})
-	source, end := w.archiving()
+	source := w.challenger()
+	end := w.archiving(source)
 	must(source.ProveBalance(t.Context(), &api.ProveBalanceRequest{}))
 
 	p := w.watcher()
@@ -55,7 +55,10 @@ func TestANewVerifierServesAllHistoryBeforeItHasReplayedAny(t *testing.T) {
 func TestAnArchiveThatHangsOrIsDamagedCostsOnlyOldReads(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, setup{genesis: shortWindow})
-	p, _ := w.archiving()
+	p := w.challenger()
+	refill := p.gateAt("refill")
+	refill.shut(t)
+	w.archiving(p)
 	oldest := must(filepath.Glob(filepath.Join(p.home, "archive/history/*/0/1-*")))[0]
 	check(t, os.Remove(oldest))
 	check(t, syscall.Mkfifo(oldest, 0o600)) // opening it hangs
@@ -83,5 +86,6 @@ func TestAnArchiveThatHangsOrIsDamagedCostsOnlyOldReads(t *testing.T) {
 		requireCode(t, "unavailable", err)
 		return strings.Contains(err.Error(), archive.ErrMissing.Error())
 	})
+	refill.open()
 	w.until("it has refilled that from the ledger", func() bool { return readEverything(t, p, &api.Position{Transactions: 100}) == nil })
 }
