@@ -70,11 +70,11 @@ func (s *samples) ms(quantile float64) float64 {
 // own, or the readers' garbage and goroutines would be counted against it.
 func BenchmarkServing(b *testing.B) {
 	w := newWorld(b, setup{accounts: *benchAccounts, genesis: func(g *genesis.Genesis) {
-		g.BlockMillis = 2000
-		g.Limits.BlockWork *= 8 // a generator's frames declare far more work than they use
+		g.BlockMillis, g.Game.MinBond = 2000, 1<<48 // the bond must cover so many accounts' money
+		g.Limits.BlockWork *= 8                     // a generator's frames declare far more work than they use
 	}})
 	blocks := w.signBlocks(*benchBlocks, 2**benchRate)
-	p := w.challenger()
+	p := w.watcher()
 	p.startApart()
 	ctx, cancel := context.WithCancel(b.Context())
 	defer cancel()
