@@ -14,6 +14,21 @@ The cores also hold the posted state's run, and both followers' logs.
 After the first, that one thread was 98% busy, and 93% of that was the rules. Two things gained nothing, in one pair of runs each on a busy machine:
 not fetching a signer's balances again after its draw (885,000 and 853,000), and building with a profile (898,000 and 912,000). The thread waits for memory. So one core's roofline is under a million, and we had guessed 1.4.
 
+## Each stage
+
+From one profile of that build at 850,000 a second, on 8 busy cores. Each stage is one goroutine, so its roofline is its own time.
+
+| stage | ns a transaction | so at most, a second |
+| --- | --- | --- |
+| trying turns on one core | 1,120 | 0.9 million |
+| the posted state's run, with three helpers | 670 | 1.5 million |
+| aggregating signatures and writing frames | 400 | 2.5 million |
+| sequence numbers and tickets | 380 | 2.6 million |
+| sending the log to a follower | 60 | 17 million |
+| applying it, and hashing chunks | 50 | 20 million |
+
+So the leader cannot pass a verifier's run of the same turns, which every sequencer also makes.
+
 ## Trying a turn on several cores
 
 A verifier's tasks need to know the turn, and the leader chose it by running each transaction in order.
@@ -26,3 +41,14 @@ A verifier's tasks need to know the turn, and the leader chose it by running eac
 
 Only the last was built. It also cannot see who will be paid during the turn, so every draw must do without unposted credits, and not only those of accounts that the turn has paid.
 A longer tail takes more of the block's span. So once an eighth of four frames is put off for funds, one core takes the next 256 frames, and the leader is as fast as it was before. Anybody can cause that, by sending an eighth of the traffic.
+
+With the least margins, a transaction declared this much, in one run of 2 million each. The `1m` caps leave about 3.5 million beside the inbox.
+
+| traffic | on one core | on several | so, a second at `1m` |
+| --- | --- | --- | --- |
+| `exchange` | 1.537 | 1.537 | the 1,050,000 that the signatures allow |
+| `lean` | 1.736 | 1.766 | 990,000 |
+| `tight` | 2.470 | 2.471 | 710,000 |
+| `exchange`, with the hot skew | 3.647 | 3.646 | 480,000 |
+
+The last is the hot *market*, with 70% of the orders. No sequencer can raise that.

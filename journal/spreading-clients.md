@@ -32,3 +32,7 @@ Each row is one run of `BenchmarkRecovery`, on a shared 32-core AMD EPYC machine
 | before | two gateways of one core | 200,000; 400,000 | 30 s | 289,000 | **not in 25 s** | 0 s | 1.4 s |
 | passing clients on | the same | the same | 30 s | 375,000 | 1 s | 0 s | 0 s |
 | and the stream's changes | the `110k` caps | 85,000; 100,000 | 40 s | 93,000 | 2 s | 0.5 s | 0 s |
+| the same | the same | the same | 3 minutes | 104,000 | 0 s | 0 s | 0 s |
+| the same | sequencers of one core | 100,000; 400,000 | 2 minutes | 131,000 | 1 s | 3.9 s | 7.5 s |
+
+The first two rows had 16 cores, and the others 5. The 7.5 s is probably a client that slept on its advice, which can be 6 s and which the clients stretch by up to as much again.

@@ -37,6 +37,25 @@ The rest is spread over some 28 hand-overs between goroutines.
 **The tail comes with each block.** Blocks are being run for 7% of the time, and that holds a half to two thirds of the slowest calls. Unpinned, the verifiers then take every core.
 Pinned, a request waits twice for the posted state's lock, for up to 0.4 ms each. We did not find the rest. We suspected the collector, but with `GOGC=off` p99 was 11 and 14 ms. The lock would go with a table of keys apart from the state.
 
+### A second look at the tail
+
+[A larger patch](the-wait/list-the-stalls.patch) lists each spell in which requests waited over 4.5 ms at their node, with the hops that were slow in it. Three runs of 16 s had p99 of 7.9, 8.1 and 163 ms.
+
+| cause | share of those requests | how long |
+| --- | --- | --- |
+| the load's first requests and first block: first use of memory, we think, and collections of a small heap | 36 to 47% | 20 to 35 ms, and 240 in the worst run |
+| later, an append or a sync that stalls, mostly as a block arrives | nearly all the other spells that were listed | 5 to 13 ms |
+| later, the posted state's lock | 5 of 45 listed spells, four of them in the worst run | 5 to 10 ms |
+
+So we built no table of keys apart from the state. We then guessed that the syncs wait for the file system's journal, which the validators share.
+[Filling whole segments ahead, with `fdatasync`](the-wait/fill-whole-segments.patch), avoids that, and gained nothing. In the one quiet pair of runs of 32 s, p99 was 8.2 ms without and 8.8 with, and a sync's was 1.0 ms in both.
+The host took 40 to 240 s from the other two pairs, which had 168 and 13.8 ms without, and 19.8 and 28.9 with.
+
+On this machine one append takes 0.57 ms, 1.5 at p99 and 4.9 at p99.9, and a request waits for about two. A stalled append holds up every request behind it, so a request's p99 is near an append's p99.9.
+
+Of the sequencers' processor time, 25% is signatures in batches of a few, 21% system calls, 9% the Go scheduler and 7% the rules. That is one profile at 20,000 a second, on five busy cores.
+All but the last are paid for each request or batch, and batches grow as cores get scarce. Only a longer wait would save them.
+
 ## Each change by itself
 
 Each row compares single runs on one machine. The first five were unpinned, and their p99 ranged from 24 to 175 ms with no pattern.
