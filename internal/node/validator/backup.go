@@ -44,11 +44,12 @@ func CheckBackup(backup io.Reader) (c Contents, _ error) {
 		c.Files++
 		return found.add(name, file, size)
 	})
-	if err != nil {
+	switch {
+	case err != nil:
 		return c, err
-	} else if c.Files == 0 {
+	case c.Files == 0:
 		return c, errors.New("it holds no file")
-	} else if math.MaxInt64-counted.N < tarEndBytes {
+	case math.MaxInt64-counted.N < tarEndBytes:
 		return c, errors.New("it is not a whole tar archive: it is cut short")
 	}
 	slices.SortFunc(found.blocks, func(a, b heldBlock) int { return cmp.Compare(a.height, b.height) })

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 	"github.com/tidewell/quayside/internal/ops/act"
 	"github.com/tidewell/quayside/internal/sys/archive"
 	"github.com/tidewell/quayside/internal/sys/home"
@@ -101,6 +102,30 @@ func TestARestoreKeepsTheLaterBlocksThatTheArchiveHas(t *testing.T) {
 	w.awaitArchiveProblem(0, "")
 	w.advance(2)
 	require.Equal(t, kept.Record.Block.Hash(), must(w.up.Block(t.Context(), kept.Height)).Record.Block.Hash())
+}
+
+func TestOneArchiveAloneRestoresALedgerWhoseValidatorsHaveChanged(t *testing.T) {
+	t.Parallel()
+	w, keys := newArchivingWorld(t, 3), validatortest.Keys(3)
+	w.StartAll()
+	c := chunker{id: w.state.ID()}
+	w.decreeChange(keys, keys[:2])
+	w.makeFinal(w.sealBatch(&c))
+	old := w.age(&c)
+	w.awaitArchived(0)
+	w.StopAll()
+	check(os.RemoveAll(w.archiveOf(1)))
+	file := filepath.Join(t.TempDir(), "act.json")
+	for i, n := range w.Nodes[:2] {
+		w.Wipe(i)
+		check(os.Remove(filepath.Join(n.Home, home.HandoversFile)))
+		check(network.WriteTOML(filepath.Join(n.Home, home.ConfigFile), n.Config))
+		require.Greater(t, must(act.One(t.Context(), n.Home, file, act.Options{Lossy: true, Hooks: n.Hooks})).Act.Cut.Height, old.Height)
+	}
+	w.restart(0, 1)
+	w.awaitArchiveProblem(1, "")
+	w.up, w.state = w.Client(1), must(ledger.New(w.Genesis))
+	w.agree(0, 1)
 }
 
 func TestCheckingAnArchiveFindsDamageThatNoReadHas(t *testing.T) {
