@@ -18,6 +18,8 @@ const (
 	longestBackoff = 500 * time.Millisecond
 	// longestAdvice keeps one node from silencing a client for good.
 	longestAdvice = 10 * time.Second
+	// With mostJitter, a client is back within 7 s of an overload's end, since sequencers then advise up to 6.
+	mostJitter = time.Second
 )
 
 // backoff doubles its wait each time, with jitter so that clients do not return together.
@@ -32,7 +34,7 @@ func (b *backoff) after(ctx context.Context, failure error) error {
 	return nil
 }
 
-// advisedWait returns one to two times what a node asked for, or 0.
+// advisedWait returns what a node asked for and up to as much again, but at most mostJitter more.
 func advisedWait(failure error) time.Duration {
 	var advice time.Duration
 	if refused, ok := errors.AsType[*RefusalError](failure); ok {
@@ -42,7 +44,7 @@ func advisedWait(failure error) time.Duration {
 		advice = time.Duration(seconds) * time.Second
 	}
 	advice = min(advice, longestAdvice)
-	return advice + rand.N(advice+1)
+	return advice + rand.N(min(advice, mostJitter)+1)
 }
 
 // crowded reports whether every sequencer would refuse alike, so that moving to another only costs it a connection.

@@ -121,3 +121,9 @@ func TestAnAnswerThatWouldSwellIsNotDecoded(t *testing.T) {
 	_, err := c.verifiers.nodes[0].ListTrades(t.Context(), &api.ListTradesRequest{})
 	require.ErrorContains(t, err, "parts")
 }
+
+func TestTheLongestAdviceOfAnOverloadKeepsAClientAwayForSevenSeconds(t *testing.T) {
+	for range 100 {
+		require.InDelta(t, 6.5, advisedWait(&RefusalError{&api.Refusal{RetryAfterMs: 6000}}).Seconds(), 0.5)
+	}
+}

@@ -35,4 +35,4 @@ Each row is one run of `BenchmarkRecovery`, on a shared 32-core AMD EPYC machine
 | the same | the same | the same | 3 minutes | 104,000 | 0 s | 0 s | 0 s |
 | the same | sequencers of one core | 100,000; 400,000 | 2 minutes | 131,000 | 1 s | 3.9 s | 7.5 s |
 
-The first two rows had 16 cores, and the others 5. The 7.5 s is probably a client that slept on its advice, which can be 6 s and which the clients stretch by up to as much again.
+The first two rows had 16 cores, and the others 5. The 7.5 s is probably a client that slept on its advice, which can be 6 s, and which the clients stretched by up to as much again. That alone could pass 10 s, so they now add at most one.

@@ -14,7 +14,8 @@ func TestEveryNodeHearsOfRoomUntilTheGatewayIsGone(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	hears := func(node int) bool {
-		response := must(http.Get("http://" + c.members[node].cfg.Listen + "/metrics"))
+		response, err := http.Get("http://" + c.members[node].cfg.Listen + "/metrics")
+		check(err)
 		defer response.Body.Close()
 		return !regexp.MustCompile(`(?m)_most_room 0$`).Match(must(io.ReadAll(response.Body)))
 	}

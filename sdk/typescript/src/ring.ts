@@ -13,6 +13,8 @@ import type { SigningPin } from "./signing.js";
 export const ATTEMPT_MS = 5000;
 /** Keeps one node from silencing a client for good. */
 const LONGEST_ADVICE_MS = 10_000;
+/** A client is back within 7 s of an overload's end, since sequencers then advise up to 6. */
+const MOST_JITTER_MS = 1000;
 
 /** What one call to one node is given. */
 export interface Attempt {
@@ -38,11 +40,11 @@ export function restored(error: unknown): RestoredError | undefined {
   return cause instanceof RestoredError ? cause : undefined;
 }
 
-/** Returns one to two times the wait that a node asked for, so that clients do not return together. */
+/** Returns the wait that a node asked for and a little more, so that clients do not return together. */
 export function advisedWaitMs(error: unknown): number {
   const seconds = error instanceof ConnectError ? Number(error.metadata.get("Retry-After")) : 0;
   const advice = error instanceof RefusalError ? error.refusal.retryAfterMs : 1000 * seconds;
-  return advice > 0 ? Math.min(advice, LONGEST_ADVICE_MS) * (1 + Math.random()) : 0;
+  return advice > 0 ? Math.min(advice, LONGEST_ADVICE_MS) + Math.min(advice, MOST_JITTER_MS) * Math.random() : 0;
 }
 
 /** Whether every sequencer would refuse alike, so that moving to another only costs it a connection. */
