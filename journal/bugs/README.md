@@ -36,6 +36,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [AR1](AR1-light-load-filled-the-disk.md) | light load took 8.6 times the stated disk | fixed |
 | [GM73](GM73-a-returning-verifier-caught-up-before-it-moved.md) | a returning verifier caught up before it moved, and a false root became final | fixed |
 | [GM74](GM74-a-weeks-slow-moves-passed-its-clock.md) | a week's slow moves passed its clock | fixed, within a stated limit |
+| [GM76](GM76-a-lagging-liar-spent-its-bond.md) | a lagging liar spent its bond on a deposit, so a test was flaky | fixed |
 | [GM75](GM75-false-deeds-grew-the-ledger-for-good.md) | false deeds grew the ledger's state for good | fixed |
 | [SQ13](SQ13-a-hedged-request-delayed-its-answer.md) | a hedged request could delay its answer | fixed |
 | [SQ14](SQ14-a-copy-of-a-running-log-looked-damaged.md) | a copy of a running sequencer's log could look damaged | fixed |

@@ -63,6 +63,9 @@ func newAttacker(cfg Config, up *ledgerclient.Client, w *world, money func(uint1
 
 func (a *attacker) block(ctx context.Context, effects *ledger.Effects) error {
 	a.observe(effects)
+	if a.ledger.OpenFrames()+len(a.ledger.InboxWaiting()) > 0 { // also in blocks that it is too late to act on
+		a.busyAt = effects.Height
+	}
 	var sealed *batch
 	if !a.hasReplayedEnough() {
 		var err error

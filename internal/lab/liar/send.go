@@ -214,9 +214,6 @@ func (a *attacker) tryTheft(ctx context.Context) {
 // on a chain with no traffic, a deposit.
 func (a *attacker) plant(ctx context.Context) {
 	now, limits := a.ledger.Height(), a.ledger.Limits()
-	if a.ledger.OpenFrames()+len(a.ledger.InboxWaiting()) > 0 {
-		a.busyAt = now
-	}
 	if a.plantedAt != 0 && now < a.plantedAt+limits.InboxBlocks+2*limits.BatchBlocks {
 		return
 	}
