@@ -18,7 +18,7 @@ import (
 	"github.com/tidewell/quayside/internal/ops/health"
 )
 
-func TestAChainWithNoFloorGetsTheDefaultCapsByDecreeAndIsBraked(t *testing.T) {
+func TestAChainWithNoFloorGetsTheSmallestCapsByDecreeAndIsBraked(t *testing.T) {
 	devnettest.Parallel(t)
 	g := load.Genesis(blockTime)
 	g.Limits.Floor, g.Limits.BlockSignatures, g.Limits.BlockWork = genesis.Floor{}, 420_000, 2_800_000
@@ -36,7 +36,9 @@ func TestAChainWithNoFloorGetsTheDefaultCapsByDecreeAndIsBraked(t *testing.T) {
 	s.refuses("at most 8 times their floor", "decree", "caps", "caps.json", "--set", "limits.floor.signatures=400000,limits.floor.work=2800000,"+
 		"limits.floor.bytes=20000000,limits.block_work=30000000")
 	motion := decode[govern.Motion](t, s.run("decree", "caps", "caps.json", "--json"))
-	require.Equal(t, genesis.DefaultLimits(), motion.Terms.Limits)
+	smallest := genesis.DefaultLimits()
+	smallest.UseSmallestCaps()
+	require.Equal(t, smallest, motion.Terms.Limits)
 	s.decree("caps.json")
 	s.until("a stranger's brake is taken", func() bool {
 		at, err := up.Cursors(s.ctx)

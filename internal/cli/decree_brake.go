@@ -18,8 +18,8 @@ import (
 type decreeCapsCmd struct {
 	draftFlags
 	At   uint64            `placeholder:"BLOCK" help:"The block in which it takes effect. By default, three windows from now."`
-	Caps string            `placeholder:"NAME" help:"Take the caps and floor of this name, such as 110k. docs/sizing.md lists them."`
-	Set  map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Change a limit in force, such as limits.floor.work=1200000. With neither flag, the chain gets a new chain's caps."`
+	Caps string            `placeholder:"NAME" help:"Take the caps and floor of this name, such as 400k. docs/sizing.md lists them."`
+	Set  map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Change a limit in force, such as limits.floor.work=1200000. With neither flag, the chain gets the largest named caps that its own cover, or else 110k."`
 }
 
 func (decreeCapsCmd) Help() string {
@@ -34,7 +34,7 @@ func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
 			if state.Edition() == 0 {
 				return errors.New("a new chain's floor is not safe under this chain's rules; upgrade them first, with `quayside decree upgrade`")
 			}
-			size, err := drilledSize(c.Caps)
+			size, err := drilledSize(cmp.Or(c.Caps, coveredSize(t.Limits).Name))
 			if err != nil {
 				return err
 			}
@@ -53,9 +53,20 @@ func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
 	})
 }
 
-// drilledSize returns the caps of that name, or with none a new chain's.
+// coveredSize asks no verifier to grow, unless the chain is below the smallest.
+func coveredSize(l genesis.Limits) genesis.Size {
+	covered, floor := genesis.Sizes()[0], l.AtFloor()
+	for _, size := range genesis.Sizes() {
+		if size.Drilled && size.Floor.Signatures <= floor.Signatures && size.Floor.Work <= floor.Work && size.Width <= l.Width {
+			covered = size
+		}
+	}
+	return covered
+}
+
+// drilledSize returns the caps of that name.
 func drilledSize(name string) (genesis.Size, error) {
-	size, err := genesis.SizeNamed(cmp.Or(name, genesis.DefaultLimits().Size().Name))
+	size, err := genesis.SizeNamed(name)
 	if err == nil && !size.Drilled {
 		err = fmt.Errorf("no verifier has passed the drill at the caps %s, so a false root could become final under them; "+
 			"if yours passes `quayside bench drill --caps %[1]s`, give them with --set", size.Name)

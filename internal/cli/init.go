@@ -41,7 +41,7 @@ type initCmd struct {
 	foundingFlags
 
 	BlockTime time.Duration     `default:"2s" help:"Time between ledger blocks."`
-	Caps      string            `placeholder:"NAME" help:"The caps and floor of this name, such as 110k. docs/sizing.md lists them."`
+	Caps      string            `placeholder:"NAME" help:"The caps and floor of this name, such as 110k. By default, 400k, or with a long window 110k. docs/sizing.md lists them."`
 	Set       map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Set a parameter of the genesis, such as game.clock=200."`
 	Bonds     int               `default:"2" help:"Each challenger's money, in bonds. It stakes one, and another if that is put out."`
 	InUse     string            `placeholder:"AMOUNT" help:"How much of the first asset everyone may have together; the bond is 1/20,480 of it, or under a long window 1/2,048. The treasury's excess is reserved. By default, the whole supply."`
@@ -129,13 +129,17 @@ func (c *initCmd) plan(out *Output) (plan deploy.Plan, err error) {
 	}
 	g := plan.Genesis
 	g.Game = g.Game.Tolerating(len(c.Ledger))
-	size, err := drilledSize(c.Caps)
-	if err != nil {
-		return plan, err
-	}
-	g.Limits.UseSize(size)
 	if err := c.use(g, len(c.Ledger)); err != nil {
 		return plan, err
+	}
+	if c.Caps != "" {
+		size, err := drilledSize(c.Caps)
+		if err != nil {
+			return plan, err
+		}
+		terms := g.Terms()
+		terms.UseSize(size)
+		g.Limits = terms.Limits
 	}
 	_, plan.FixedBond = c.Set["game.min_bond"]
 	for name, value := range c.Set {

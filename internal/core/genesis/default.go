@@ -21,26 +21,26 @@ func Default() *Genesis {
 }
 
 // DefaultLimits returns the limits of docs/parameters.md. One verifier must pass the drill of
-// docs/brake.md at them. The floor is within one amendment of the first releases' caps.
+// docs/drill.md at them.
 //
-// Caps above the floor's work and signatures are off. They raised the ceiling from 110,000 to 1.15 million a second,
+// Caps above the floor's work and signatures are off. They raised the ceiling to 1.15 million a second,
 // but one verifier then failed the drill, 164 blocks behind. Raise them only to caps at which the chain's own
 // verifiers pass it. See journal/bugs/S1-caps-too-high-for-one-verifier.md and journal/brake.md.
 func DefaultLimits() Limits {
 	return Limits{
 		BlockTxs:   300,
-		BlockBytes: 20 << 20,
+		BlockBytes: 46 << 20,
 		TxBytes:    512 << 10,
 		ChunkBytes: 4 << 20,
 
 		GameLane:     Lane{Slots: 200, Bytes: openLaneBytes},
-		DataLane:     Lane{Slots: 48, Bytes: 12 << 20},
+		DataLane:     Lane{Slots: 48, Bytes: 38 << 20},
 		OrdinaryLane: Lane{Slots: 52, Bytes: 2 << 20},
 
 		BlockFrames:     1 << 14,
-		BlockSignatures: 220_000,
-		BlockWork:       1_700_000,
-		Floor:           Floor{Frames: 9216, Signatures: 220_000, Work: 1_700_000, Bytes: 12 << 20},
+		BlockSignatures: 840_000,
+		BlockWork:       4_850_000,
+		Floor:           Floor{Frames: 9216, Signatures: 840_000, Work: 4_850_000, Bytes: 38 << 20},
 
 		BatchBlocks: 15,
 		InboxBlocks: 30,

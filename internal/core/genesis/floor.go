@@ -55,5 +55,5 @@ func (l Limits) checkFloor(p *problems) {
 		"block_frames, block_signatures, block_work and block_bytes may each be at most %d times their floor", most)
 }
 
-// UseDefaultCaps gives l a new chain's caps and floor, and the room for their bytes.
-func (l *Limits) UseDefaultCaps() { l.UseSize(Size{Floor: DefaultLimits().Floor}) }
+// UseSmallestCaps is for a chain of an earlier release, whose verifiers may be too small for a new chain's.
+func (l *Limits) UseSmallestCaps() { l.UseSize(Sizes()[0]) }

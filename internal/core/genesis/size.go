@@ -20,8 +20,8 @@ type Size struct {
 // Sizes lists them, the smallest first.
 func Sizes() []Size {
 	return []Size{
-		{Name: "110k", Floor: DefaultLimits().Floor, Cores: 8, MemoryGB: 32, Drilled: true},
-		{Name: "400k", Floor: Floor{Frames: 9216, Signatures: 840_000, Work: 4_850_000, Bytes: 38 << 20}, Cores: 12, MemoryGB: 32},
+		{Name: "110k", Floor: Floor{Frames: 9216, Signatures: 220_000, Work: 1_700_000, Bytes: 12 << 20}, Cores: 8, MemoryGB: 32, Drilled: true},
+		{Name: "400k", Floor: DefaultLimits().Floor, Cores: 12, MemoryGB: 32, Drilled: true},
 		{Name: "1m", Floor: Floor{Frames: 11_520, Signatures: 2_100_000, Work: 4_100_000, Bytes: 96 << 20}, Width: 4, Cores: 24, MemoryGB: 64},
 	}
 }

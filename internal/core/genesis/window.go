@@ -49,8 +49,12 @@ func LeastOutbox(p game.Params) uint32 {
 	return 0
 }
 
-// UseWindow gives a chain that is yet to be founded the terms that follow from a window.
+// UseWindow gives a chain that is yet to be founded the terms that follow from a window. A long one
+// starts from the smallest caps in place of the default, since a challenger must sweep all of it within one clock.
 func (g *Genesis) UseWindow(window uint64, validators int) {
+	if window > game.LongestShortWindow && g.Limits == DefaultLimits() {
+		g.Limits.UseSmallestCaps()
+	}
 	t := g.Terms().WithWindow(window, validators)
 	g.Game, g.Limits = t.Game, t.Limits
 	g.Room.Outbox = max(g.Room.Outbox, LeastOutbox(g.Game))

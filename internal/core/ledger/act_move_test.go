@@ -17,7 +17,7 @@ import (
 func (w *world) usualMove() Move {
 	t := w.Terms()
 	t.UseOpenGame(len(w.Validators()))
-	t.Limits.UseDefaultCaps()
+	t.Limits.UseSmallestCaps()
 	t.Game.MinBond = t.Game.BondFor(w.InUse(), 0)
 	return Move{Terms: t}
 }

@@ -47,6 +47,7 @@ func toyStep(_ frame.ChainID, _ Batch, position uint64, _ merkle.Hash, proof []b
 
 func testGenesis() *genesis.Genesis {
 	g := home.NewGenesis()
+	g.Limits.UseSmallestCaps() // so that a block is quick to fill
 	g.Nonce, g.Created = merkle.Hash{}, time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	for n := range byte(7) {
 		g.Validators = append(g.Validators, addressOf(keyOf(n)))

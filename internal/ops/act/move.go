@@ -116,7 +116,7 @@ func movedTerms(state *ledger.State, inUse uint64) genesis.Terms {
 	}
 	t.Game.MinBond = max(t.Game.MinBond, t.Game.BondFor(inUse, 0))
 	usual := t
-	usual.Limits.UseDefaultCaps()
+	usual.Limits.UseSmallestCaps()
 	if !t.Limits.HasFloor() && state.CheckMovedTerms(usual, inUse, validators) == nil {
 		return usual
 	}

@@ -17,7 +17,7 @@ func TestALapsedForgivenessIsNotCalledInForce(t *testing.T) {
 	c := start(t, 1, func(g *genesis.Genesis) {
 		state, err := ledger.New(g)
 		require.NoError(t, err)
-		terms, err := govern.OpenTerms(state, 0, func(g *genesis.Terms) error { g.Limits.UseDefaultCaps(); return nil })
+		terms, err := govern.OpenTerms(state, 0, func(g *genesis.Terms) error { g.Limits.UseSmallestCaps(); return nil })
 		require.NoError(t, err)
 		g.Limits, g.Game = terms.Limits, terms.Game
 	})
