@@ -121,7 +121,7 @@ func (e *Engine) cross(c *cursor, spans []span) error {
 		if err := cmp.Or(e.Err(), r.err); err != nil {
 			return err
 		}
-		journals, buffers, bytes = append(journals, r.journals...), append(buffers, r.buffer), bytes+len(*r.buffer)
+		journals, buffers, bytes = append(journals, r.journals...), append(buffers, r.buffer), bytes+cap(*r.buffer)
 		if bytes < pileBytes && i < len(spans)-1 {
 			continue
 		}

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// historyQueueBytes of replayed blocks may wait to be recorded: about three million transactions.
+	// historyQueueBytes of replayed blocks may wait to be recorded: about two million transactions.
 	historyQueueBytes = 768 << 20
 	// historyPatience is how often replay, while it waits for history, checks that it still may.
 	historyPatience = 50 * time.Millisecond
@@ -44,7 +44,7 @@ type queued struct {
 func (h *Historian) Take(ctx context.Context, replayed *replica.Block) error {
 	b := queued{Block: replayed, bytes: int64(replayed.Summary.Bytes)}
 	if r := b.Results; r != nil {
-		b.bytes += int64(uintptr(len(r.Txs))*unsafe.Sizeof(exchange.TxResult{}) + uintptr(len(r.Events))*unsafe.Sizeof(exchange.Event{}))
+		b.bytes += int64(uintptr(cap(r.Txs))*unsafe.Sizeof(exchange.TxResult{}) + uintptr(cap(r.Events))*unsafe.Sizeof(exchange.Event{}))
 	}
 	b.bytes = min(b.bytes, h.QueueBytes)
 	for len(h.toRecord) == cap(h.toRecord) || !h.historyRoom.TryAcquire(b.bytes) {
