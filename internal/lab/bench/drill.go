@@ -58,6 +58,7 @@ type DrillConfig struct {
 	Genesis           *genesis.Genesis
 	Accounts, Ledgers int
 	VerifierCPUs      string // as for taskset
+	Reads             bool   // it also keeps history, which a new cluster's challengers do not
 	NoAVX512          bool   // for the verifier
 	Disk              string // a folder on the disk that the verifier is to use; by default, the cluster's
 	DiskGB            int    // if it is not 0, files past so much of that disk are spilled
@@ -233,7 +234,12 @@ func (w *drillWatch) start() (err error) {
 	} else if err := os.Symlink(w.files, defender.DataDir()); err != nil {
 		return err
 	}
-	config, err := configure(defender, func(c *verifier.Config) { c.HistoryMiB = drillHistoryMiB })
+	config, err := configure(defender, func(c *verifier.Config) {
+		c.NoReads = !w.Reads
+		if w.Reads {
+			c.HistoryMiB = drillHistoryMiB
+		}
+	})
 	if err != nil {
 		return err
 	}
