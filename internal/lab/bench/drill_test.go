@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/lab/hostile"
 	"github.com/tidewell/quayside/internal/lab/load"
 	"github.com/tidewell/quayside/internal/lab/siege"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
@@ -94,6 +95,7 @@ func TestEveryLiarOfADrillLeadsTheVerifierToItsFrameAndLosesByProof(t *testing.T
 	l.BlockFrames, l.BlockSignatures, l.BlockWork, l.InboxItems, l.InboxWork = 320, 1000, 20_000, 16, frame.TxWork
 	g.Room, g.ReferenceRoom = exchange.Room{NewKeys: 1000, Orders: 10_000, CrowdFee: 100, Outbox: 100}, 1000
 	operator, _ := WholeDrill(1)
+	operator.Attack = hostile.Combs // which lists no markets first
 	r, err := Drill(t.Context(), DrillConfig{
 		Hostile: operator, Liars: siege.Plan{Mob: 4, Apart: 1, Crowd: 3, Batches: 3}, Seed: 1, Progress: t.Logf,
 		Genesis: g, Accounts: 1000, Ledgers: 1, Disk: t.TempDir(), NoAVX512: true, Binary: devnettest.Binary(t),
