@@ -104,10 +104,19 @@ func (w *week) cutOff(p *peer, blocks uint64) {
 
 // cutOffInDuel spends so many blocks of outage in slices, with only the time for a move or two between.
 func (w *week) cutOffInDuel(p *peer, blocks, cuts uint64) {
+	w.idle = nil // or a slow start would give the duels time to end
 	for range cuts {
 		require.True(w.t, w.duelsRun(w.t.Context()), "the duels ended before the outage did")
-		w.cutOff(p, blocks/cuts)
+		w.stop(p)
+		for range blocks / cuts {
+			w.block()
+		}
+		p.launch().until("it has its state", func(s *api.GetVerifierStatusResponse) bool { return s.Position != nil })
+		w.block()
+		w.block()
 	}
+	w.idle = w.idleBlock
+	w.catchUp(p)
 }
 
 func (w *week) catchUp(p *peer) {
