@@ -90,17 +90,19 @@ func (f Format) Read(path string, read func(*bufio.Reader) error) error {
 	}
 	defer file.Close()
 	body, err := f.check(file, func(sum io.Writer, body *io.SectionReader) error {
-		_, err := io.CopyBuffer(sum, body, make([]byte, bufferBytes))
+		_, err := io.CopyBuffer(sum, body, make([]byte, bufferFor(body)))
 		return err
 	})
 	if err == nil {
-		err = read(bufio.NewReaderSize(body, bufferBytes))
+		err = read(bufio.NewReaderSize(body, bufferFor(body)))
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
 }
+
+func bufferFor(body *io.SectionReader) int { return int(min(body.Size()+1, bufferBytes)) }
 
 // ReadBytes returns the checked body of the file at path.
 func (f Format) ReadBytes(path string) ([]byte, error) { return f.ReadInto(nil, path) }
@@ -182,7 +184,7 @@ func (f Format) ReadCopy(file io.Reader, size int64) ([]byte, error) {
 }
 
 // check has add write the body to its checksum.
-func (f Format) check(file *os.File, add func(sum io.Writer, body *io.SectionReader) error) (body io.Reader, err error) {
+func (f Format) check(file *os.File, add func(sum io.Writer, body *io.SectionReader) error) (body *io.SectionReader, err error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bufio"
 	"errors"
 	"io"
 	"os"
@@ -69,5 +70,18 @@ func TestAFileThatIsZeroedFromAnyByteIsDamagedAndNotALaterReleases(t *testing.T)
 		if _, err := notes.ReadBytes(path); !errors.Is(err, ErrDamaged) {
 			t.Errorf("from byte %d: got %v, want %v", from, err, ErrDamaged)
 		}
+	}
+}
+
+// A ledger node reads each small chunk three times to archive it.
+func BenchmarkReadASmallFile(b *testing.B) {
+	path := filepath.Join(b.TempDir(), "file")
+	err := notes.WriteBytes(path, make([]byte, 1<<10))
+	b.ReportAllocs()
+	for b.Loop() {
+		err = errors.Join(err, notes.Read(path, func(*bufio.Reader) error { return nil }))
+	}
+	if err != nil {
+		b.Fatal(err)
 	}
 }
