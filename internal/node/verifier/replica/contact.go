@@ -42,10 +42,10 @@ type Contact struct {
 	assured atomic.Pointer[time.Time]
 	// tips are those that were known to be right within a silence of that, oldest first.
 	tips atomic.Pointer[[]ledgerclient.Tip]
-	// floor is the height that no earlier life of this node can have answered
-	// beyond. It counts once called is set.
-	floor  atomic.Uint64
-	Called atomic.Bool
+	// No earlier life of this node can have answered beyond both the floor, which its disk gives,
+	// and the lowest height of any roll call. They count once Called is set.
+	floor, rolled atomic.Uint64
+	Called        atomic.Bool
 	// revision is that of the head's catalog, which has all that any answer names.
 	revision atomic.Uint64
 }
@@ -59,22 +59,29 @@ func since(t time.Time) time.Duration { return max(time.Since(t), time.Since(t.R
 
 func (c *Contact) keep(ctx context.Context) error {
 	for patience := firstRollCall; ; {
-		tip := c.up.Tip()
-		if assured := c.assured.Load(); assured != nil && since(*assured) <= c.silence {
-			if tip.Advanced.After(*assured) {
-				c.assure(tip)
-			}
-		} else if assured == nil || tip.Advanced.After(*assured) {
-			if c.callRoll(ctx, patience) {
-				patience = firstRollCall
-			} else {
-				patience = min(2*patience, lastRollCall)
-			}
+		if c.renew(ctx, patience) {
+			patience = firstRollCall
+		} else {
+			patience = min(2*patience, lastRollCall)
 		}
 		if !clock.Sleep(ctx, contactInterval) {
 			return ctx.Err()
 		}
 	}
+}
+
+// renew takes note of the tip. It reports false if that needed a roll call, which failed.
+func (c *Contact) renew(ctx context.Context, patience time.Duration) bool {
+	switch tip, assured := c.up.Tip(), c.assured.Load(); {
+	case assured == nil, tip.Height+1 < c.rolled.Load(): // only a restore lowers the tip
+		return c.callRoll(ctx, patience)
+	case !tip.Advanced.After(*assured):
+	case since(*assured) > c.silence:
+		return c.callRoll(ctx, patience)
+	default:
+		c.assure(tip)
+	}
+	return true
 }
 
 // callRoll asks every ledger node for its tip, and reports whether enough answered.
@@ -86,8 +93,8 @@ func (c *Contact) callRoll(ctx context.Context, patience time.Duration) bool {
 	if err != nil {
 		return false
 	}
-	if !c.Called.Load() {
-		c.raiseFloor(fresh.Height)
+	if !c.Called.Load() || fresh.Height < c.rolled.Load() {
+		c.rolled.Store(fresh.Height)
 		c.Called.Store(true)
 	}
 	c.assure(ledgerclient.Tip{Height: c.up.Tip().Height, Advanced: began})
@@ -122,7 +129,7 @@ func (c *Contact) raiseFloor(height uint64) {
 func (c *Contact) NotReached(height uint64) string {
 	if !c.Called.Load() {
 		return "it has not heard from enough ledger nodes since it started"
-	} else if floor := c.floor.Load(); height < floor {
+	} else if floor := max(c.floor.Load(), c.rolled.Load()); height < floor {
 		return fmt.Sprintf("it is catching up after a start, and is at block %d of %d", height, max(floor, c.up.Tip().Height))
 	}
 	return ""

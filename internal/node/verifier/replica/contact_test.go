@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/ledgerclient/storytest"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 )
 
@@ -65,4 +67,28 @@ func TestALagOfShortBlocksIsJudgedByTheClock(t *testing.T) {
 	c.assure(ledgerclient.Tip{Height: tip, Advanced: time.Now()})
 	require.True(t, c.Freshness(tip-11).Stale)
 	require.False(t, c.Freshness(tip-10).Stale)
+}
+
+// A ledger node that was away for a restore shows the lost blocks until it learns of that.
+func TestAStartDoesNotWaitForATipThatARestoreHasDropped(t *testing.T) {
+	t.Parallel()
+	const lost, cut = 50, 10
+	keys := storytest.Keys[:4]
+	g := validatortest.Genesis(keys)
+	story := storytest.New(t, g)
+	story.Grow(lost)
+	up, err := ledgerclient.New(g, []string{story.Address})
+	require.NoError(t, err)
+	defer up.Close()
+	c := newContact(g, up)
+	c.silence = time.Hour
+	require.True(t, c.renew(t.Context(), time.Minute))
+	require.NotEmpty(t, c.NotReached(lost-1))
+
+	story.Act(era.Restore, cut, keys...)
+	story.Grow(2)
+	up.Statuses(t.Context())
+	require.True(t, c.renew(t.Context(), time.Minute))
+	require.NotEmpty(t, c.NotReached(cut+1))
+	require.Empty(t, c.NotReached(cut+3))
 }
