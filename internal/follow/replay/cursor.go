@@ -26,6 +26,7 @@ type cursor struct {
 	store *state.Store
 	at    position // nowhere while it is between two, or after a failure there
 	trial state.Trial
+	ahead map[file]<-chan journalRead // for its next crossing
 }
 
 func (e *Engine) newCursor() *cursor {
@@ -36,6 +37,7 @@ func (e *Engine) newCursor() *cursor {
 
 // stateAt takes a cursor to a position, and mends any damaged file on the way.
 func (e *Engine) stateAt(c *cursor, to position) error {
+	c.ahead = nil
 	return e.mending(c, func() error { return e.seek(c, to, false) })
 }
 
@@ -85,19 +87,20 @@ func (e *Engine) seek(c *cursor, to position, forward bool) error {
 // Buffers are used again, since at full speed they would be most of the garbage.
 var fileBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// spanRead is the journals of a span, and the memory that they are in.
-type spanRead struct {
-	journals []state.Journal
-	buffer   *[]byte
-	err      error
+// journalRead is a file's body, and the memory that it is in.
+type journalRead struct {
+	body   []byte
+	buffer *[]byte
+	err    error
 }
 
-func (e *Engine) readSpan(s span) <-chan spanRead {
-	done := make(chan spanRead, 1)
+func (e *Engine) readJournal(f file) <-chan journalRead {
+	done := make(chan journalRead, 1)
 	go func() {
-		r := spanRead{buffer: fileBuffers.Get().(*[]byte)}
-		r.err = e.scribe.read(e.disk.journalFile(s.batch, s.part), r.buffer, func(body []byte) (ok bool) {
-			r.journals, ok = decodeJournals(body, s.first, s.end)
+		r := journalRead{buffer: fileBuffers.Get().(*[]byte)}
+		r.err = e.scribe.read(f, r.buffer, func(body []byte) (ok bool) {
+			r.body = body
+			_, ok = decodeJournals(body, 0, 0)
 			return ok
 		})
 		done <- r
@@ -105,23 +108,44 @@ func (e *Engine) readSpan(s span) <-chan spanRead {
 	return done
 }
 
+// readOn starts to read the journals that follow a cursor, so that the disk works while a sweep hashes.
+func (e *Engine) readOn(c *cursor) {
+	spans, _ := e.catalog.spans(c.at, endOf(min(c.at.batch+1, e.catalog.marks().sealed)))
+	ahead := map[file]<-chan journalRead{}
+	for _, s := range spans[:min(len(spans), readAhead)] {
+		ahead[e.disk.journalFile(s.batch, s.part)] = e.takeRead(c, s)
+	}
+	c.ahead = ahead
+}
+
+// takeRead returns the reading of a span's file, which it starts unless that has been done.
+func (e *Engine) takeRead(c *cursor, s span) <-chan journalRead {
+	f := e.disk.journalFile(s.batch, s.part)
+	if started := c.ahead[f]; started != nil {
+		delete(c.ahead, f)
+		return started
+	}
+	return e.readJournal(f)
+}
+
 // cross applies the journals of some spans, a pile at a time. XOR does not care about order, so going back is the same work as going forward.
 func (e *Engine) cross(c *cursor, spans []span) error {
 	var (
-		reads    []<-chan spanRead
+		reads    []<-chan journalRead
 		journals []state.Journal
 		buffers  []*[]byte
 		bytes    int
 	)
 	for i := range spans {
 		for len(reads) < min(len(spans), i+readAhead) {
-			reads = append(reads, e.readSpan(spans[len(reads)]))
+			reads = append(reads, e.takeRead(c, spans[len(reads)]))
 		}
 		r := <-reads[i]
 		if err := cmp.Or(e.Err(), r.err); err != nil {
 			return err
 		}
-		journals, buffers, bytes = append(journals, r.journals...), append(buffers, r.buffer), bytes+cap(*r.buffer)
+		some, _ := decodeJournals(r.body, spans[i].first, spans[i].end) // it has been checked
+		journals, buffers, bytes = append(journals, some...), append(buffers, r.buffer), bytes+cap(*r.buffer)
 		if bytes < pileBytes && i < len(spans)-1 {
 			continue
 		}

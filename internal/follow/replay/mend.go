@@ -24,7 +24,7 @@ func (e *Engine) mending(c *cursor, work func() error) error {
 		} else if mended[damage.file] {
 			return damage.error
 		}
-		mended[damage.file] = true
+		mended[damage.file], c.ahead = true, nil // which may have met the same damage
 		err = e.mend(c, damage)
 		if errors.Is(err, context.Canceled) {
 			return err

@@ -103,7 +103,11 @@ func (s *stretch) mustRun(first uint32) bool {
 func (v *visit) approach(to position) error {
 	from := v.probe.at
 	if v.part == nil || from.batch != to.batch || from.part != to.part || to.part != v.part.number {
-		return v.seek(v.probe, to, false)
+		err := v.seek(v.probe, to, false)
+		if err == nil && from.compare(to) < 0 {
+			v.readOn(v.probe)
+		}
+		return err
 	}
 	journals, _ := decodeJournals(v.part.journal, min(from.frame, to.frame), max(from.frame, to.frame)) // it has been checked
 	v.probe.at = position{}
