@@ -55,6 +55,7 @@ type Defender struct {
 // played is the last block that the challenger has acted on.
 type played struct {
 	height uint64
+	bytes  int // of its chunks
 	status challenger.Status
 }
 
@@ -81,7 +82,7 @@ func (d *Defender) Resume(base *ledger.State) {
 		Answer: d.answer, OnPressure: func(p challenger.Pressure) { d.Pressure.Set(&p) },
 	})
 	d.trace, d.Terms, d.resumed = trace.New(d.Engine, d.ID), base.Terms(), d.challenger.Status(base)
-	d.played = played{base.Height(), d.resumed}
+	d.played = played{base.Height(), 0, d.resumed}
 	d.traceSealed(base)
 }
 
@@ -129,7 +130,7 @@ func (d *Defender) play(ctx context.Context, base *ledger.State, effects *ledger
 	d.playing.Lock()
 	defer d.playing.Unlock()
 	if base.Height() > d.played.height {
-		d.played = played{base.Height(), d.challenger.Observe(ctx, base, effects, d.Head.Get().Truth.Root)}
+		d.played = played{base.Height(), effects.Lanes[ledger.DataLane].Bytes, d.challenger.Observe(ctx, base, effects, d.Head.Get().Truth.Root)}
 	}
 }
 

@@ -17,6 +17,8 @@ import (
 const (
 	// leapBlocks is how far behind the tip the game may be played. Half of it is more than a checkpoint's age.
 	leapBlocks = 2*ledgerclient.CheckpointBlocks + 10
+	// leapBytes is the same for large blocks, which bring checkpoints more often. A restart can have a hundred of those to fetch again.
+	leapBytes = 1280 << 20
 	// scoutPauseBlocks pass after a leap that failed.
 	scoutPauseBlocks = 15
 )
@@ -30,13 +32,13 @@ var (
 func (d *Defender) keepScouting(ctx context.Context) error {
 	recall := func() {}
 	defer func() { recall() }()
-	for d.Up.AwaitTip(ctx, d.lastPlayed().height+leapBlocks) == nil {
-		played, tip := d.lastPlayed().height, d.Up.Tip().Height
-		if played+leapBlocks > tip {
+	for clock.Sleep(ctx, d.Genesis.BlockTime()/2) {
+		last, tip := d.lastPlayed(), d.Up.Tip().Height
+		if !last.isFarFrom(tip, d.Ledger.Get().Params.IsLong()) {
 			continue
 		}
-		// A short window's duels are over by now.
-		if _, current := d.Lookout.SigningID(); current && d.Ledger.Get().Params.IsLong() {
+		played := last.height
+		if _, current := d.Lookout.SigningID(); current {
 			ahead, err := d.leap(ctx, played, tip)
 			if err == nil {
 				d.Log.Info("the node is far behind, so it plays the game ahead of its replay", "from_block", ahead.Height(), "skipped", ahead.Height()-played)
@@ -51,6 +53,12 @@ func (d *Defender) keepScouting(ctx context.Context) error {
 		clock.Sleep(ctx, scoutPauseBlocks*d.Genesis.BlockTime())
 	}
 	return ctx.Err()
+}
+
+// isFarFrom counts blocks only under a long window, since a short one's duels are over by then.
+func (p played) isFarFrom(tip uint64, long bool) bool {
+	behind := tip - min(tip, p.height)
+	return long && behind >= leapBlocks || behind*uint64(p.bytes) >= leapBytes
 }
 
 // leap returns a state that is at least halfway to the tip, so that a faulty validator cannot make a scout crawl.
