@@ -354,7 +354,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [VE50](VE50-a-dated-transaction-denied.md) | a short history denied a dated transaction | fixed |
 | [VE51](VE51-waiting-for-a-lost-tip.md) | a verifier waited for a tip that a restore had dropped | fixed |
 | [VE34](VE34-reads-hung-on-a-lent-final-state.md) | reads waited without a limit for the final state | fixed |
-| [VE35](VE35-a-probe-took-the-duels-memory.md) | a probe took the memory that its duels needed | fixed, and not yet drilled |
+| [VE35](VE35-a-probe-took-the-duels-memory.md) | a probe took the memory that its duels needed | fixed |
+| [VE36](VE36-replay-starved-by-liars-apart.md) | liars who came one by one starved replay | fixed |
+| [VE37](VE37-dispute-disk-ignored-the-width.md) | the disk for a dispute ignored the width | fixed |
 | [LI1](LI1-a-repeated-listing-said-its-name-was-taken.md) | a repeated listing said that its name was taken | fixed |
 | [Flake (a)](flake-a-writes-after-the-stop.md) | a ledger node wrote to its folder after it had unlocked it | fixed |
 | [Flake b](flake-b-two-errors-for-one-timeout.md) | `TestAWriteToAVanishedNodeEnds` failed now and then | fixed |

@@ -1,0 +1,67 @@
+# From 110,000 a second towards a million
+
+## The problem
+
+[The harder drill](drill.md) had never passed. We took memory for the only cause, since no run had got past its second wave. There were four more.
+
+All runs were on one Zen 5 virtual machine with 32 cores. The verifier had priority on its own, but builds and tests ran there too, and the load average was near 80.
+One thread's speed varied by half from minute to minute. The clock is without censors, so it may reach 54.
+
+## The runs
+
+| caps; cores; attack | what had changed | clock: mob; apart; crowd | most behind | memory, GB | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 400k; 12; `combs` | no probe without the memory for two | 54; under that; none | **102** | 27.3 | failed, and stopped at block 280 |
+| the same | replay gives way less; one probe; a harder mob | 37; under that; none | 44 | 27.3 | stopped at block 240: the liars were too slow for the crowd ever to come |
+| 400k; 12; `lanes` | the liars read surveys; a leaner prefetcher | 37; under that; none | 46 | **32.4** | failed, and stopped at block 200 |
+| the same, with no history | smaller caches | 33; 35; 52 | 57 | 29.7 | **passed,** with seed 3780414059 |
+
+By the last run a new cluster's challengers kept no history, so the drill's keeps none either. One that does has not been drilled again.
+
+## What each change gave
+
+| change | evidence | gain by itself |
+| --- | --- | --- |
+| Replay gives way only while it is behind by less than twice the fullest clock | Liars who come apart kept some move in its third block for good. Replay lost 40 blocks in 60, while no clock was in danger. | With the next row, it gained 20 blocks in the same wave. |
+| One probe, with journals sorted on all cores, a part read once, and witnesses encoded aside | Sorting was 8% of the processor time, all on the thread that the others waited for. | The mob's slowest move fell from 34 blocks to 23. |
+| The prefetcher inlines its look-up, and walks to a cancelled order's price only if that may empty | | `combs` fell from about 265 ns a unit to 230, and `lanes` from 320 to 300. |
+| The cache of runs holds 256 MiB, not 1 GiB, and queues count their buffers' room | Duels took 4.5 GB beside the state. | not measured apart from history |
+
+At 40,000 a second none of these costs anything: `bench replay --mix exchange` took 9.9, 10.7 and 12.0 µs a transaction before, and 9.0, 10.3 and 10.5 after, on 8 cores without AVX-512.
+
+## The attacks
+
+The executor alone, in processor nanoseconds for a unit of work, with the books swollen. Each range is five blocks of one run.
+
+| attack | ns | attack | ns |
+| --- | --- | --- | --- |
+| **`lanes`** | 319 to 364 | `references` | 99 to 110 |
+| `combs` | 211 to 283 | `revocations` | 95 to 110 |
+| `grants` | 134 to 241 | `takers` | 93 to 114 |
+| `queues` | 116 to 221 | `ended`, `removals` | 28 to 114 |
+| `keys` | 141 to 196 | `transfers` | 85 to 91 |
+| `withdrawals` | 155 to 165 | `cancels`, `sweeps`, `replaces` | 49 to 93 |
+| `singles` | 88 to 162 | `kills`, `aliases` | 72 to 86 |
+| `walls` | 30 to 128 | ordinary trade | 168 to 211 |
+
+So mending the prefetcher had made `lanes` the slowest, and the drill now uses it. It also fills the room for listed balances, which takes the state from 104 to 124 million cells.
+In a turn it needs a signature for each operation, so `combs` stays there. Not ranked: `dust`, `young`, `--twins`, `--burst`, and in turns anything but `combs`.
+
+## What did not help
+
+We took the rules' thread to be waiting for memory, since the prefetcher has 45% of its time. But ordinary trade, whose books are in the cache, is nearly as slow as `combs`.
+
+| idea | ns a unit, without; with | |
+| --- | --- | --- |
+| Step the searches between operations, so that misses overlap the rules | 219 to 274; 191 to 277 | [patch](million/rolling-prefetch.patch) |
+| Four cores list a frame's cells, and then one runs it | `lanes` 326 to 336; 327 to 352. Ordinary trade 126 to 176; 168 to 185 | [patch](million/shared-lookahead.patch). We think that a line in another core's cache is as far away as memory. |
+| 16 or 96 operations at a time, in place of 32 | lost in the noise | |
+| Compress journals | 14% with Huffman and 18% with Zstandard, at 300 MB/s or less | not built |
+| One journal for a stretch of turns | 24% smaller | not built: a mob would make the probe run its whole batch again |
+
+## Making the drill finish
+
+- **The liars' replay was the slower one.** It runs the same rules on one thread, and hashed as well, so it took 3 s a block. They now take the roots from the verifier's surveys, in all but the mob's batch. Their replay still checks the roots.
+- **The mob had been easy.** Its frames were the last few of each stretch, whose witnesses share their hashing. They now lie evenly over it.
+- **A window at a million is about 130 GB, and we had 55.** Deleting files that no liar disputes would set off the scrubber, and adding an estimate to the clock would be a guess.
+  So files move to memory, and the kernel holds each opening until the disk has given as many bytes. The operator uses 256 nonces over and over, so frames pack to under a quarter there.
