@@ -66,6 +66,7 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | verifier | [verifier-stages](verifier-stages.md) | How do moves avoid waiting behind replay and reads? |
 | | [one-follower](one-follower.md) | How do all nodes start and follow the ledger in one way, and come back from damage? |
 | | [split-verifier](split-verifier.md) | How are readers kept from a challenger, with no released script broken? |
+| | [market-data](market-data.md) | How do candles, orders and feeds stay cheap at any age, and what limits reads? |
 | | [whole-history](whole-history.md) | How is history kept whole, or known to be short? |
 | | [replay-engine](replay-engine.md) | How does one journal serve restarts, proofs and disputes? |
 | | [waves](waves.md) | What do the journal, the survey and a duel cost at a million a second? |

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -101,10 +102,10 @@ func (c ReadsConfig) connect(ctx context.Context, address string) (readers []acc
 }
 
 // plainReader writes its own requests, since the library's client costs more than the server under test.
-func plainReader(conn net.Conn, json bool) accountReader {
-	in, kind, encode, decode := bufio.NewReader(conn), "proto", proto.Marshal, proto.Unmarshal
-	if json {
-		kind, encode, decode = "json", protojson.Marshal, protojson.Unmarshal
+func plainReader(conn net.Conn, asJSON bool) accountReader {
+	in, kind, encode, decode := bufio.NewReader(conn), "proto", proto.Marshal, decodeBinary
+	if asJSON {
+		kind, encode, decode = "json", protojson.Marshal, decodeJSON
 	}
 	var body bytes.Buffer
 	return func(account uint64) (*api.GetAccountResponse, error) {
@@ -123,7 +124,34 @@ func plainReader(conn net.Conn, json bool) accountReader {
 		if _, err := body.ReadFrom(response.Body); err != nil || response.StatusCode != http.StatusOK {
 			return nil, cmp.Or(err, fmt.Errorf("%s: %s", response.Status, &body))
 		}
-		out := new(api.GetAccountResponse)
-		return out, decode(body.Bytes(), out)
+		return decode(body.Bytes())
 	}
+}
+
+func decodeBinary(body []byte) (*api.GetAccountResponse, error) {
+	out := new(api.GetAccountResponse)
+	return out, proto.Unmarshal(body, out)
+}
+
+// decodeJSON takes only the fields that are checked, for the same reason.
+func decodeJSON(body []byte) (*api.GetAccountResponse, error) {
+	var told struct {
+		Position struct {
+			Height uint64 `json:"height,string"`
+		} `json:"position"`
+		Freshness struct {
+			Stale bool `json:"stale"`
+		} `json:"freshness"`
+		Balances []struct {
+			Asset     uint32 `json:"asset"`
+			Available uint64 `json:"available,string"`
+			Held      uint64 `json:"held,string"`
+		} `json:"balances"`
+	}
+	err := json.Unmarshal(body, &told)
+	out := &api.GetAccountResponse{Position: &api.Position{Height: told.Position.Height}, Freshness: &api.Freshness{Stale: told.Freshness.Stale}}
+	for _, b := range told.Balances {
+		out.Balances = append(out.Balances, &api.Balance{Asset: b.Asset, Available: b.Available, Held: b.Held})
+	}
+	return out, err
 }
