@@ -352,6 +352,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [VE40](VE40-a-new-signing-id-with-a-lost-catalog.md) | `GetChain` paired a new signing id with data from before the restore | fixed |
 | [VE41](VE41-the-worst-state-was-undercounted.md) | the worst state left out two regions | fixed |
 | [VE50](VE50-a-dated-transaction-denied.md) | a short history denied a dated transaction | fixed |
+| [VE59](VE59-an-invented-dispute-passed-the-check.md) | a lender's invented dispute passed the check | fixed |
 | [VE51](VE51-waiting-for-a-lost-tip.md) | a verifier waited for a tip that a restore had dropped | fixed |
 | [VE34](VE34-reads-hung-on-a-lent-final-state.md) | reads waited without a limit for the final state | fixed |
 | [VE35](VE35-a-probe-took-the-duels-memory.md) | a probe took the memory that its duels needed | fixed |

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"io/fs"
 	"iter"
@@ -41,6 +42,7 @@ func newChain(t testing.TB, blocks int) *chain {
 func (c *chain) grow(t testing.TB, blocks int, lateMs int64) *chain {
 	for range blocks {
 		b := c.block(1)
+		b.Batch = c.at.Height
 		b.Summary.TimeMs, b.Summary.FinalBatch = int64(c.at.Height)*2000+lateMs, max(c.at.Height, 2)-2
 		if b.Summary.FinalBatch > 0 {
 			b.Decided = []*api.GetDisputeResponse{{Batch: &api.Batch{Number: b.Summary.FinalBatch, FinalRoot: "true"}}}
@@ -189,7 +191,7 @@ func (s *source) holdings(account uint64) Holdings {
 func (c *chain) check(k keeper) error {
 	checker := k.Checker()
 	for _, b := range c.blocks {
-		if err := checker.Check(k.t.Context(), b); err != nil {
+		if err := cmp.Or(checker.Check(k.t.Context(), b), checker.CheckStories(k.t.Context(), b.Decided)); err != nil {
 			return err
 		}
 	}
@@ -270,11 +272,17 @@ func TestANewcomerGetsAStoryThatItsLenderStoredLate(t *testing.T) {
 func TestALendersLieIsFoundAndAllThatItLentIsForgotten(t *testing.T) {
 	t.Parallel()
 	c := newChain(t, 12)
+	invent := func(batch uint64) func(*Block) {
+		return func(b *Block) {
+			b.Decided = append(b.Decided, &api.GetDisputeResponse{Batch: &api.Batch{Number: batch, FinalRoot: "true", InvalidRoots: 1}})
+		}
+	}
 	for name, lie := range map[string]func(*Block){
-		"an amount":  func(b *Block) { b.Results.Events[5].Amount++ },
-		"an outcome": func(b *Block) { b.Results.Outcomes[9]++ },
-		"a time":     func(b *Block) { b.Summary.TimeMs++ },
-		"a root":     func(b *Block) { b.Decided[0].Batch.FinalRoot = "false" },
+		"an amount":      func(b *Block) { b.Results.Events[5].Amount++ },
+		"an outcome":     func(b *Block) { b.Results.Outcomes[9]++ },
+		"a time":         func(b *Block) { b.Summary.TimeMs++ },
+		"a root":         func(b *Block) { b.Decided[0].Batch.FinalRoot = "false" },
+		"a late dispute": invent(1), "an early one": invent(5), "one of the future": invent(99),
 	} {
 		told := newChain(t, 12)
 		lie(told.blocks[4])
@@ -283,6 +291,15 @@ func TestALendersLieIsFoundAndAllThatItLentIsForgotten(t *testing.T) {
 		require.NoError(t, k.tend())
 		require.True(t, segmentlog.Spans(k.Gaps()).Covers(Gap{To: c.blocks[10].before()}), name)
 	}
+}
+
+func TestAStoryOfABatchThatIsDecidedLaterKeepsItsBlockOnTrust(t *testing.T) {
+	t.Parallel()
+	c, told := newChain(t, 12), newChain(t, 12)
+	told.blocks[9].Decided = append(told.blocks[9].Decided, &api.GetDisputeResponse{Batch: &api.Batch{Number: 10, FinalRoot: "false"}})
+	k := c.keeper(t, newFolder(t), 10, c.keeper(t, newFolder(t), 0).follow(told.blocks)).follow(c.blocks[10:])
+	require.NoError(t, (&chain{blocks: c.blocks[:10]}).check(k))
+	require.ErrorIs(t, c.check(k), ErrFalse)
 }
 
 func TestAnEmptiedNodeRecallsItsArchiveAsFarAsARestoreKeptIt(t *testing.T) {

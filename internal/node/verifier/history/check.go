@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -23,6 +24,7 @@ type Checker struct {
 	store   *Store
 	encoder blockEncoder
 	checked segmentlog.Spans // since the last commit
+	awaited uint64           // the last batch that it [Checker.Awaits], or 0
 }
 
 // Checker returns a checker. A store may have one at a time.
@@ -50,33 +52,71 @@ func (c *Checker) Check(ctx context.Context, b *Block) error {
 	if err == nil {
 		err = view.checkTallies(span)
 	}
-	for i := 0; i < len(b.Decided) && err == nil; i++ {
-		err = view.checkStory(b.Decided[i].Batch)
+	if err == nil && stored.lastStory > b.Batch {
+		err = fmt.Errorf("%w: block %d tells of a batch that was not sealed", ErrFalse, span.To.Height)
 	}
 	if err != nil {
 		return c.fail(err)
 	}
 	c.checked = c.checked.With(span)
+	if stored.lastStory > b.Summary.FinalBatch {
+		c.awaited = max(c.awaited, stored.lastStory)
+	}
 	return nil
 }
 
-func (v View) checkStory(own *api.Batch) error {
-	told, err := v.Dispute(own.Number)
-	if errors.Is(err, ErrNotFound) {
-		return nil
-	} else if err == nil && !sameRoots(told.Batch, own) {
-		return fmt.Errorf("%w: batch %d differs", ErrFalse, own.Number)
+// CheckStories compares every copy of the stories that a block decided, wherever it is stored, while any history is on trust.
+func (c *Checker) CheckStories(ctx context.Context, decided []*api.GetDisputeResponse) error {
+	unchecked, _ := c.store.Borrowed()
+	view := View{c.store.View().Lasting(), c.store.chain}.WithArchive(ctx, nil)
+	for _, story := range decided {
+		if len(unchecked) > 0 {
+			if err := view.checkStory(story.Batch); err != nil {
+				return c.fail(err)
+			}
+		}
+		if story.Batch.Number >= c.awaited {
+			c.awaited = 0
+		}
 	}
-	return err
+	return nil
 }
 
-// Commit checks the indexes of the blocks that have been compared, and takes them off trust.
+// Awaits reports whether a compared block has the story of a batch that the replay has not yet seen decided.
+func (c *Checker) Awaits() bool { return c.awaited != 0 }
+
+func (v View) checkStory(own *api.Batch) error {
+	for _, s := range []series{batches, disputes} {
+		for r, err := range v.numbered(s, own.Number, own.Number) {
+			if err != nil {
+				return err
+			}
+			if told, ok := batchIn(r); !ok || !sameRoots(told, own) {
+				return fmt.Errorf("%w: batch %d differs", ErrFalse, own.Number)
+			}
+		}
+	}
+	return nil
+}
+
+// batchIn returns the batch of either of a story's records, and whether that is the one that it is indexed as.
+func batchIn(r *segmentlog.Record) (*api.Batch, bool) {
+	b, err := message[api.Batch](r, batchPrefixBytes)
+	if r.Kind == disputeRecord {
+		var story *api.GetDisputeResponse
+		story, err = message[api.GetDisputeResponse](r, batchPrefixBytes)
+		b = story.GetBatch()
+	}
+	return b, err == nil && b != nil && bytes.HasPrefix(r.Payload, batchPrefix(b))
+}
+
+// Commit checks the indexes of the blocks that have been compared, and takes them off trust, unless it awaits a decision.
 func (c *Checker) Commit(ctx context.Context) error {
-	checked := c.checked
-	c.checked = nil
-	if len(checked) == 0 {
+	if len(c.checked) == 0 || c.Awaits() {
 		return nil
 	}
+	checked := c.checked
+	c.checked = nil
 	return c.fail(c.store.archiver.library.Checked(ctx, checked))
 }
 
@@ -104,7 +144,8 @@ func (c *Checker) fail(err error) error {
 
 // digest is what a block's records say, however they are cut into pages.
 type digest struct {
-	summary *api.BlockSummary
+	summary   *api.BlockSummary
+	lastStory uint64 // the highest batch that it tells of
 	// later is of what the first releases did not record, and is zero if the block has none of that.
 	core, later [sha256.Size]byte
 }
@@ -135,6 +176,12 @@ func digestOf(records segmentlog.Records) (digest, error) {
 		case pageRecord:
 			err = p.decode(r)
 			old, recent = p.appendFacts(old, recent)
+		case batchRecord, disputeRecord:
+			told, ok := batchIn(r)
+			d.lastStory = max(d.lastStory, told.GetNumber())
+			if !ok {
+				err = ErrFalse
+			}
 		case deedsRecord:
 			old = append(old, r.Payload...)
 		}

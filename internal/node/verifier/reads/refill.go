@@ -209,11 +209,10 @@ func (r *refiller) Execute(ctx context.Context, followed *follow.Block) error {
 		return err
 	}
 	if unchecked.Has(b.Height) {
-		own := b.Block
-		own.Decided = decided
-		if err := r.checker.Check(ctx, &own); err != nil {
-			return err
-		}
+		err = r.checker.Check(ctx, &b.Block)
+	}
+	if err := cmp.Or(err, r.checker.CheckStories(ctx, decided)); err != nil {
+		return err
 	}
 	if r.inGap(b.Height) {
 		err = r.record(ctx, b, decided, followed.State)
@@ -226,7 +225,7 @@ func (r *refiller) Execute(ctx context.Context, followed *follow.Block) error {
 	if err != nil {
 		return err
 	}
-	if len(r.gaps) == 0 && !r.historian.trustsAfter(b.Height) {
+	if len(r.gaps) == 0 && !r.historian.trustsAfter(b.Height) && !r.checker.Awaits() {
 		return cmp.Or(r.checker.Commit(ctx), errFilled)
 	}
 	r.historian.refilled.Store(&refillProgress{height: b.Height, target: r.target()})
