@@ -52,6 +52,9 @@ func CheckArchive(ctx context.Context, home string, cfg Config, hooks Hooks, men
 	}
 	defer peers.close()
 	for _, f := range faults {
+		if k.isMoving(f.Entry) {
+			continue
+		}
 		fault := ArchiveFault{From: f.From, Through: f.Through, Cause: f.Cause.Error(), Mended: mend}
 		if mend {
 			if err := k.Mend(ctx, f.Entry, k.peers); err != nil {
@@ -61,4 +64,14 @@ func CheckArchive(ctx context.Context, home string, cfg Config, hooks Hooks, men
 		r.Faults = append(r.Faults, fault)
 	}
 	return r, ctx.Err()
+}
+
+// isMoving reports whether blocks that have no volume yet are all on the node's disk.
+func (k *keeper) isMoving(e oldblocks.Entry) bool {
+	for height := e.From; height <= e.Through; height++ {
+		if !exists(k.loose.path(int64(height))) {
+			return false
+		}
+	}
+	return e.Volume == oldblocks.Volume{}
 }

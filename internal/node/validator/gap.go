@@ -78,6 +78,9 @@ func (n *node) fillBelow(ctx context.Context, height int64, reached func(int64))
 		if err := k.refetch(ctx, last); err != nil {
 			return 0, fmt.Errorf("it lacks the blocks before %d: %w", height, err)
 		}
+		if last < n.store.due.Load() { // it was released meanwhile
+			k.moving.wake.Notify()
+		}
 		return last, nil
 	}
 	after, err := n.record(ctx, height)
