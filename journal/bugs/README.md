@@ -354,6 +354,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [VE50](VE50-a-dated-transaction-denied.md) | a short history denied a dated transaction | fixed |
 | [VE59](VE59-an-invented-dispute-passed-the-check.md) | a lender's invented dispute passed the check | fixed |
 | [VE51](VE51-waiting-for-a-lost-tip.md) | a verifier waited for a tip that a restore had dropped | fixed |
+| [AR2](AR2-files-under-a-mount-point.md) | a node archived into the bare folder of an unmounted disk | fixed |
 | [VE34](VE34-reads-hung-on-a-lent-final-state.md) | reads waited without a limit for the final state | fixed |
 | [VE35](VE35-a-probe-took-the-duels-memory.md) | a probe took the memory that its duels needed | fixed |
 | [VE36](VE36-replay-starved-by-liars-apart.md) | liars who came one by one starved replay | fixed |

@@ -34,5 +34,5 @@ func Open(c Config, home string) (*Archive, error) {
 	if !filepath.IsAbs(dir) {
 		dir = filepath.Join(home, dir)
 	}
-	return newArchive(folder(dir), dir), nil
+	return newArchive(&folder{dir: dir, home: home}, dir), nil
 }

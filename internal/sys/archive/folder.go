@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -22,14 +23,20 @@ const (
 )
 
 // folder is a store with a file for each key.
-type folder string
+type folder struct {
+	dir, home string
+	noting    sync.Mutex // held to read and write the [mountFile]
+}
 
-func (f folder) path(key string) string { return filepath.Join(string(f), key) }
+func (f *folder) path(key string) string { return filepath.Join(f.dir, key) }
 
 // put leaves as much room as it takes, since the disk may be the node's own.
-func (f folder) put(_ context.Context, key string, content io.Reader, size int64) error {
+func (f *folder) put(_ context.Context, key string, content io.Reader, size int64) error {
 	dir := filepath.Dir(f.path(key))
 	if err := disk.MkdirAll(dir); err != nil {
+		return err
+	}
+	if err := f.checkMounted(); err != nil {
 		return err
 	}
 	sweep(dir)
@@ -38,7 +45,7 @@ func (f folder) put(_ context.Context, key string, content io.Reader, size int64
 		return err
 	}
 	if free < 2*size {
-		return fmt.Errorf("the disk of %s is nearly full: %d bytes are free, and the file takes %d", f, free, size)
+		return fmt.Errorf("the disk of %s is nearly full: %d bytes are free, and the file takes %d", f.dir, free, size)
 	}
 	own := f.path(key) + "." + rand.Text()[:ownLetters] + tempSuffix // another node may be storing the same key
 	if err := disk.Replace(own, 0o644, func(w io.Writer) error {
@@ -67,7 +74,7 @@ func sweep(dir string) {
 }
 
 // sync saves the file, and each folder up to the one that holds the archive.
-func (f folder) sync(key string) error {
+func (f *folder) sync(key string) error {
 	for name := key; name != ".."; name = filepath.Join(name, "..") {
 		if err := disk.SyncDir(f.path(name)); err != nil {
 			return err
@@ -77,7 +84,7 @@ func (f folder) sync(key string) error {
 	return nil
 }
 
-func (f folder) get(_ context.Context, key string, offset, size int64) (io.ReadCloser, error) {
+func (f *folder) get(_ context.Context, key string, offset, size int64) (io.ReadCloser, error) {
 	file, err := os.Open(f.path(key))
 	if err != nil {
 		return nil, err
@@ -88,7 +95,7 @@ func (f folder) get(_ context.Context, key string, offset, size int64) (io.ReadC
 	}{io.NewSectionReader(file, offset, size), file}, nil
 }
 
-func (f folder) list(_ context.Context, dir string, found func(string, int64)) error {
+func (f *folder) list(_ context.Context, dir string, found func(string, int64)) error {
 	entries, err := os.ReadDir(f.path(dir))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
@@ -106,12 +113,12 @@ func (f folder) list(_ context.Context, dir string, found func(string, int64)) e
 
 // SharesDiskWith reports whether the archive is a folder on dir's file system. One that does not answer is not.
 func (a *Archive) SharesDiskWith(ctx context.Context, dir string) bool {
-	f, isFolder := a.store.(folder)
+	f, isFolder := a.store.(*folder)
 	if !isFolder {
 		return false
 	}
 	same, _ := call(ctx, a, "", func(context.Context, func()) (bool, error) {
-		ours, err := deviceOf(string(f))
+		ours, err := deviceOf(f.dir)
 		theirs, otherErr := deviceOf(dir)
 		return ours == theirs, errors.Join(err, otherErr)
 	})

@@ -1,0 +1,57 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/tidewell/quayside/internal/sys/disk"
+)
+
+// mountFile, in a node's home, names the mount point of its archive, if that is not the home's own.
+const mountFile = "archive.mount"
+
+var mountFormat = disk.Format{Name: "archivemount", Version: 1}
+
+// checkMounted refuses a folder whose disk has been unmounted. What was stored there would vanish under the next mount.
+func (f *folder) checkMounted() error {
+	f.noting.Lock()
+	defer f.noting.Unlock()
+	dir, mount, err := mountOf(f.dir)
+	_, homeMount, homeErr := mountOf(f.home)
+	if err := errors.Join(err, homeErr); err != nil {
+		return err
+	}
+	note := filepath.Join(f.home, mountFile)
+	noted, err := mountFormat.ReadBytes(note)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%w; see that the archive's disk is mounted, and delete that file", err)
+	}
+	switch before := string(noted); {
+	case len(before) > len(mount) && strings.HasPrefix(dir+"/", before+"/"):
+		return fmt.Errorf("its disk is no longer mounted at %s; mount it, or delete %s if the archive has left that disk", before, note)
+	case before == mount || mount == homeMount:
+		return nil
+	}
+	return mountFormat.WriteBytes(note, []byte(mount))
+}
+
+// mountOf returns a folder's real path, and the highest folder above it on the same device.
+func mountOf(path string) (dir, mount string, err error) {
+	if dir, err = filepath.Abs(path); err == nil {
+		dir, err = filepath.EvalSymlinks(dir)
+	}
+	if err != nil {
+		return "", "", err
+	}
+	device, err := deviceOf(dir)
+	for mount = dir; err == nil && mount != filepath.Dir(mount); mount = filepath.Dir(mount) {
+		var above any
+		if above, err = deviceOf(filepath.Dir(mount)); above != device {
+			break
+		}
+	}
+	return dir, mount, err
+}
