@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/dispute/player"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/follow/replay"
@@ -54,9 +55,15 @@ type Defender struct {
 
 // played is the last block that the challenger has acted on.
 type played struct {
-	height uint64
-	bytes  int // of its chunks
-	status challenger.Status
+	height    uint64
+	signingID frame.ChainID
+	bytes     int // of its chunks
+	status    challenger.Status
+}
+
+// precedes puts every block after a restore later than those before it, which it may have lost.
+func (p played) precedes(height uint64, signingID, chain frame.ChainID) bool {
+	return signingID.Follows(p.signingID, chain) || signingID == p.signingID && height > p.height
 }
 
 // New attaches one to a replica.
@@ -82,7 +89,7 @@ func (d *Defender) Resume(base *ledger.State) {
 		Answer: d.answer, OnPressure: func(p challenger.Pressure) { d.Pressure.Set(&p) },
 	})
 	d.trace, d.Terms, d.resumed = trace.New(d.Engine, d.ID), base.Terms(), d.challenger.Status(base)
-	d.played = played{base.Height(), 0, d.resumed}
+	d.played = played{base.Height(), base.SigningID(), 0, d.resumed}
 	d.traceSealed(base)
 }
 
@@ -129,8 +136,8 @@ func (d *Defender) Act(ctx context.Context, base *ledger.State, effects *ledger.
 func (d *Defender) play(ctx context.Context, base *ledger.State, effects *ledger.Effects) {
 	d.playing.Lock()
 	defer d.playing.Unlock()
-	if base.Height() > d.played.height {
-		d.played = played{base.Height(), effects.Lanes[ledger.DataLane].Bytes, d.challenger.Observe(ctx, base, effects, d.Head.Get().Truth.Root)}
+	if d.played.precedes(base.Height(), base.SigningID(), d.ID) {
+		d.played = played{base.Height(), base.SigningID(), effects.Lanes[ledger.DataLane].Bytes, d.challenger.Observe(ctx, base, effects, d.Head.Get().Truth.Root)}
 	}
 }
 
@@ -143,7 +150,8 @@ func (d *Defender) lastPlayed() played {
 func (d *Defender) playFromFirstStage() {
 	d.playing.Lock()
 	defer d.playing.Unlock()
-	d.played.height = d.Ledger.Get().Height
+	view := d.Ledger.Get()
+	d.played.height, d.played.signingID = view.Height, view.NextSigningID
 }
 
 // Wait implements [replica.Player].
