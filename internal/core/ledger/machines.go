@@ -33,6 +33,9 @@ func (s *State) CheckImage() error {
 	return err
 }
 
+// HasImage reports whether this build could go on under an image.
+func (s *State) HasImage(image merkle.Hash) bool { return s.machines[image] != nil }
+
 func (s *State) machine(image merkle.Hash) (Machine, error) {
 	run, ok := s.machines[image]
 	if !ok {

@@ -36,6 +36,16 @@ func (s *Scheduler) shortOfNextBond(state *ledger.State) string {
 	return s.shortOf(state, next.Game.MinBond, wealth, fmt.Sprintf("this node will not be able to back the true roots after block %d", next.Height))
 }
 
+// lacksNextImage says so if a pending upgrade will stop this build.
+func lacksNextImage(state *ledger.State) string {
+	next, pending := state.Upgrade()
+	if !pending || state.HasImage(next.Image) {
+		return ""
+	}
+	return fmt.Sprintf("this node will stop at block %d, and defend no batch that is then undecided: install the release that has image %s",
+		next.Height, next.Image.Short())
+}
+
 // shortOf explains why wealth does not buy a bond, if it does not.
 func (s *Scheduler) shortOf(state *ledger.State, bond, wealth uint64, what string) string {
 	asset := state.Genesis().Assets[genesis.BondAsset]

@@ -39,7 +39,7 @@ type Status struct {
 func (s *Scheduler) Status(state *ledger.State) Status {
 	g := state.Game()
 	params, funds := g.Params(), s.funds(state)
-	status := Status{Owner: s.owner, Limit: s.limit, Trouble: cmp.Or(s.trouble, s.shortOfNextBond(state))}
+	status := Status{Owner: s.owner, Limit: s.limit, Trouble: cmp.Or(s.trouble, lacksNextImage(state), s.shortOfNextBond(state))}
 	status.CanStake = funds >= params.MinBond && s.trouble == ""
 	stake, staked := player.Current(g, s.owner)
 	status.Staked, status.Debt, status.BarredFrom, status.NextTag = stake.Amount, stake.Debt, stake.BarredFrom, player.NextTag(g, s.owner)

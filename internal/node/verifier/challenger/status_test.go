@@ -39,3 +39,19 @@ func TestEachSlowLinkIsNamedAndCatchingUpIsNot(t *testing.T) {
 	s.due[0].readyAt = 50
 	require.Contains(t, s.delay(state), "on its way for 53 blocks")
 }
+
+func TestAnUpgradeThatWillStopTheNodeIsATroubleFromItsDecreeOn(t *testing.T) {
+	keys := validatortest.Keys(1)
+	g := validatortest.Genesis(keys)
+	state, err := ledger.New(g)
+	require.NoError(t, err)
+	troubleAfter := func(image merkle.Hash) string {
+		decree := &ledger.Decree{Serial: state.Decrees(), Action: ledger.ScheduleUpgrade, Upgrade: ledger.Upgrade{Image: image, Height: 5000}}
+		decree.Votes = []ledger.Vote{decree.Vote(keys[0], g.ID())}
+		_, err := state.Apply([][]byte{ledger.Sign(keys[0], g.ID(), decree)})
+		require.NoError(t, err)
+		return NewScheduler(validatortest.Key("rich"), 0).Status(state).Trouble
+	}
+	require.Contains(t, troubleAfter(merkle.Hash{9}), "will stop at block 5000")
+	require.Empty(t, troubleAfter(g.Image))
+}
