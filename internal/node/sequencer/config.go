@@ -26,7 +26,7 @@ type Config struct {
 	Name       string   `toml:"name" comment:"This node's name, which is one of the peers'."`
 	PeerListen string   `toml:"peer_listen" comment:"Address of the port for the other sequencers."`
 	Ledger     []string `toml:"ledger" comment:"Client addresses of the ledger nodes."`
-	Snapshot   []string `toml:"snapshot,omitempty" comment:"Verifiers to fetch a state from when the disk is empty or too old. They need not be trusted."`
+	Snapshot   []string `toml:"snapshot,omitempty" comment:"Verifiers to fetch a state from when the disk is empty or too old. Under a long window their word is taken for it, so list only your own."`
 	Peers      []Peer   `toml:"peers" comment:"Every sequencer, this one included. The names never change."`
 	// Gateways take clients off the sequencers: four served 77,200 single requests a second, and one 21,800.
 	// There are none by default, since the sequencers carry 40,000 a second alone, and each gateway is one
