@@ -65,6 +65,21 @@ func appendCuts(cuts []uint32, target, span uint32) []uint32 {
 	return cuts
 }
 
+// typical returns the most that frames with half of all the work declare. An attack may begin with a few far larger ones.
+func typical(works []int) int {
+	left := 0
+	for _, work := range works {
+		left += work
+	}
+	for _, work := range slices.Backward(slices.Sorted(slices.Values(works))) {
+		left -= 2 * work
+		if left <= 0 {
+			return work
+		}
+	}
+	return 0
+}
+
 // heaviest returns up to count frames, all different. It deals them from the stretches with nearly the most work, a group at a time, so that they lie far apart.
 // A verifier surveys the whole stretch whichever frame is disputed. Liars that must post the roots before their frames take the first, and then
 // halve the gaps, so that no two witnesses share their hashing. Others take the last.
@@ -73,10 +88,7 @@ func heaviest(rng *rand.Rand, works []int, count int, splitsFirst bool) (chosen 
 		work, rank int // among those of its group with as much work
 		heavy      []uint32
 	}
-	most := 0
-	for _, work := range works {
-		most = max(most, work)
-	}
+	most := typical(works)
 	stretches := make([]stretch, (len(works)+stretchFrames-1)/stretchFrames)
 	for i, work := range slices.Backward(works) {
 		if in := &stretches[i/stretchFrames]; 2*work >= most {
@@ -91,7 +103,7 @@ func heaviest(rng *rand.Rand, works []int, count int, splitsFirst bool) (chosen 
 		}
 		in := &stretches[i]
 		quarter := max(1, stretchFrames*most/4)
-		in.work = (in.work + quarter - 1) / quarter
+		in.work = min((in.work+quarter-1)/quarter, 4)
 		in.rank = ranks[in.work]
 		ranks[in.work]++
 		if splitsFirst {

@@ -45,7 +45,7 @@ func (p Plan) Stakes() int { return p.Mob + p.Apart + p.Crowd }
 
 // Targets says what to ask of [Shadow.Replay] for a batch.
 func (p Plan) Targets(batch uint64) (count int, splitsFirst bool) {
-	const usual = 48
+	const usual = 80
 	if batch == 1 && p.Mob > 0 {
 		return p.Mob + usual, true
 	}
@@ -74,7 +74,7 @@ type wave struct {
 	liars   []*liar
 	began   uint64
 	batches int // that it is spread over
-	arrived int
+	arrived int // at frames of their own
 	killed  bool
 }
 
@@ -84,6 +84,7 @@ type liar struct {
 	target   uint64 // the first step that it gets wrong
 	pause    uint64 // before each move
 	arrived  bool   // its duel with the verifier is in the target's frame
+	repeats  bool   // an earlier liar had its frame, so the verifier has the answers
 	backedAt uint64 // when its backing was last sent
 }
 
@@ -186,6 +187,7 @@ func (g *Gang) recruit(s *game.State) {
 		}
 		l.Entry = game.Entry{Batch: b.Number, Parent: b.Parent, Root: noise(root, 0)}
 		l.target = b.targets[g.aimed[b.Number-1]%len(b.targets)]
+		l.repeats = g.aimed[b.Number-1] >= len(b.targets)
 		g.aimed[b.Number-1]++
 		g.liars, w.liars = append(g.liars, l), append(w.liars, l)
 	}

@@ -42,7 +42,9 @@ func (g *Gang) moves(s *game.State) (txs []game.Tx, kill bool) {
 		l := g.liars[stake.Tag]
 		if !l.arrived && d.Splitter().Owner != g.key && d.Span < machine.FrameSteps && d.Start/machine.FrameSteps == l.target/machine.FrameSteps {
 			l.arrived = true
-			g.wave.arrived++
+			if !l.repeats {
+				g.wave.arrived++
+			}
 		}
 		var wanted bool
 		switch {
