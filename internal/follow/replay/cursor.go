@@ -128,6 +128,16 @@ func (e *Engine) takeRead(c *cursor, s span) <-chan journalRead {
 	return e.readJournal(f)
 }
 
+// keep saves a reading for the next [Engine.takeRead].
+func (c *cursor) keep(f file, r journalRead) {
+	if len(c.ahead) > readAhead { // it is going backward
+		clear(c.ahead)
+	}
+	done := make(chan journalRead, 1)
+	done <- r
+	c.ahead[f] = done
+}
+
 // cross applies the journals of some spans, a pile at a time. XOR does not care about order, so going back is the same work as going forward.
 func (e *Engine) cross(c *cursor, spans []span) error {
 	var (
@@ -152,6 +162,10 @@ func (e *Engine) cross(c *cursor, spans []span) error {
 		c.at = position{}
 		if err := c.store.Patch(journals...); err != nil {
 			return errors.Join(disk.ErrDamaged, err)
+		}
+		if i == len(spans)-1 && c.ahead != nil { // a sweep goes on from that file
+			c.keep(e.disk.journalFile(spans[i].batch, spans[i].part), r)
+			buffers = buffers[:len(buffers)-1]
 		}
 		for _, buffer := range buffers {
 			fileBuffers.Put(buffer)

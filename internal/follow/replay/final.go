@@ -10,8 +10,8 @@ import (
 )
 
 // While the engine is held, the final state's next step must wait finalRestFactor times as long as its last took. Moves then share
-// the cores for a fifth of the time at most, and no liar can stop proofs and payouts. A step back from a loan stops all moves, and costs them another.
-const finalRestFactor, lentRestFactor = 4, 20
+// the cores for a fifth of the time at most, and no liar can stop proofs and payouts. A step back from a loan stops all moves, and their way out again costs about two more.
+const finalRestFactor, lentRestFactor = 4, 60
 
 // finalState is the state at the last final root. If there is no memory for a probe, it is lent out as one.
 type finalState struct {

@@ -172,9 +172,10 @@ func TestADuelRunsNoHeavyWaveAgainAndALightOneOnce(t *testing.T) {
 		check(t, e.Apply(e.Prepare(1, frames), nil, nil))
 		must(e.Seal(1))
 		mustRun := func() bool {
-			v := &visit{Engine: e, batch: must(e.undecided(1))}
+			v := &visit{Engine: e, batch: must(e.undecided(1)), probe: e.newCursor(), journalBuffer: new([]byte)}
 			v.survey = must(e.surveyOf(v.batch))
 			v.part = must(v.readPart(0))
+			check(t, v.addJournal(v.part))
 			return v.stretchAt(position{batch: 1}).mustRun(0)
 		}
 		require.Equal(t, reruns > 0, mustRun())
@@ -216,4 +217,22 @@ func TestNoProbeIsMadeThatWouldLeaveADuelTooLittleMemory(t *testing.T) {
 	spare.Store(uint64(e.CopyBytes()) * 7 / 4)
 	require.NoError(t, s.dispute(e, 1))
 	require.Nil(t, e.probe.cursor.Load())
+}
+
+func TestASweepHasReadItsNextJournalsBeforeItNeedsThem(t *testing.T) {
+	s, cfg := shared(), small(t.TempDir())
+	cfg.Held = true // so that it does not look for what is missing
+	log := logTo(&cfg)
+	e := s.create(t, cfg)
+	s.play(t, e, 1, 2, true)
+	settle(t, e)
+	must(e.FrameRoots(1, []uint32{1}))
+	probe := e.probe.cursor.Load()
+	require.Greater(t, len(probe.ahead), 1)
+	for f, reading := range maps.Clone(probe.ahead) {
+		probe.keep(f, <-reading)
+		check(t, os.Remove(f.path))
+	}
+	require.Equal(t, s.batches[1].roots, must(e.allRoots(1)))
+	require.Empty(t, log())
 }

@@ -70,6 +70,11 @@ func (v *visit) enter(f uint32) (*stretch, error) {
 		if err := cmp.Or(err, unread); err != nil {
 			return nil, err
 		}
+		if v.part == nil {
+			if err := v.addJournal(part); err != nil {
+				return nil, err
+			}
+		}
 		v.part = part
 		v.inside, v.probe.at = v.stretchAt(at), position{}
 	}
@@ -118,7 +123,7 @@ func (v *visit) approach(to position) error {
 	return nil
 }
 
-// readPart returns one, which is good until the next call.
+// readPart returns one with no journal, which is good until the next call.
 func (v *visit) readPart(number uint32) (*openPart, error) {
 	p, stretch := &openPart{number: number}, v.disk.stretch()
 	byPart := func(s surveyed, part uint32) int { return cmp.Compare(s.part, part) }
@@ -128,17 +133,21 @@ func (v *visit) readPart(number uint32) (*openPart, error) {
 		p.wave, p.first, ok = decodeFrames(body)
 		return ok && p.first == uint32(first)*stretch && p.first+uint32(len(p.frames)) == min(uint32(end)*stretch, v.batch.Frames)
 	})
-	if err == nil {
-		err = v.scribe.read(v.disk.journalFile(v.batch.number, number), v.journalBuffer, func(body []byte) (ok bool) {
-			p.journal = body
-			_, ok = decodeJournals(body, 0, 0)
-			return ok
-		})
+	return p, err
+}
+
+// addJournal completes a part. The probe has usually just read that file, and will need it again.
+func (v *visit) addJournal(p *openPart) error {
+	r := <-v.takeRead(v.probe, span{batch: v.batch.number, part: p.number})
+	if r.err != nil {
+		return r.err
 	}
-	if err != nil {
-		return nil, err
+	*v.journalBuffer = append((*v.journalBuffer)[:0], r.body...)
+	p.journal = *v.journalBuffer
+	if v.probe.ahead != nil {
+		v.probe.keep(v.disk.journalFile(v.batch.number, p.number), r)
 	}
-	return p, nil
+	return nil
 }
 
 // stretchAt returns one of the open part's, which is good until the next call.
