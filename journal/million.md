@@ -29,6 +29,26 @@ By the last run a new cluster's challengers kept no history, so the drill's keep
 
 At 40,000 a second none of these costs anything: `bench replay --mix exchange` took 9.9, 10.7 and 12.0 µs a transaction before, and 9.0, 10.3 and 10.5 after, on 8 cores without AVX-512.
 
+## A million
+
+The caps are a span of 4.1 million at a width of 4. A width of 3 would need about 4.85 million, for a tenth less work in all, but the span is what no core can share.
+One run had 24 cores, `combs --turns 512` and 32 GB, so its duels borrowed the final state. With no liars it kept pace on 12.7 cores.
+
+| wave | clock | most behind | |
+| --- | --- | --- | --- |
+| mob | 16 | 29 | Void. A few large frames that open prices counted as the only heavy ones, so all 1,215 liars shared them. We noticed only because it was too good. A repeated frame now counts as a miss. |
+| apart | 23 | 43 | |
+| crowd | **58** | 72 | two sweeps of 29 and 18 blocks, and a restart of 10 |
+
+**The crowd is bound by the disk,** which read 2.2 GB/s while half of the cores were idle. Its 18 batches have 55 GB of journals, so the roofline is 12.5 blocks a sweep, or 37 with the restart.
+Each stop read its own file three times, and the final state kept going home. Both are mended.
+
+A restart used to fetch every block since its checkpoint before it made a move, which we reckon was 5 of its 13 blocks at `400k`. It now plays from a validator's checkpoint: this run skipped 59 blocks in 2.4 s.
+
+Crossing takes 2.4 ns for a byte of journal. Prefetching each section's cells left that as it was, though it took piles of 2 MB from 3.9 to 2.9. It was not kept.
+
+Two million a second gained little. On 32 quiet cores without AVX-512, the slower of blocks 3 and 4 took 3.00, 2.69 and 2.84 s before, and 2.55, 2.47 and 2.81 after. Its 63 processor seconds are the limit.
+
 ## The attacks
 
 The executor alone, in processor nanoseconds for a unit of work, with the books swollen. Each range is five blocks of one run.

@@ -46,7 +46,7 @@ Ordinary traffic on 12 markets has a span of 27%, so at two million it would nee
 
 ## What is left
 
-- No drill has run at a width. The caps `1m` carry about 930,000 a second beside the inbox's share, and a million with margins needs a span of 4.1 million.
+- The caps `1m` now have a span of 4.1 million, which carries a million with margins. [They have been drilled](million.md#a-million).
 - Transfers of listed assets, and transfers with references, are serial.
 - Balances that are made and freed wait for one core, outside the span. No attack aims at that in listed markets yet.
 - The span charges an ordinary unit as much as the coldest. Only prices that follow a trie's depth could give one market more.
