@@ -10,8 +10,9 @@ import (
 const chunkKind, referenceKind = 3, 11
 
 type ledgerBlock struct {
-	txs  [][]byte
-	data []byte // the frames of the chunks that it names
+	header []byte
+	txs    [][]byte
+	data   []byte // the frames of the chunks that it names
 }
 
 func readBlock(answer []byte) (b ledgerBlock) {
@@ -20,8 +21,10 @@ func readBlock(answer []byte) (b ledgerBlock) {
 		end := 8 + order.Uint32(answer[4:])
 		record, b.data = answer[8:end], answer[end:]
 	}
-	// The transactions are field 1 of field 2 of a tendermint.types.Block.
-	for _, data := range fields(record[4+order.Uint32(record):], 2) {
+	// A tendermint.types.Block has its header as field 1, and its transactions as field 1 of field 2.
+	block := record[4+order.Uint32(record):]
+	b.header = slices.Concat(fields(block, 1)...)
+	for _, data := range fields(block, 2) {
 		b.txs = append(b.txs, fields(data, 1)...)
 	}
 	return b

@@ -56,6 +56,10 @@ func (m *Model) openOrders(accounts ...Num) openOrders {
 	return open
 }
 
+func (m *Model) canTrade(name orderName, height Num) bool {
+	return m.LiveOrders(uint64(name.account), uint64(height))[model.OrderName{Market: uint16(name.market), ID: uint32(name.id)}] != nil
+}
+
 func (t *Tx) orderEvents() (events []OrderEvent) {
 	for _, op := range t.Operations {
 		events = append(events, op.OrderEvents...)
@@ -128,8 +132,7 @@ func (j *Judge) endedProbe(e *Event) probe {
 	return probe{page.Next, func(m *Model) {
 		for _, event := range page.Events {
 			if event.Kind == "ended" {
-				live := m.LiveOrders(uint64(event.Account), uint64(page.Height))[model.OrderName{Market: uint16(event.Market), ID: uint32(event.OrderID)}]
-				j.check("ORDER-1", live == nil, "%s said that %s had ended, and it can still trade", e.when(), lazy{event})
+				j.check("ORDER-1", !m.canTrade(orderName{event.Account, event.Market, event.OrderID}, page.Height), "%s said that %s had ended, and it can still trade", e.when(), lazy{event})
 			}
 		}
 	}}

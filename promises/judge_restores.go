@@ -20,7 +20,7 @@ func (j *Judge) dropLost() (signers map[Num]Num) {
 		for _, sent := range zeroIfNil(e.Submit).Sent {
 			signers[sent.Key] = j.restores[at].Restore.Cut
 		}
-		return e.Submit != nil || e.Mark != nil || e.Next != nil || e.Provisional != nil || e.Read != nil || e.Ledger != nil
+		return e.Submit != nil || e.Mark != nil || e.Next != nil || e.Provisional != nil || e.Read != nil || e.Ledger != nil || e.Market != nil || e.Relayed != nil
 	})
 	return signers
 }

@@ -25,11 +25,11 @@ func playDecrees(r *Run) {
 	}
 
 	pause := r.soonestPause()
-	amendment := r.votedDecree("caps", "--at", fmt.Sprint(pause), "--set", "limits.block_work=1600000", "--set", "limits.floor.work=1600000")
+	amendment := r.votedDecree("caps", "--at", fmt.Sprint(pause), "--set", "limits.block_work=4500000", "--set", "limits.floor.work=4500000")
 	r.strikeEach(Span{Kind: "minority"}, r.oneOfEach(), r.drawFaults(faultKinds), func() { r.insistOn("DATA-5", "decree", "send", amendment) })
-	// Data stops for only five blocks, so NODE-2 applies throughout.
+	// Data stops for only five blocks, so NODE-2 applies throughout, and a node may lose its disk.
 	for rejoined := true; rejoined && r.ledger("GetCursors", "").Height < pause+r.chain.WindowBlocks; {
-		rejoined = replace([]string{"kill", "term", "pause", "cut", "crash loop"})
+		rejoined = replace(faultKinds)
 	}
 	r.within(r.chain.WindowBlocks, func() bool { return r.sealedAfter(pause) })
 	r.recordSwitch(pause)

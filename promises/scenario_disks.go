@@ -108,8 +108,7 @@ func (r *Run) beginPruned() {
 	r.prepare(quick)
 	r.prunes = true
 	for _, n := range r.ledgers() {
-		config := filepath.Join(n.Home, "node.toml")
-		must(os.WriteFile(config, []byte("keep_blocks = 300\n"+readFile(config)), 0o600))
+		n.configure("keep_blocks = 300\n", "")
 	}
 	r.launch()
 }

@@ -99,6 +99,10 @@ func (r *Run) drawFaults(kinds []string) func(int) string {
 
 func playFaults(r *Run) {
 	r.begin(steady)
+	r.strikeInTurn()
+}
+
+func (r *Run) strikeInTurn() {
 	r.noteCuts()
 	r.attack(r.gangs()...)
 	r.load(r.options.Rate)
@@ -110,8 +114,8 @@ func playFaults(r *Run) {
 		for round := range kinds {
 			leader, follower := r.leader()
 			victims := []*Node{pick(r.rng, r.ledgers()), []*Node{leader, follower}[(pass+slices.Index(kinds, plans[1][round]))%2], pick(r.rng, r.verifiers())}
-			if gateways := r.role("gateway"); len(gateways) > 0 {
-				victims = append(victims, pick(r.rng, gateways))
+			if others := r.role("gateway", "challenger"); len(others) > 0 {
+				victims = append(victims, pick(r.rng, others))
 			}
 			if !r.strikeMinority(victims, func(i int) string { return plans[i][round] }) {
 				break
@@ -170,13 +174,13 @@ func (r *Run) outagePlans() []outagePlan {
 	return []outagePlan{
 		{"a kill of every ledger node", on("kill", ledgers)},
 		{"a kill of every sequencer", on("kill", r.sequencers())},
-		{"a kill of every verifier", on("kill", r.verifiers())},
+		{"a kill of every verifier", on("kill", r.replayers())},
 		{"a kill of every node", on("kill", r.Nodes)},
 		{"a freeze of every node", on("pause", r.Nodes)},
 		{"a freeze of every sequencer", on("pause", r.sequencers())},
 		{"a kill of three validators", on("kill", ledgers[:3])},
-		{"empty disks on every verifier", on("empty disk", r.verifiers())},
-		{"old disks on every verifier", on("old disk", r.verifiers())},
+		{"empty disks on every verifier", on("empty disk", r.replayers())},
+		{"old disks on every verifier", on("old disk", r.replayers())},
 		{"a split of the ledger", apart(func() []*Node { return ledgers[:3] }, ledgers[3:])},
 		{"cuts between all sequencers", apart(r.sequencers, r.sequencers())},
 		{"a cut between the leader and the ledger", apart(func() []*Node { leader, _ := r.leader(); return []*Node{leader} }, ledgers)},
@@ -200,11 +204,15 @@ func (r *Run) outagePlans() []outagePlan {
 
 func playOutages(r *Run) {
 	r.begin(Founding{Validators: 7, Verifiers: 2, BlockTime: 250 * time.Millisecond, TLS: true})
+	r.strikeWholeRoles()
+}
+
+func (r *Run) strikeWholeRoles() {
 	r.noteCuts()
 	r.attack(r.gangs()...)
 	r.load(r.options.Rate)
 	time.Sleep(3 * time.Second)
-	backUpLive(r.role("ledger", "verifier")...)
+	backUpLive(r.role("ledger", "verifier", "challenger")...)
 	for _, plan := range shuffled(r.rng, r.outagePlans()) {
 		plan.do(between(r.rng, time.Second, 5*time.Second))
 		if !r.rejoined("NODE-1", plan.story, r.Nodes...) {

@@ -3,7 +3,9 @@ package main
 // "A long window" of docs/protocol.md, on short blocks.
 
 import (
+	"encoding/json"
 	"fmt"
+	"path/filepath"
 	"time"
 )
 
@@ -12,8 +14,11 @@ func playLongWindow(r *Run) {
 	const window = 1260
 	r.begin(Founding{Validators: 5, Verifiers: 1, BlockTime: quick.BlockTime, Flags: []string{"--window", fmt.Sprint(window)}})
 	chain, verifier := r.chain, r.verifiers()[0]
-	r.check("WEEK-2", "the allowance is 3/7 of the window, and a period 1/7 or, with so long a clock, more",
-		chain.AllowanceBlocks == 3*window/7 && chain.PeriodBlocks >= window/7, []Num{chain.AllowanceBlocks, chain.PeriodBlocks})
+	// A period is longer than a seventh only by the whole batches with which the 12 that can be backed outlast a window and a round.
+	const batchBlocks, backedAtOnce = 15, 12
+	period := max(window/7, ((window+6*chain.ClockBlocks+2)/backedAtOnce/batchBlocks+1)*batchBlocks)
+	r.check("WEEK-2", fmt.Sprintf("the allowance is 3/7 of the window, and a period %d blocks", period),
+		chain.AllowanceBlocks == 3*window/7 && chain.PeriodBlocks == period, []Num{chain.AllowanceBlocks, chain.PeriodBlocks})
 	first, second := chain.AllowanceBlocks*6/10, chain.AllowanceBlocks*3/10
 	if first <= chain.ClockBlocks {
 		abort("an outage of %d blocks needs no allowance, with a clock of %d", first, chain.ClockBlocks)
@@ -47,6 +52,26 @@ func playLongWindow(r *Run) {
 	verifier.resume()
 	r.rejoined("NODE-1", "a long freeze", verifier)
 	r.finish()
+	r.checkWeek()
+}
+
+// checkWeek founds a chain with the real window, whose terms are exact shares of it.
+func (r *Run) checkWeek() {
+	const day = 43_200
+	week, done := r.found("week", Founding{Validators: 7, Verifiers: 1, BlockTime: 2 * time.Second, Flags: []string{"--window", "7d"}}, r.accountKeys()[:1])
+	if week == nil {
+		abort("%v", done)
+	}
+	var genesis struct {
+		Game struct {
+			Window, Clock Num
+			Long          struct{ Period, Allowance Num }
+		}
+	}
+	must(json.Unmarshal([]byte(readFile(filepath.Join(week.Dir, "genesis.json"))), &genesis))
+	game := genesis.Game
+	r.check("WEEK-2", "a week has periods of a day, an allowance of three, and a clock of two hours",
+		game.Window == 7*day && game.Long.Period == day && game.Long.Allowance == 3*day && game.Clock == day/12, lazy{game})
 }
 
 // Defence is a challenger's account of itself. It is zero if the node does not answer.

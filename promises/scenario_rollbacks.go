@@ -124,7 +124,19 @@ func playRestoredLedger(r *Run) {
 }
 
 // backUpBlocks follows "Back up" of docs/operating.md.
-func (r *Run) backUpBlocks() (archive string) {
+func (r *Run) backUpBlocks(flags ...string) (file string) {
+	file = filepath.Join(r.dir, "ledger.tar")
+	for _, command := range []string{"backup", "check-backup"} {
+		done := r.command(append([]string{command, file}, flags...)...)
+		if !r.check("BACKUP-1", command+" succeeds on a running ledger", done.Exit == 0, done) {
+			abort("there is no backup")
+		}
+	}
+	return file
+}
+
+// tarBlocks makes a backup as the guides of earlier releases did.
+func (r *Run) tarBlocks() (archive string) {
 	n, archive := r.ledgers()[0], filepath.Join(r.dir, "ledger.tar")
 	n.term()
 	tool("tar", "-C", n.data(), "-cf", archive, "./blocks", "./checkpoint")
