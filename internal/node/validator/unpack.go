@@ -11,8 +11,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/sys/disk"
@@ -111,12 +109,10 @@ func (d storage) extract(archive io.Reader) error {
 	} else if err != nil {
 		return err
 	}
-	dir, err := os.Open(string(d))
-	if err != nil {
+	if _, err := os.Stat(string(d)); err != nil {
 		return fmt.Errorf("it holds no blocks: %w", err)
 	}
-	defer dir.Close()
-	return unix.Syncfs(int(dir.Fd()))
+	return disk.SyncTree(string(d))
 }
 
 func (d storage) writeFiles(r *tar.Reader) error {
