@@ -114,3 +114,20 @@ func TestAVerifierShortOfARestoreDoesNotDescribeTheChain(t *testing.T) {
 	p.reach(w.trade(1))
 	require.Equal(t, w.signingID.String(), must(p.GetChain(t.Context(), new(api.GetChainRequest))).SigningId)
 }
+
+// The node has no block past the cut, so it runs on. Its reader may have had lost blocks from another node.
+func TestAFeedEndsAtARestoreThatItsVerifierOutlives(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{})
+	p := w.watcher().start()
+	cut := p.reach(w.trade(1))
+	feed := must(p.WatchOutcomes(t.Context(), &api.WatchOutcomesRequest{From: &cut.Transactions}))
+	defer feed.Close()
+	require.True(t, feed.Receive(), feed.Err())
+	w.restore()
+	w.trade(1)
+	for feed.Receive() {
+		require.Equal(t, cut.Transactions, feed.Msg().Next)
+	}
+	requireCode(t, "unavailable", feed.Err())
+}

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 	"github.com/tidewell/quayside/internal/sys/net/budget"
 )
@@ -22,17 +22,21 @@ const (
 
 type sender[T any] interface{ Send(*T) error }
 
-// watchedStream counts the readers that are dropped for taking no message.
+// watchedStream keeps a feed to the history that its header names, and counts the readers that are dropped for taking no message.
 type watchedStream[T any] struct {
 	sender[T]
-	dropped prometheus.Counter
+	service   *Service
+	signingID frame.ChainID
 }
 
 func (w watchedStream[T]) Send(message *T) error {
+	if id, current := w.service.Lookout.SigningID(); !current || id != w.signingID {
+		return refuse(connect.CodeUnavailable, "the ledger was restored while this feed was open; compare the signing id of the next")
+	}
 	began := time.Now()
 	err := w.sender.Send(message)
 	if err != nil && time.Since(began) >= budget.ReaderPatience {
-		w.dropped.Inc()
+		w.service.droppedReaders.Inc()
 	}
 	return err
 }
@@ -50,7 +54,8 @@ func seated[T any](ctx context.Context, s *Service, stream sender[T], from *uint
 	if err != nil {
 		return err
 	}
-	return run(watchedStream[T]{stream, s.droppedReaders}, *cmp.Or(from, new(view.End().Transactions)))
+	signingID, _ := s.Lookout.SigningID()
+	return run(watchedStream[T]{stream, s, signingID}, *cmp.Or(from, new(view.End().Transactions)))
 }
 
 // feed streams the messages that step makes, each from where the last one ended.

@@ -47,7 +47,7 @@ func (s *Service) GetChain(context.Context, *api.GetChainRequest) (*api.GetChain
 	out.LedgerFee, out.InboxItemFee, out.DepositToKeyFee = view.Fees.Ledger, view.Fees.InboxItem, view.OpeningFee
 	signingID, current := s.Lookout.SigningID()
 	if !current {
-		return nil, refuse(connect.CodeUnavailable, "the ledger was restored, and this node has yet to reach that block; retry, or ask another verifier")
+		return nil, shortOfRestore()
 	}
 	out.SigningId = signingID.String()
 	params := view.Params

@@ -119,11 +119,16 @@ func (s *Service) notFound(height uint64, format string, args ...any) error {
 	return refusal
 }
 
+func shortOfRestore() error {
+	return refuse(connect.CodeUnavailable, "the ledger was restored, and this node has yet to reach that block; retry, or ask another verifier")
+}
+
 // awaitPosition waits until what a stage has published may answer a read for atLeast.
 func awaitPosition[T any](ctx context.Context, r *replica.Replica, stage *replica.Latest[T], at func(*T) history.Position, atLeast *api.Position) (*T, error) {
 	good := func(value *T) bool {
 		p := at(value)
-		return p.Height >= atLeast.GetHeight() && p.Transactions >= atLeast.GetTransactions() && r.Contact.NotReached(p.Height) == ""
+		_, current := r.Lookout.SigningID()
+		return current && p.Height >= atLeast.GetHeight() && p.Transactions >= atLeast.GetTransactions() && r.Contact.NotReached(p.Height) == ""
 	}
 	// The head is published last at a start, and the floor is raised before that.
 	if r.Head.Get() == nil {
@@ -141,6 +146,8 @@ func awaitPosition[T any](ctx context.Context, r *replica.Replica, stage *replic
 	p := at(stage.Get())
 	if reason := r.Contact.NotReached(p.Height); reason != "" {
 		return nil, refuse(connect.CodeUnavailable, "this node does not answer yet: %s; retry, or ask another verifier", reason)
+	} else if _, current := r.Lookout.SigningID(); !current {
+		return nil, shortOfRestore()
 	}
 	return nil, refuse(connect.CodeUnavailable, "this node is at block %d with %d transactions, short of block %d with %d; retry, or ask another verifier",
 		p.Height, p.Transactions, atLeast.GetHeight(), atLeast.GetTransactions())
