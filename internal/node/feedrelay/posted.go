@@ -179,23 +179,34 @@ func (p *posted) statePosts(n *news) (posts []post) {
 	if n.isSnapshot() {
 		p.states = map[channel]proto.Message{}
 	}
+	var changed []*topic
+	changes := map[*topic]int{}
 	set := func(c channel, state proto.Message) {
-		t := p.topics[c]
-		changed := t != nil && !missed && !proto.Equal(state, before[c])
-		p.states[c] = state
-		if changed {
-			posts = append(posts, t.post(p.stateMessage(t, c.kind == candles && n.height > p.books.position, n.height, n.arrived)))
+		if t := p.topics[c]; t != nil && !proto.Equal(state, before[c]) {
+			changes[t]++
+			if changes[t] == 1 {
+				changed = append(changed, t)
+			}
 		}
+		p.states[c] = state
 	}
 	for _, m := range n.messages {
 		for _, t := range m.Tickers {
 			set(channel{kind: ticker, number: t.Market}, t)
 		}
 		for _, c := range m.Candles {
-			set(channel{kind: candles, number: c.Market, seconds: intervals[c.Interval]}, c.Candle)
+			name := channel{kind: candles, number: c.Market, seconds: intervals[c.Interval]}
+			told, _ := before[name].(*api.Candle)
+			if c.Candle.GetTimeMs() >= told.GetTimeMs() { // a verifier's snapshot also has the one that has just closed
+				set(name, c.Candle)
+			}
 		}
 	}
 	if !missed {
+		for _, t := range changed {
+			follows := t.kind == candles && changes[t] == 1 && n.height > p.books.position
+			posts = append(posts, t.post(p.stateMessage(t, follows, n.height, n.arrived)))
+		}
 		return posts
 	}
 	for _, t := range p.topics {

@@ -267,3 +267,28 @@ func TestAFullRelayRefusesAndAStoppingOneSaysSo(t *testing.T) {
 		v.expectFarewell(unavailable)
 	}
 }
+
+func minuteCandles(timesAndTrades ...int64) *api.WatchBlocksResponse {
+	block := new(api.WatchBlocksResponse)
+	for c := range slices.Chunk(timesAndTrades, 2) {
+		block.Candles = append(block.Candles, &api.MarketCandle{Interval: "1m", Candle: &api.Candle{TimeMs: c[0], Trades: uint64(c[1])}})
+	}
+	return block
+}
+
+func TestABlockTellsOnlyItsLatestCandle(t *testing.T) {
+	t.Parallel()
+	s := newSource(t)
+	s.post(minuteCandles(60_000, 5, 120_000, 1))
+	v := s.startRelay(t, 0).visit(`{"subscribe": ["candles/0/1m"]}`)
+	require.Equal(t, []string{"snapshot", "subscribed"}, []string{v.next().Type, v.next().Type})
+	for trades := range int64(2) {
+		again := minuteCandles(60_000, 5, 120_000, 1+trades) // as another verifier begins
+		again.Snapshot = true
+		s.post(again)
+	}
+	s.post(minuteCandles(120_000, 3, 180_000, 1))
+	v.expect(
+		`{"type": "update", "channel": "candles/0/1m", "height": 4, "candle": {"timeMs": 120000, "trades": 2}}`,
+		`{"type": "snapshot", "channel": "candles/0/1m", "height": 5, "candle": {"timeMs": 180000, "trades": 1}}`)
+}
