@@ -233,7 +233,9 @@ func (a *Answer) row(blockTime time.Duration) Row {
 			if v.Challenger.GetFullAllowanceBlocks() > 0 {
 				row.Detail += fmt.Sprintf(", allowance %v of %v", clock.Blocks(v.Challenger.AllowanceBlocks, blockTime), clock.Blocks(v.Challenger.FullAllowanceBlocks, blockTime))
 			}
-			row.Detail += fmt.Sprintf(", history from block %d", v.HistoryFrom.GetHeight()+1)
+			if v.HistoryFrom != nil {
+				row.Detail += fmt.Sprintf(", history from block %d", v.HistoryFrom.Height+1)
+			}
 			if strings.Contains(v.HistoryNote, disputelog.OnTrust) {
 				row.Detail += ", old roots " + disputelog.OnTrust
 			}
