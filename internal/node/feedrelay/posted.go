@@ -89,10 +89,17 @@ func (p *posted) await(ctx context.Context, height uint64) bool {
 	return false
 }
 
-func (p *posted) hasMarket(market uint32) bool {
+// checkMarket denies none that may have been listed in a block which the reader has seen, and the relay's books have not.
+func (p *posted) checkMarket(market uint32, after *uint64) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.books.markets[market] != nil
+	switch {
+	case p.books.markets[market] != nil:
+		return nil
+	case after != nil && *after > p.books.position:
+		return behind(p.books.position, *after)
+	}
+	return refusal(noSuchChannel, "there is no market %d, as of block %d", market, p.books.position)
 }
 
 // publish passes on the next block, or a snapshot of the last.

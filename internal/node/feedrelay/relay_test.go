@@ -292,3 +292,14 @@ func TestABlockTellsOnlyItsLatestCandle(t *testing.T) {
 		`{"type": "update", "channel": "candles/0/1m", "height": 4, "candle": {"timeMs": 120000, "trades": 2}}`,
 		`{"type": "snapshot", "channel": "candles/0/1m", "height": 5, "candle": {"timeMs": 180000, "trades": 1}}`)
 }
+
+func TestARelayThatIsBehindACursorDoesNotDenyItsMarket(t *testing.T) {
+	t.Parallel()
+	s := newSource(t)
+	r := s.startRelay(t, 0)
+	listed := s.post(&api.WatchBlocksResponse{CatchingUp: true})
+	require.Equal(t, "unavailable", r.visit(resumeRequest("trades/2", listed, testChain)).next().Code)
+	s.post(&api.WatchBlocksResponse{Books: []*api.BookChanges{{Market: 2}}})
+	require.Equal(t, "subscribed", r.visit(resumeRequest("trades/2", listed+1, testChain)).next().Type)
+	require.Equal(t, "no_such_channel", r.visit(resumeRequest("trades/3", listed+1, testChain)).next().Code)
+}

@@ -112,6 +112,9 @@ func (h *hub) serveRequest(r *reader, request *api.RelayRequest) {
 
 func (h *hub) subscribe(r *reader, name string, after *uint64) error {
 	c, err := parseChannel(name)
+	if err == nil && !c.kind.ofAccount() {
+		err = h.posted.checkMarket(c.number, after)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -121,8 +124,6 @@ func (h *hub) subscribe(r *reader, name string, after *uint64) error {
 		return refusal(tooMany, "a connection has at most %d subscriptions; open another", maxSubscriptions)
 	case len(r.topics) >= meanSubscriptions && h.metrics.subscriptions.Load() >= int64(max(maxSubscriptions, meanSubscriptions*h.maxReaders)):
 		return refusal(full, "this relay has so many subscriptions that a connection gets only %d; try another", meanSubscriptions)
-	case !c.kind.ofAccount() && !h.posted.hasMarket(c.number):
-		return refusal(noSuchChannel, "there is no market %d, as of this relay's last block", c.number)
 	case c.kind.tellsEvents():
 		return h.resume(r, c, name, after)
 	}
