@@ -101,6 +101,7 @@ func (r *Run) namesArchive(fault string) {
 
 // failStore keeps the fault until a liar has come and gone.
 func (r *Run) failStore(s *store, fault storeFault) {
+	r.healthy("ARCH-4", "the store's last fault") // or that one would be named for this
 	s.set(fault)
 	r.during(Span{Kind: "minority", Promise: "ARCH-3", Detail: fmt.Sprint("a store that is ", fault)}, func() {
 		r.attack(Gang{Lie: "invented-withdrawal", Count: 1, Styles: "prompt", After: time.Second})
