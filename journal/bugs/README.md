@@ -348,6 +348,10 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [VE31](VE31-an-answer-outlived-its-batch.md) | a saved split answered for another batch of the same number | fixed |
 | [VE32](VE32-images-that-were-damaged-or-half-written.md) | a damaged image stopped a duel, and half-written ones stayed | fixed |
 | [VE33](VE33-history-left-no-room-for-an-image.md) | history left no room for an image of a grown state | fixed |
+| [LV1](LV1-a-feed-ran-on-across-a-restore.md) | relays and feeds ran on across a restore, and kept voided payments | fixed, within a stated limit |
+| [LV2](LV2-an-old-candle-was-told-as-the-latest.md) | a relay told a closed candle as the latest | fixed |
+| [LV3](LV3-a-lagging-relay-denied-a-market.md) | a lagging relay denied a new market | fixed, within a stated limit |
+| [LV4](LV4-status-gave-a-challenger-history.md) | `status` said that a challenger with no history had all of it | fixed |
 | [READ-8](READ-8-a-book-feed-showed-ended-orders.md) | a book feed that was behind showed ended orders | fixed |
 | [DK90](DK90-a-damaged-version-stopped-a-node.md) | a file damaged in its version and elsewhere stopped a node | fixed |
 | [EX90](EX90-a-search-left-a-rejection-unhandled.md) | a search left a rejection unhandled | fixed |
