@@ -161,7 +161,7 @@ func (s *shell) adopt(ctx context.Context, start Start) (Action, error) {
 }
 
 func (s *shell) adoptSnapshot(ctx context.Context, start Start) (Action, error) {
-	s.Log.Info("started from a snapshot that matches a final root", "source", start.Source, "batch", start.Batch)
+	s.Log.Info("started from a snapshot", "source", start.Source, "batch", start.Batch)
 	return s.adopt(ctx, start)
 }
 

@@ -196,7 +196,7 @@ func TestSequencersComeBackOnALedgerThatPrunes(t *testing.T) {
 				require.Equal(t, api.Receipt_USED, got[0].Status)
 			}
 			require.Equal(t, api.Receipt_POSTED, got[1].Status)
-			require.Contains(t, c.members[0].log(), "matches a final root")
+			require.Contains(t, c.members[0].log(), "started from a snapshot")
 		})
 	}
 }

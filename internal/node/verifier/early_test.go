@@ -17,6 +17,7 @@ func TestUnderALongWindowANewReaderServesFromARecentStateAndCallsNothingFinalEar
 	w, ctx := newWeek(t, shortDay), t.Context()
 	source := w.challenger("honest").start()
 	w.runTo(2.5)
+	w.stateAfter(source, w.day) // so that the reader replays only part of the second period
 
 	p, running := w.watcher(), new(atomic.Pointer[node])
 	p.config.HistoryFrom = []string{source.config.Listen}

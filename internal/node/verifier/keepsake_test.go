@@ -38,7 +38,7 @@ func TestAfterALossyRestoreAChallengerStartsFromItsLastKeepsakeBeforeTheCut(t *t
 	refill := p.gateAt("refill")
 	refill.shut(t)
 	p.start()
-	require.Contains(t, p.log(), "started from a snapshot that matches a final root")
+	require.Contains(t, p.log(), "started from a snapshot")
 	require.Contains(t, p.log(), "own keepsakes")
 
 	refill.open()
