@@ -395,13 +395,12 @@ func (v *View) authenticate(effects *ledger.Effects, doubted bool) []bool {
 // execute runs a block's frames, and returns their fingerprints.
 func (v *View) execute(effects *ledger.Effects, doubted bool) []Fingerprint {
 	began, frames, authentic := time.Now(), effects.Frames, v.authenticate(effects, doubted)
-	prints, hurry := make([]Fingerprint, 0, len(frames)), false
+	prints := make([]Fingerprint, 0, len(frames))
 	for len(prints) < len(frames) {
 		asked := time.Now()
-		if done := len(prints); done > len(frames)/16 && !hurry {
-			needs := asked.Sub(began) / time.Duration(done) * time.Duration(len(frames))
-			hurry = needs > v.Genesis.BlockTime()*3/4 || v.Head().Height > effects.Height
-		}
+		// Helpers more than double the processor time, so they run only the frames that would be late without them.
+		due := v.Genesis.BlockTime()/16 + v.Genesis.BlockTime()*7/8*time.Duration(len(prints))/time.Duration(len(frames))
+		hurry := asked.Sub(began) > due || v.Head().Height > effects.Height
 		v.cells.Lock()
 		// On a busy machine readers are slow to leave. Keeping the lock for as long
 		// as it took to get gives this side its half, and on an idle one is one round.

@@ -75,7 +75,7 @@ func (s *Spread) Run(ctx context.Context) {
 	for n := 1; clock.Sleep(ctx, sampleEvery); n++ {
 		metrics.Read(sample)
 		others := max(0, float64(sample[0].Value.Uint64()+sample[1].Value.Uint64())-1)
-		now := min(others/float64(sample[2].Value.Uint64()), swamped)
+		now := min(others/float64(sample[2].Value.Uint64()), swamped, max(1, s.Busy()/busyFrom)) // a burst does not make up for an idle spell
 		s.busy.Store(math.Float64bits(s.Busy() + (now-s.Busy())/samplesKept))
 		if n%samplesPerRound == 0 {
 			s.draw(s.Busy())
