@@ -99,12 +99,16 @@ func (r *Run) namesArchive(fault string) {
 	r.check("ARCH-4", "status names an archive that "+fault, named, done)
 }
 
-// failStore keeps the fault until a liar has come and gone.
+// failStore keeps the fault throughout a slow duel. The liar comes first, since it must replay the chain.
 func (r *Run) failStore(s *store, fault storeFault) {
 	r.healthy("ARCH-4", "the store's last fault") // or that one would be named for this
+	batch := r.ledger("GetCursors", "").SealedBatch + 6
+	r.attack(Gang{Lie: "invented-withdrawal", Count: 1, Styles: "slow", Batch: batch})
+	if !r.within(3*r.chain.WindowBlocks, func() bool { return len(r.rivals(r.verifiers()[0], batch)) > 1 }) {
+		abort("the liar did not come")
+	}
 	s.set(fault)
 	r.during(Span{Kind: "minority", Promise: "ARCH-3", Detail: fmt.Sprint("a store that is ", fault)}, func() {
-		r.attack(Gang{Lie: "invented-withdrawal", Count: 1, Styles: "prompt", After: time.Second})
 		r.namesArchive(fmt.Sprint("is ", fault))
 		r.awaitLiars()
 	})
