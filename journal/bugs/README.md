@@ -40,6 +40,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [GM75](GM75-false-deeds-grew-the-ledger-for-good.md) | false deeds grew the ledger's state for good | fixed |
 | [GM77](GM77-a-restore-silenced-a-challenger.md) | a restore silenced a challenger that had leapt ahead | fixed |
 | [GM78](GM78-an-upgrade-stopped-a-challenger-unannounced.md) | an upgrade stopped a challenger with no alert before it | fixed, within a stated limit |
+| [GM90](GM90-refunds-could-fill-a-verifiers-memory.md) | under a long window, refunds could fill every verifier's memory | fixed, within a stated limit |
 | [SQ13](SQ13-a-hedged-request-delayed-its-answer.md) | a hedged request could delay its answer | fixed |
 | [SQ14](SQ14-a-copy-of-a-running-log-looked-damaged.md) | a copy of a running sequencer's log could look damaged | fixed |
 | [UP80](UP80-a-lost-key-stopped-configure.md) | a validator whose key was lost could not be given a successor | fixed |

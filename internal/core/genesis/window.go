@@ -9,6 +9,23 @@ import (
 // window and up to a period, so with a week's that allows 12 a second on average.
 const longOutbox = 1 << 23
 
+// longUserItems is so few because each can add a withdrawal to a full outbox, which every verifier then
+// holds for days. It is above the ordinary lane's 52 slots, so keeping a user out costs no less.
+const longUserItems = 64
+
+// UserItems returns the most deposits and forced transactions that a block takes.
+func (t Terms) UserItems() int {
+	if t.Game.IsLong() {
+		return min(longUserItems, t.Limits.InboxItems)
+	}
+	return t.Limits.InboxItems
+}
+
+// OverflowGB returns a verifier's memory for all that can pass a full outbox in a window and a period.
+func (t Terms) OverflowGB() float64 {
+	return float64(t.UserItems()) * float64(t.Game.Window+t.PeriodBlocks()) * cellBytes / gigabyte
+}
+
 // WithWindow returns t with the game and the caps that follow from a window. Its bond must be tied again.
 func (t Terms) WithWindow(window uint64, validators int) Terms {
 	p := game.ForWindow(window, t.Ledger(max(validators, 1)))

@@ -14,11 +14,15 @@ import (
 // over the largest share that it takes of anything a block can run out of. To
 // keep a transaction out, others must pay that much for every block. Only pools
 // use it, so nodes need not round alike.
-func priceOf(tx *Tx, l genesis.Limits, fees genesis.Fees) float64 {
+func priceOf(tx *Tx, t genesis.Terms, fees genesis.Fees) float64 {
+	l := t.Limits
 	share := max(1/float64(l.OrdinaryLane.Slots), float64(len(tx.Raw))/float64(l.OrdinaryLane.Bytes))
 	if b, ok := tx.Body.(queued); ok {
 		in := b.intake()
 		share = max(share, float64(in.items)/float64(l.InboxItems), float64(in.bytes)/float64(l.InboxBytes), float64(in.work)/float64(l.InboxWork))
+	}
+	if b, ok := tx.Body.(*Inbox); ok {
+		share = max(share, float64(b.intake().items)/float64(t.UserItems()))
 	}
 	if b, ok := tx.Body.(*Purchase); ok {
 		share = max(share, float64(len(b.Sales))/BlockSales)

@@ -26,6 +26,7 @@ type plan struct {
 	load      Load   // of the chunks, and of the room kept for the inbox
 	placeable uint64 // the last inbox item that this room holds
 	intake    intake
+	userItems int
 	openings  uint64
 
 	caps       Load
@@ -99,6 +100,9 @@ func (p *plan) add(tx *Tx) error {
 
 // checkInbox refuses items that the rules in force cannot read, or that would fall due in an upgrade's pause.
 func (s *State) checkInbox(b *Inbox) error {
+	if err := s.checkUserItems(b.intake().items, ErrTooLarge); err != nil {
+		return err
+	}
 	for i, forced := range b.Forced {
 		if tx, _ := frame.ParseTx(forced); tx.Edition > s.Edition() {
 			return fmt.Errorf("%w: forced transaction %d has a reference or a last block, which need edition %d of the rules, and this chain runs %d",
@@ -109,6 +113,13 @@ func (s *State) checkInbox(b *Inbox) error {
 		return s.errAwaitsSkip()
 	}
 	return s.checkInboxOpen()
+}
+
+func (s *State) checkUserItems(count int, refusal error) error {
+	if most := s.Terms().UserItems(); count > most {
+		return fmt.Errorf("%w: %d deposits and forced transactions, and a block takes %d", refusal, count, most)
+	}
+	return nil
 }
 
 func (s *State) checkInboxOpen() error {
@@ -122,10 +133,15 @@ func (p *plan) addInbox(tx *Tx, b *Inbox) error {
 	if err := p.s.checkPace(p.openings+b.openings(), ErrBlockFull); err != nil {
 		return err
 	}
-	if err := p.payIntake(tx, b.intake()); err != nil {
+	in := b.intake()
+	if err := p.s.checkUserItems(p.userItems+in.items, ErrBlockFull); err != nil {
+		return err
+	}
+	if err := p.payIntake(tx, in); err != nil {
 		return err
 	}
 	p.openings += b.openings()
+	p.userItems += in.items
 	return nil
 }
 

@@ -166,7 +166,7 @@ func (s *State) Decode(raw []byte) (*Tx, error) {
 	}
 	tx.ID = sha256.Sum256(m)
 	if kind := body.Kind(); kind == KindSend || kind == KindInbox || kind == KindReserve || kind == KindPurchase || kind == KindList || kind == KindIssue || kind == KindRedeem {
-		tx.price = priceOf(tx, s.Limits(), s.Fees())
+		tx.price = priceOf(tx, s.Terms(), s.Fees())
 	}
 	return tx, nil
 }
