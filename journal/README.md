@@ -10,6 +10,7 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | | [open-game-liars](open-game-liars.md) | How do the liars and the referee play the open game? |
 | | [open-game-cluster](open-game-cluster.md) | How did each attack on the open game go on a real cluster? |
 | | [old-chains](old-chains.md) | How does a chain leave the ranked game, whole chunks and edition 0 at once? |
+| | [outbox](outbox.md) | Does a week need more than 12 withdrawals a second, and what does it cost to fill their room? |
 | | [long-window](long-window.md) | Which game lets one verifier be cut off for 3 days of a 7-day window, and still ends? |
 | | [second-reading-game](second-reading-game.md) | Did holds, deeds, scouts or the changed drill let anything through? |
 | | [forfeits](forfeits.md) | Who can be paid from a liar's stake, if any winner may be its ally? |

@@ -92,7 +92,7 @@ The check is in the commands and not in the ledger's rules, which would fix toda
 
 ## Withdrawals at a week
 
-200 a second for 8 days are 138 million cells and deeds: 32 GB in a verifier, and 7.7 GB of the ledger's state. The aim that only disk grows is **missed** here. We bounded both instead, at 12 a second. Two redesigns were worked out, and neither was built:
+200 a second for 8 days are 138 million cells and deeds: 32 GB in a verifier, and 7.7 GB of the ledger's state. The aim that only disk grows is **missed** here. We bounded both instead, at 12 a second. Two redesigns were worked out, and [neither was built](outbox.md):
 
 | design | why not |
 | --- | --- |

@@ -71,6 +71,14 @@ tests:
       - {eval_time: 15m, expr: 'count(ALERTS{alertstate="firing", alertname=~"Overtime|SlowLink|DuelWouldNotFit|TooSlow"})', exp_samples: [{labels: "{}", value: 4}]}
       - {eval_time: 19m, expr: 'count(ALERTS{alertstate="firing", alertname="HistoryAtRisk"})', exp_samples: [{labels: "{}", value: 1}]}
       - {eval_time: 25m, expr: ALERTS, exp_samples: []}
+  - interval: 1m
+    input_series:
+      - {series: 'quayside_verifier_unpaid_withdrawals{instance="a"}', values: 75x4 76x4 0x4}
+      - {series: 'quayside_verifier_outbox_room{instance="a"}', values: 100x14}
+    promql_expr_test:
+      - {eval_time: 3m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 7m, expr: 'count(ALERTS{alertstate="firing", alertname="OutboxFilling"})', exp_samples: [{labels: "{}", value: 1}]}
+      - {eval_time: 12m, expr: ALERTS, exp_samples: []}
   # One verifier brakes from minute 5 to minute 24, and is barred in minute 20.
   - interval: 1m
     input_series:

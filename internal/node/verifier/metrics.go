@@ -60,6 +60,10 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("slowed", "1 while the ledger is held to its floor, by a brake or by its backlog.", oneIf(a.View.Slowed != ledger.NotSlowed))
 	followed := player.Pace{Tip: a.View.Height, Replayed: a.Head.Height, Excess: a.View.Excess, ExcessReplayed: a.Head.Excess}
 	gauge("arrears_blocks", "What this node has followed and not yet replayed, in blocks at the floor.", float64(followed.Arrears()))
+	if outbox := g.Outbox.Load(); outbox != nil {
+		gauge("unpaid_withdrawals", "Withdrawals that are posted and not yet paid.", float64(outbox.Used))
+		gauge("outbox_room", "The unpaid withdrawals at which only forced ones are taken.", float64(outbox.Limit))
+	}
 	if g.historian != nil {
 		recorded := g.historian.Recorded.Get()
 		gauge("history_bytes", "Disk that history takes, without the archive.", float64(recorded.Bytes()))

@@ -50,6 +50,11 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }} has under a third of its allowance in some period, so keep another verifier running."
+      - alert: OutboxFilling
+        expr: max(quayside_verifier_unpaid_withdrawals / quayside_verifier_outbox_room) > 0.75
+        labels: {severity: warn}
+        annotations:
+          summary: "Unpaid withdrawals take {{ $value | humanizePercentage }} of their room. Past all of it, users must force theirs."
       - alert: HistoryAtRisk
         expr: quayside_verifier_alert{name="low_disk"} == 1
         labels: {severity: warn}

@@ -93,6 +93,7 @@ func (r *Replica) apply(b *Block) error {
 			return err
 		}
 	}
+	r.measureOutbox(b.Paid)
 	b.prepared = nil
 	b.Summary.ReplayMs, b.Summary.LagBlocks = uint32(time.Since(b.received).Milliseconds()), r.Contact.Freshness(b.Height).BlocksBehind
 	if b.Seals {

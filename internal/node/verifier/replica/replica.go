@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
@@ -76,6 +77,9 @@ type Replica struct {
 	StartHeld      bool // keeps the engine from its background work
 	// hold, if set, is called before each stage takes a block.
 	Hold func(stage string, height uint64)
+
+	// Outbox has the unpaid withdrawals and their room, once a block has been replayed.
+	Outbox atomic.Pointer[exchange.Usage]
 }
 
 // Task runs until its context ends, or else ends the replica's run.
