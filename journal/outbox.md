@@ -32,7 +32,7 @@ Those are `WorstMemoryGB` and `SlowestSweep`. Sales stay at 12 a second in each 
 | --- | --- | --- | --- |
 | the outbox | withdrawals of one unit | 839,000 | 11 minutes of whole blocks |
 | | deposits that are refunded | 839,000 | 4.6 hours; 3 days since [GM90](bugs/GM90-refunds-could-fill-a-verifiers-memory.md) |
-| | waived fees, with 13 assets; with 1,000 | 645,000; 8,400 | 12 minutes |
+| | waived fees, with 13 assets; with 1,000 | 645,000; 8,400. Over 419,000 since [RU90](bugs/RU90-waived-fees-filled-the-outbox.md) | 12 minutes |
 | the deeds | selling itself withdrawals that do not exist | 839,000 | 2.3 hours |
 
 Each lasts for 8 days. **A full outbox stops nobody's money.** A forced transaction passes it, and the ledger takes 16 of those a second, which is more than the room itself allows.

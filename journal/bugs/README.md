@@ -287,6 +287,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [RU80](RU80-the-upgrade-voided-accepted-frames.md) | the upgrade to edition 2 voided accepted frames | fixed |
 | [RU81](RU81-a-forced-order-took-stranded-quotes.md) | a forced order took the quotes that a backlog had stranded | fixed |
 | [RU83](RU83-an-old-revocation-left-orders-live.md) | a key that was revoked under edition 1 keeps its orders through the upgrade | fixed |
+| [RU90](RU90-waived-fees-filled-the-outbox.md) | waived fees filled the outbox for next to nothing | fixed |
+| [RU91](RU91-paid-withdrawals-kept-the-outbox-full.md) | paid withdrawals kept the outbox full | fixed |
 | [RU20](RU20-starved-cancel-alls-passed-the-step-limit.md) | a frame of starved cancel-alls passed the machine's step limit | fixed |
 | [S1](S1-caps-too-high-for-one-verifier.md) | the default caps were too high for one verifier | fixed |
 | [SE1](SE1-second-disk-lost-during-catch-up.md) | a false `posted` when a second disk was lost while the first was catching up | fixed |

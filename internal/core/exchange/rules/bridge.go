@@ -94,13 +94,18 @@ func (x *exchange) withdraw(op *frame.Op) Outcome {
 		return StateFull
 	}
 	x.clearPaid()
-	if x.counters.withdrawals-x.counters.cleared >= uint64(x.params.room.Outbox) && !x.mayPassOutbox {
+	unpaid, room := x.unpaid(), uint64(x.params.room.Outbox)
+	if unpaid >= room && !x.mayPassOutbox {
 		return StateFull
 	}
 	switch outcome := x.checkFunds(op.Asset, op.Amount, x.params.fees.Withdrawal); {
 	case outcome == OK:
 		x.burn(x.params.fees.Withdrawal)
-	case outcome != InsufficientFee || !x.waiveFee(op):
+	case outcome != InsufficientFee || !x.isLeaving(op):
+		return outcome
+	case unpaid > room/2 && !x.mayPassOutbox: // an account has a waiver for each asset, so they cost next to nothing
+		return StateFull
+	case !x.waiveFee(op.Asset):
 		return outcome
 	}
 	x.mayPassOutbox = false
@@ -110,25 +115,32 @@ func (x *exchange) withdraw(op *frame.Op) Outcome {
 	return OK
 }
 
-// waiveFee lets an account that cannot pay the fee leave with all that it has of
-// an asset. That is once for each asset, or the fee would price nothing.
-func (x *exchange) waiveFee(op *frame.Op) bool {
-	if x.available(x.account, FeeAsset) >= x.params.fees.Withdrawal || x.available(x.account, op.Asset) != op.Amount {
-		return false
-	}
-	if x.isListed(op.Asset) {
-		holding := edit[holdingCell](x.host, x.findHolding(x.account, op.Asset).index)
+// unpaid leaves out paid withdrawals whose cells are yet to be cleared. While there are
+// any, each new one clears at least one, so the cells do not grow.
+func (x *exchange) unpaid() uint64 {
+	return x.counters.withdrawals - max(x.counters.cleared, min(x.paid, x.counters.withdrawals))
+}
+
+// isLeaving reports whether the account cannot pay the fee, and withdraws all that it has of an asset.
+func (x *exchange) isLeaving(op *frame.Op) bool {
+	return x.available(x.account, FeeAsset) < x.params.fees.Withdrawal && x.available(x.account, op.Asset) == op.Amount
+}
+
+// waiveFee lets the account off once for each asset, or the fee would price nothing.
+func (x *exchange) waiveFee(asset uint16) bool {
+	if x.isListed(asset) {
+		holding := edit[holdingCell](x.host, x.findHolding(x.account, asset).index)
 		first := !holding.waived
 		holding.waived = true
 		x.host.Commit()
 		return first
 	}
 	var extra annexCell
-	waived, asset := &x.loadAnnex(&extra, x.account).waived, uint64(1)<<(op.Asset%MaxAssets)
-	if *waived&asset != 0 {
+	waived, bit := &x.loadAnnex(&extra, x.account).waived, uint64(1)<<(asset%MaxAssets)
+	if *waived&bit != 0 {
 		return false
 	}
-	*waived |= asset
+	*waived |= bit
 	x.storeAnnex(&extra, x.account)
 	return true
 }

@@ -148,14 +148,16 @@ func (x *Exchange) referencedTransfer(from uint64, o *op) string {
 	return outcomeOK
 }
 
-// waive lets an account that has less than the fee withdraw all of an asset, once.
-func (x *Exchange) waive(account uint64, o *op) bool {
-	if x.waived[exit{account, o.asset}] || x.balance(account, feeAsset).Available >= x.terms.WithdrawalFee ||
-		x.balance(account, o.asset).Available != o.amount {
-		return false
-	}
-	x.waived[exit{account, o.asset}] = true
-	return true
+// leaves reports whether an account has less than the fee, and withdraws all of an asset.
+func (x *Exchange) leaves(account uint64, o *op) bool {
+	return x.balance(account, feeAsset).Available < x.terms.WithdrawalFee && x.balance(account, o.asset).Available == o.amount
+}
+
+// waive lets it do so for nothing, once.
+func (x *Exchange) waive(e exit) bool {
+	first := !x.waived[e]
+	x.waived[e] = true
+	return first
 }
 
 // openedBy returns the account that takes deposits to a public key.

@@ -367,7 +367,11 @@ func (x *Exchange) withdraw(from uint64, o *op) string {
 	switch funds := x.checkFunds(from, o.asset, o.amount, x.terms.WithdrawalFee); {
 	case funds == outcomeOK:
 		x.balance(from, feeAsset).Available -= x.terms.WithdrawalFee // burned
-	case funds != outcomeNoFee || !x.waive(from, o):
+	case funds != outcomeNoFee || !x.leaves(from, o):
+		return funds
+	case !x.roomForWaiver():
+		return outcomeFull
+	case !x.waive(exit{from, o.asset}):
 		return funds
 	}
 	x.balance(from, o.asset).Available -= o.amount

@@ -100,8 +100,21 @@ func (x *Exchange) roomForOrder(market uint16) bool {
 	return fits(room.orders < room.limit, &x.Crowded.Books)
 }
 
+// inOutbox counts the withdrawals that take room. Before edition 2, a paid one does until it is cleared.
+func (x *Exchange) inOutbox() uint64 {
+	made, gone := uint64(len(x.Withdrawals)), x.used.cleared
+	if x.terms.Edition >= 2 {
+		gone = max(gone, min(x.used.paid, made))
+	}
+	return made - gone
+}
+
 func (x *Exchange) roomForWithdrawal() bool {
-	return fits(x.used.mayPassOutbox || uint64(len(x.Withdrawals))-x.used.cleared < x.terms.Room.Outbox, &x.Crowded.Outbox)
+	return fits(x.used.mayPassOutbox || x.inOutbox() < x.terms.Room.Outbox, &x.Crowded.Outbox)
+}
+
+func (x *Exchange) roomForWaiver() bool {
+	return fits(x.terms.Edition < 2 || x.used.mayPassOutbox || 2*x.inOutbox() <= x.terms.Room.Outbox, &x.Crowded.Outbox)
 }
 
 func (x *Exchange) clearPaid() {
