@@ -88,6 +88,7 @@ and [the manual](../README.md#documentation) has the current ones. [Each bug](bu
 | | [fast withdrawals](fast-withdrawals.md) | How does a payee get its money in seconds, when escrow pays only under a final root? |
 | | [leaving](leaving.md) | How does one command take an account out with only the ledger? |
 | | [typescript-client](typescript-client.md) | How does one client serve Node and browsers? |
+| | [python-client](python-client.md) | How does one client serve asyncio and blocking programs, and where was it slow? |
 | | [paying-once](paying-once.md) | How is each row of a file paid once, whatever happens to the run? |
 | | [aliases](aliases.md) | How do the rules refuse a second spelling, and how does `pay` ask about one row? |
 | | [explorer](explorer.md) | How are 200 rivals shown at a glance? |

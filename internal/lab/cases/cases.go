@@ -1,5 +1,5 @@
-// Package cases is one table of what a client must say, which the Go client, the
-// TypeScript client and the command line all pass. A guard that one of them
+// Package cases is one table of what a client must say, which the Go, TypeScript
+// and Python clients and the command line all pass. A guard that one of them
 // gains belongs in cases.json, so that the others cannot lack it.
 package cases
 

@@ -1,0 +1,233 @@
+"""The operations of docs/exchange.md. Each is checked and encoded as it is made."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
+from typing import Literal
+
+from ._addresses import parse_owner
+from ._catalog import Amount
+from ._numbers import varint, whole
+from ._references import aliases_of, reference_of
+from .errors import InputError
+
+ALL_MARKETS = 65_535
+MAX_OPERATIONS = 256
+
+Side = Literal["buy", "sell"]
+TimeInForce = Literal["gtc", "ioc", "fok", "post_only"]
+
+_SIDES = {"buy": 0, "sell": 0x10}
+_RESTING = {"gtc": 0, "post_only": 2}
+_TIMES_IN_FORCE = {**_RESTING, "ioc": 1, "fok": 3}
+_WITH_OPTIONS = 0x60
+_MAX_SLIPPAGE_BPS = 10_000
+_LONGEST_REFERENCE = 36
+
+
+@dataclass(frozen=True, slots=True)
+class Operation:
+    """One operation of a transaction, from a function such as `transfer`. It may be sent any number of times."""
+
+    kind: str
+    tag: int
+    fields: bytes
+    listing: int | None = None
+    """The asset or market, which comes before the other fields."""
+    order_id: int | None = None
+    owner: str = ""
+    """The public key that it gives money or rights to."""
+    edition: int = 1
+
+    def encode(self, *, last: bool) -> bytes:
+        tag = self.tag if last else self.tag | 0x80
+        if self.listing is None:
+            return bytes((tag,)) + self.fields
+        prefix = (0x80, self.listing >> 8) if 0xFF <= self.listing < ALL_MARKETS else ()
+        return bytes((*prefix, tag, self.listing & 0xFF)) + self.fields
+
+
+def transfer(account: int, amount: Amount, *, reference: str | None = None) -> Operation:
+    """Pays an account. Under a reference, which is public, the chain pays once, whoever sends it again."""
+    asset, units = _amount(amount)
+    fields = varint("account", account) + units
+    if reference is None:
+        return Operation("transfer", 0x01, fields, asset)
+    shown = reference_of(reference)
+    if len(shown) > _LONGEST_REFERENCE:
+        return Operation("transfer", 0x21, fields + bytes.fromhex(shown.removeprefix("sha256:")), asset)
+    return Operation("transfer", 0x11, fields + bytes((len(shown),)) + shown.encode(), asset)
+
+
+def transfer_unless_similar(account: int, amount: Amount, *, reference: str, after: int = 0) -> Operation:
+    """A transfer that the chain also refuses if an equal one was made under another spelling of its reference.
+
+    Leave `after` out, unless you know that the payment is none of the chain's first so many with a reference.
+    """
+    plain = transfer(account, amount, reference=reference_of(reference))
+    aliases = [alias.to_bytes(8, "little") for alias in aliases_of(reference)]
+    fields = b"".join([plain.fields, bytes((len(aliases),)), *aliases, varint("after", after)])
+    return replace(plain, tag=plain.tag | 0x40, fields=fields, edition=2)
+
+
+def place_order(
+    *,
+    market: int,
+    order_id: int,
+    side: Side,
+    price: int,
+    lots: int,
+    time_in_force: TimeInForce | None = None,
+    last_block: int | None = None,
+    slippage_bps: int | None = None,
+) -> Operation:
+    """Places an order, under an id that none of your open orders in the market has. It is `gtc` by default.
+
+    One that may rest can end with `last_block`: see `Client.block_in`. With `slippage_bps` it is a market order, `ioc`
+    by default, which trades within so many basis points of the best price that it finds, and never past `price`.
+    """
+    if time_in_force is None:
+        time_in_force = "gtc" if slippage_bps is None else "ioc"
+    terms = _choice("time_in_force", _TIMES_IN_FORCE, time_in_force)
+    if (slippage_bps if time_in_force in _RESTING else last_block) is not None:
+        raise InputError("last_block is only for a gtc or post_only order, and slippage_bps for an ioc or fok one")
+    if last_block is not None:
+        options = bytes((terms | 4,)) + varint("last_block", block(last_block), 32)
+    elif slippage_bps is not None:
+        if whole("slippage_bps", slippage_bps) > _MAX_SLIPPAGE_BPS:
+            raise InputError(f"slippage_bps must be from 0 to {_MAX_SLIPPAGE_BPS}, not {slippage_bps}")
+        options = bytes((terms | 8,)) + varint("slippage_bps", slippage_bps)
+    else:
+        options = bytes((terms,)) if time_in_force == "fok" else b""
+    tag = 0x02 | _choice("side", _SIDES, side) | (_WITH_OPTIONS if options else terms << 5)
+    fields = varint("order_id", order_id, 32) + varint("price", price) + varint("lots", lots) + options
+    return Operation("place_order", tag, fields, _market(market), order_id, edition=2 if options else 1)
+
+
+def replace_order(
+    *,
+    market: int,
+    order_id: int,
+    side: Side,
+    price: int,
+    lots: int,
+    time_in_force: Literal["gtc", "post_only"] = "gtc",
+    last_block: int | None = None,
+) -> Operation:
+    """Changes a resting order, and places nothing if that is gone. `lots` includes those that have traded.
+
+    It keeps its place in the queue if only its size falls, and by default its last block.
+    """
+    _choice("time_in_force", _RESTING, time_in_force)
+    new = place_order(
+        market=market,
+        order_id=order_id,
+        side=side,
+        price=price,
+        lots=lots,
+        time_in_force=time_in_force,
+        last_block=last_block,
+    )
+    return Operation("replace", new.tag & 0x70 | 0x0B, new.fields, new.listing, order_id, edition=2)
+
+
+def cancel(market: int, order_id: int) -> Operation:
+    """Cancels one order."""
+    return Operation("cancel", 0x03, varint("order_id", order_id, 32), _market(market), order_id)
+
+
+def cancel_all(market: int = ALL_MARKETS) -> Operation:
+    """Cancels the account's orders in a market, or in all. If its outcome is `more`, send it again."""
+    return Operation("cancel_all", 0x04, b"", _market(market))
+
+
+def cancel_after(last_block: int | Literal["never"]) -> Operation:
+    """Sets the dead man's switch: no order of the account trades after that block, unless it is set again first."""
+    fields = varint("last_block", 0 if last_block == "never" else last_block, 32)
+    return Operation("cancel_after", 0x0E, fields, edition=2)
+
+
+def remove_ended(account: int, market: int, order_id: int) -> Operation:
+    """Takes an order that can no longer trade out of its book. Anybody may, and the sequencer does."""
+    fields = varint("account", account) + varint("order_id", order_id, 32)
+    return Operation("remove_ended", 0x0F, fields, _market(market), edition=2)
+
+
+def collect_fees(market: int) -> Operation:
+    """Pays what a market has gathered to its fee account. Anybody may, and the sequencer does."""
+    return Operation("collect_fees", 0x1F, b"", _market(market), edition=2)
+
+
+def withdraw(address: str, amount: Amount) -> Operation:
+    """Moves money to a ledger address. It arrives once a root that covers it is final."""
+    asset, units = _amount(amount)
+    owner = parse_owner(address, "address")
+    return Operation("withdraw", 0x05, owner + units, asset, owner=owner.hex())
+
+
+def open_account(public_key: str, *, once: bool = False) -> Operation:
+    """Opens an account for a key, at the signer's cost. With `once`, a second answers `already_open`."""
+    owner = parse_owner(public_key, "public_key")
+    tag = 0x06 | _flag("once", once, 0x10)
+    return Operation("open_account", tag, owner, owner=owner.hex(), edition=2 if once else 1)
+
+
+def add_key(public_key: str, *, trade_only: bool, no_limit: bool = False, max_fee: int = 0) -> Operation:
+    """Lets another key sign for the account. One that can only trade needs a `grant`, unless it has `no_limit`.
+
+    It pays only the usual fee, unless `max_fee` covers a higher one: see `Client.key_fee`.
+    """
+    owner = parse_owner(public_key, "public_key")
+    tag = 0x07 | _flag("trade_only", trade_only, 0x10) | _flag("no_limit", no_limit, 0x40)
+    if no_limit and not trade_only:
+        raise InputError("no_limit is only for a trading key")
+    fee = varint("max_fee", max_fee) if whole("max_fee", max_fee) else b""
+    return Operation(
+        "add_key", tag | (0x20 if fee else 0), owner + fee, owner=owner.hex(), edition=2 if no_limit else 1
+    )
+
+
+def grant(key: int, *, market: int, price: int, max_loss: int, max_lots: int, max_fees: int = 0) -> Operation:
+    """Lets a trading key lose up to `max_loss` against `price` in a market, with a position of up to `max_lots`.
+
+    The count starts anew, and the key's orders there end. `max_fees` is for crowd fees, if the quote is not asset 0.
+    """
+    terms = {"key": key, "price": price, "max_lots": max_lots, "max_loss": max_loss, "max_fees": max_fees}
+    return Operation("grant", 0x0C, b"".join(varint(*term) for term in terms.items()), _market(market), edition=2)
+
+
+def revoke_key(key: int) -> Operation:
+    """Ends the rights and the orders of a key, by its number. If the outcome is `more`, send `sweep`."""
+    return Operation("revoke_key", 0x08, varint("key", key))
+
+
+def sweep(key: int) -> Operation:
+    """Goes on removing the ended orders that a revocation or a grant of this key had no work for."""
+    return Operation("sweep", 0x0D, varint("key", key), edition=2)
+
+
+def block(last_block: int) -> int:
+    if whole("last_block", last_block) == 0:
+        raise InputError("last_block must be a block, from 1")
+    return last_block
+
+
+def _amount(amount: Amount) -> tuple[int, bytes]:
+    if not isinstance(amount, Amount):
+        raise InputError(f"amount must be an Amount, as from catalog.parse_amount, not {amount!r}")
+    return whole("asset", amount.asset, 16), varint("amount", amount.units)
+
+
+def _market(market: int) -> int:
+    return whole("market", market, 16)
+
+
+def _choice(name: str, bits: Mapping[str, int], value: str) -> int:
+    if value not in bits:
+        raise InputError(f"{name} must be {' or '.join(bits)}, not {value!r}")
+    return bits[value]
+
+
+def _flag(name: str, value: bool, bit: int) -> int:
+    if not isinstance(value, bool):
+        raise InputError(f"{name} must be True or False, not {value!r}")
+    return bit if value else 0

@@ -1,0 +1,132 @@
+"""What keeps reads in order, whichever verifier answers."""
+
+from collections.abc import AsyncGenerator, Awaitable, Callable
+from contextlib import aclosing, suppress
+from math import inf
+from typing import Any
+
+from ._catalog import Catalog
+from ._node import Node
+from ._numbers import whole
+from ._parts import M
+from ._ring import Ring, deadline_of, is_final
+from .errors import ClosedError, DroppedError, NodeError, OtherChainError
+from .v1 import verifier_pb2 as v
+
+
+class Verifiers:
+    """The verifiers, and the newest position and catalog that the client knows of.
+
+    Requests and answers share fields but no type, so they are `Any` in here.
+    """
+
+    def __init__(self, ring: Ring, chain: v.GetChainResponse, timeout: float) -> None:
+        self.ring = ring
+        self.chain = chain
+        self.timeout = timeout
+        self.block_s = chain.block_time_ms / 1000
+        self.catalog = Catalog(chain)
+        self.height = 0
+        self.verified_height = 0
+        """Unlike `height`, it owes nothing to sequencers or relays."""
+        self._transactions = 0
+        self._game_height = 0
+
+    def deadline(self, timeout: float | None) -> float:
+        return deadline_of(timeout, self.timeout)
+
+    def saw(self, height: int, transactions: int = 0) -> None:
+        self.ring.history.keep()
+        self.height = max(self.height, height)
+        self._transactions = max(self._transactions, transactions)
+
+    def floor(self, height: int = 0) -> v.Position:
+        return v.Position(height=max(self.height, height), transactions=self._transactions)
+
+    async def read(self, method: str, request: Any, kind: type[M], timeout: float | None) -> M:
+        deadline = self.deadline(timeout)
+        request.at_least.CopyFrom(self.floor())
+        answer = await self.ask(deadline, lambda node: node.call(method, request, kind))
+        told: Any = answer
+        await self._keep_up(told.position.height, told.position.transactions, told.freshness, deadline)
+        return answer
+
+    async def read_game(self, method: str, request: Any, kind: type[M], timeout: float | None) -> M:
+        """These reads run ahead of replay. They have a floor of their own, so that the others need not wait for it."""
+        request.at_least.CopyFrom(self.floor(self._game_height))
+        answer = await self.ask(self.deadline(timeout), lambda node: node.call(method, request, kind))
+        told: Any = answer
+        self.ring.history.keep()
+        self._game_height = max(self._game_height, told.position.height)
+        return answer
+
+    async def news(self, timeout: float | None) -> v.FindReferencesResponse:
+        """The cheapest read, which gives a position and the edition of the rules."""
+        return await self.read("FindReferences", v.FindReferencesRequest(), v.FindReferencesResponse, timeout)
+
+    async def ask(self, deadline: float, call: Callable[[Node], Awaitable[M]]) -> M:
+        """Looks for a current and whole answer. It settles for less, marked so, only after every node has had a try."""
+        tries = 0
+        lesser: list[M] = []
+        dropped: Exception | None = None
+
+        async def attempt(node: Node, _: int) -> M:
+            nonlocal tries, dropped
+            tries += 1
+            last = tries >= self.ring.size
+            try:
+                answer = await call(node)
+                if not any(_faults(answer)[1:]):
+                    return answer
+                lesser.append(answer)
+            except (NodeError, OtherChainError) as error:
+                dropped = error if isinstance(error, DroppedError) else dropped
+                stale = isinstance(error, NodeError) and error.stale  # what it has not found may well exist
+                if not stale and (is_final(error) or not (last and lesser)):
+                    raise
+                if last and not lesser:
+                    raise dropped or error from None
+            if not last:
+                raise NodeError("it is out of date, or has only part of the answer")
+            return min(lesser, key=_faults)
+
+        return await self.ring.call(deadline, attempt)
+
+    async def feed(
+        self, method: str, request: Any, kind: type[M], start: int | None, height: int = 0
+    ) -> AsyncGenerator[M, None]:
+        """Follows a feed of what is posted from node to node, until the client closes."""
+
+        def resume(node: Node) -> AsyncGenerator[Any, None]:
+            setattr(request, "from", reached)
+            if hasattr(request, "height"):
+                request.height = height
+            return node.stream(method, request, kind)
+
+        with suppress(ClosedError):
+            # The start is fixed first, so that a node that fails before its first message leaves no gap.
+            first = (await self.news(inf)).position.transactions if start is None else whole("start", start)
+            reached = first
+            async with aclosing(self.ring.follow(resume, lambda message: message.freshness.stale)) as messages:
+                async for message in messages:
+                    reached = message.next = max(reached, message.next)
+                    height = message.height = max(height, message.height)
+                    # The caller's own start may lie in the future, and must not hold up reads.
+                    await self._keep_up(height, reached if reached > first else 0, message.freshness, inf)
+                    yield message
+
+    async def _keep_up(self, height: int, transactions: int, freshness: v.Freshness, deadline: float) -> None:
+        async def fetch_catalog(node: Node, _: int) -> None:
+            self.catalog.update(await node.call("GetChain", v.GetChainRequest(), v.GetChainResponse))
+            if self.catalog.revision < freshness.catalog_revision:
+                raise NodeError("its catalog is out of date")
+
+        self.saw(height, transactions)
+        self.verified_height = max(self.verified_height, height)
+        if self.catalog.revision < freshness.catalog_revision:
+            await self.ring.call(deadline, fetch_catalog)
+
+
+def _faults(answer: Any) -> tuple[int, bool, bool]:
+    """Where an answer starts, whether it is stale, and whether it is partial. Less is better."""
+    return getattr(answer, "from", 0), answer.freshness.stale, getattr(answer, "partial", False)

@@ -1,0 +1,120 @@
+import asyncio
+
+import pytest
+from devnet import load
+from scripted import CHAIN, RESTORED
+
+import quayside as q
+
+
+async def relay(stage, *connections):
+    """Returns a scripted relay, and the list of requests that were not the ones it awaited."""
+    scripts, wrong = list(connections), []
+
+    async def play(socket):
+        steps = scripts.pop(0)
+        await socket.send_json(
+            {"type": "hello", "chainId": CHAIN, "signingId": RESTORED if "restored" in steps[0] else CHAIN}
+        )
+        for step in steps:
+            if "asked" not in step:
+                await socket.send_json(step)
+                continue
+            request = await socket.receive_json()
+            words = request.get("subscribe") or ["end", *request["unsubscribe"]]
+            if "after" in request:
+                words += ["after", request["after"]]
+            if " ".join(words) != step["asked"]:
+                wrong.append(request)
+
+    return await stage.node(ws=play), wrong
+
+
+def describe(update):
+    message, book, cursor = update
+    levels = [f"{price}x{lots}" for side in book or () for price, lots in side]
+    return " ".join([message.type, *([str(cursor.height)] if cursor else []), *(t.id for t in message.trades), *levels])
+
+
+def trade(height, id):
+    return {"type": "update", "channel": "trades/0", "height": str(height), "trades": [{"id": id}]}
+
+
+@pytest.mark.parametrize("case", load("internal/lab/cases/live.json"), ids=lambda case: case["name"])
+async def test_case(stage, case):
+    node, wrong = await relay(stage, *case["connections"])
+    updates = (await stage.client(node)).live(*case["channels"]).updates()
+    told = []
+    try:
+        for _ in case["told"]:
+            told.append(describe(await anext(updates)))
+    except q.RestoredError:
+        told.append("error: restored")
+    except q.RelayError as error:
+        told.append(f"error: {error.code}")
+    assert (told, wrong) == (case["told"], [])
+
+
+async def test_a_channel_that_is_taken_again_gets_nothing_of_its_last_subscription(stage):
+    again = [{"asked": "end trades/0"}, {"asked": "trades/0 after 2"}]
+    ended = {"type": "unsubscribed", "channel": "trades/0"}
+    node, wrong = await relay(
+        stage, [{"asked": "trades/0"}, trade(8, "b"), *again, trade(9, "c"), ended, trade(3, "a")]
+    )
+    live = (await stage.client(node)).live("trades/0")
+    updates = live.updates()
+    assert describe(await anext(updates)) == "update 8 b"
+    live.unsubscribe("trades/0")
+    live.subscribe("trades/0", after=q.Cursor(2, CHAIN))
+    assert (describe(await anext(updates)), wrong) == ("update 3 a", [])
+
+
+async def test_a_second_reading_goes_on_from_the_first_and_ends_it(stage):
+    node, wrong = await relay(
+        stage, [{"asked": "trades/0"}, trade(8, "a"), trade(9, "b")], [{"asked": "trades/0 after 8"}, trade(9, "b")]
+    )
+    live = (await stage.client(node)).live("trades/0")
+    first, second = live.updates(), live.updates()
+    assert [describe(await anext(first)), describe(await anext(second))] == ["update 8 a", "update 9 b"]
+    assert (await anext(first, None), wrong) == (None, [])
+
+
+@pytest.mark.parametrize(
+    "bad", ["text", {"height": "x"}, {"height": "-1"}, {"height": 1.5}, {"trades": 5}, {"trades": [5]}, {"type": 5}]
+)
+async def test_a_malformed_message_costs_only_its_connection(stage, bad):
+    node, _ = await relay(stage, [{"asked": "trades/0"}, bad, trade(7, "x")], [{"asked": "trades/0"}, trade(8, "a")])
+    updates = (await stage.client(node)).live("trades/0").updates()
+    assert "malformed" in (await anext(updates)).message.reason
+    assert describe(await anext(updates)) == "update 8 a"
+
+
+async def test_a_cursor_of_another_history_is_refused(stage):
+    node, _ = await relay(stage, [{"restored": True}])
+    node.signing_id = RESTORED
+    client = await stage.client(node)
+    with pytest.raises(q.InputError, match="not a cursor of this chain"):
+        client.live("trades/0", after=q.Cursor(2, "07" * 20))
+    with pytest.raises(q.RestoredError):
+        await anext(client.live("trades/0", after=q.Cursor(2, CHAIN)).updates())
+
+
+async def test_a_relay_of_another_chain_is_not_believed(stage):
+    node = await stage.node(ws=lambda socket: socket.send_json({"type": "hello", "chainId": "07" * 20}))
+    with pytest.raises(q.OtherChainError):
+        await anext((await stage.client(node)).live("trades/0").updates())
+
+
+async def test_a_stalled_relay_is_left(stage, monkeypatch):
+    async def stall(socket):
+        await socket.send_json({"type": "hello", "chainId": CHAIN})
+        while not socket.closed:
+            await socket.send_json({"type": "heartbeat", "postedStalled": "no verifier"})
+            await asyncio.sleep(0.01)
+
+    monkeypatch.setattr("quayside._live._STALL_S", 0.05)
+    healthy, _ = await relay(stage, [{"asked": "trades/0"}, trade(8, "a")])
+    updates = (await stage.client(await stage.node(ws=stall), healthy)).live("trades/0").updates()
+    news = (update async for update in updates if update.message.type != "heartbeat")
+    assert "stalled: no verifier" in (await anext(news)).message.reason
+    assert describe(await anext(news)) == "update 8 a"

@@ -1,0 +1,163 @@
+"""What reads and feeds do when nodes fail, lag or lie."""
+
+import asyncio
+import random
+import ssl
+from contextlib import suppress
+from datetime import datetime
+
+import pytest
+from aiohttp import web
+from devnet import run
+from scripted import KEY, failure, in_turn, silence
+
+import quayside as q
+from quayside import _parts
+from quayside.v1 import verifier_pb2 as v
+
+
+def account(height, *, stale=False):
+    return lambda _: v.GetAccountResponse(position={"height": height, "transactions": 2}, freshness={"stale": stale})
+
+
+async def test_reads_carry_the_highest_position_and_prefer_a_current_node(stage):
+    stale = await stage.node(GetAccount=account(9, stale=True))
+    current = await stage.node(GetAccount=in_turn(account(8), lambda _: failure("unavailable")))
+    client = await stage.client(stale, current)
+    assert not (await client.account(3)).freshness.stale
+    assert (await client.account(3)).freshness.stale
+    assert stale.requests["GetAccount"][-1].at_least == v.Position(height=8, transactions=2)
+
+
+async def test_what_a_stale_node_has_not_found_is_looked_for_on_another(stage):
+    stale = await stage.node(GetAccount=lambda _: failure("not_found", stale=True))
+    client = await stage.client(stale, await stage.node(GetAccount=account(8)))
+    assert (await client.account(3)).position.height == 8
+
+
+@pytest.mark.parametrize(("stale", "told"), [(False, q.NoAccountError), (True, q.NodeError)])
+async def test_only_a_current_verifier_can_say_that_a_key_has_no_account_of_its_own(stage, stale, told):
+    strangers = v.FindKeysResponse(keys=[{"index": 7, "account": 66}], freshness={"stale": stale})
+    with pytest.raises(told):
+        await stage.signer(await stage.node(FindKeys=lambda _: strangers))
+
+
+async def test_a_read_gives_up_at_its_deadline(stage):
+    node = await stage.node(GetAccount=lambda _: failure("unavailable"))
+    client = await stage.client(node)
+    with pytest.raises(q.DeadlineError, match="no verifier answered in time"):
+        await client.account(3, timeout=0.05)
+
+
+async def test_a_read_that_could_be_misread_is_refused(stage):
+    client = await stage.client(await stage.node())
+    for cause, read in {
+        "no time zone": client.statement(3, since=datetime(2027, 3, 1)),
+        "not one str": client.references(3, "INV-7"),
+        "account must be an int": client.account(None),
+        "market must be an int": client.book(None),
+        "the markets are LAX-USD": client.book("LAX"),
+        "timeout must be": client.account(3, timeout=float("nan")),
+        "too short": client.block_in(0.3),
+    }.items():
+        with pytest.raises(q.InputError, match=cause):
+            await read
+
+
+async def test_a_feed_resumes_on_the_node_that_has_its_history(stage):
+    short = await stage.node(WatchTrades=lambda _: failure("out_of_range"))
+    one = lambda request: [v.WatchTradesResponse(next=getattr(request, "from") + 3)]  # noqa: E731
+    whole = await stage.node(
+        WatchTrades=in_turn(lambda _: failure("unavailable"), one, one, short.answers["WatchTrades"])
+    )
+    feed = (await stage.client(short, whole)).watch_trades(start=5)
+    assert [(await anext(feed)).next, (await anext(feed)).next] == [8, 11]
+    with pytest.raises(q.DroppedError):
+        await anext(feed)
+
+
+SWELLS = b"\x22\x00" * (_parts.MAX_PARTS + 1)
+
+
+@pytest.mark.parametrize(
+    "body",
+    [(33 << 20).to_bytes(5), len(SWELLS).to_bytes(5) + SWELLS, b"\0\0\0\0\1\xff", b"\0\0\0\0\4\x08\1"],
+    ids=["too long", "would swell", "malformed", "cut short"],
+)
+async def test_a_bad_message_of_a_feed_is_passed_over(stage, body):
+    honest = await stage.node(WatchTrades=lambda _: [v.WatchTradesResponse(next=8)])
+    client = await stage.client(await stage.node(WatchTrades=lambda _: body), honest)
+    assert (await anext(client.watch_trades(start=0))).next == 8
+
+
+def test_no_mutation_gets_too_many_parts_past_the_decoder(monkeypatch):
+    def parts(message):
+        inner = [
+            (value if field.is_repeated else [value]) for field, value in message.ListFields() if field.message_type
+        ]
+        return sum(1 + parts(part) for values in inner for part in values)
+
+    monkeypatch.setattr(_parts, "MAX_PARTS", 12)
+    dice = random.Random(1)
+    decoded = 0
+    for _ in range(3000):
+        operation = {"kind": "transfer", "aliases": [1], "amount": 300, "trades": [{}] * dice.randrange(7)}
+        data = bytearray(
+            v.WatchTransactionsResponse(transactions=[{"operations": [operation]}] * 2).SerializeToString()
+        )
+        for _ in range(dice.randrange(3)):
+            data[dice.randrange(len(data))] = dice.randrange(256)
+        with suppress(q.NodeError):
+            assert parts(_parts.decode(v.WatchTransactionsResponse, bytes(data))) <= 12
+            decoded += 1
+    assert 500 < decoded < 2500
+
+
+async def test_a_redirect_is_not_followed(stage):
+    elsewhere = await stage.node()
+    target = f"{elsewhere.url}/quayside.v1.VerifierService/GetAccount"
+    node = await stage.node(
+        GetAccount=in_turn(lambda _: web.Response(status=307, headers={"Location": target}), account(8))
+    )
+    await (await stage.client(node)).account(3)
+    assert not elsewhere.requests
+
+
+async def test_a_silent_node_is_left(stage, monkeypatch):
+    honest = await stage.node(GetAccount=account(8), WatchTrades=lambda _: [v.WatchTradesResponse(next=8)])
+    silent = await stage.node(GetAccount=silence)
+    reader, follower = await stage.client(silent, honest), await stage.client(silent, honest)
+    monkeypatch.setattr("quayside._node.PATIENCE_S", 0.1)
+    assert (await reader.account(3)).position.height == (await anext(follower.watch_trades(start=0))).next == 8
+
+
+async def test_closing_ends_calls_with_an_error_and_feeds_without(stage, monkeypatch):
+    monkeypatch.setattr("quayside._node.PATIENCE_S", 1000)
+    node = await stage.node(GetAccount=silence)
+    client = await stage.client(node)
+    read, feed = asyncio.create_task(client.account(3)), asyncio.ensure_future(anext(client.watch_trades(), None))
+    await node.asked("GetAccount")
+    await node.asked("WatchTrades")
+    await client.close()
+    assert await feed is None
+    for call in read, client.signer(KEY):
+        with pytest.raises(q.ClosedError):
+            await call
+
+
+async def test_a_network_s_own_authority_is_trusted_and_files_from_windows_work(stage, tmp_path):
+    certify = "openssl req -x509 -newkey ed25519 -nodes -keyout tls.key -out ca.pem -subj /CN=node -addext"
+    await run(*certify.split(), "subjectAltName=IP:127.0.0.1", cwd=tmp_path)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "ca.pem", tmp_path / "tls.key")
+    secure, plain = await stage.node(ssl=context), await stage.node()
+    await stage.client(secure, plain)
+    assert not secure.requests
+
+    (tmp_path / "genesis.json").write_text(secure.chain.genesis_json, "utf-8-sig")
+    (tmp_path / "network.toml").write_text(f"verifiers = ['{secure.url}']\r\n", "utf-8-sig")
+    async with await q.Client.open(tmp_path) as client:
+        assert client.catalog.asset(0).symbol == "USD"
+    (tmp_path / "network.toml").write_text("verifers = []")
+    with pytest.raises(q.InputError, match=r"network\.toml: the setting 'verifers' is unknown"):
+        await q.Client.open(tmp_path)
