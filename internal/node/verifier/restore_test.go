@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell/quayside/internal/lab/liar"
 	"github.com/tidewell/quayside/internal/lab/liar/cast"
 	"github.com/tidewell/quayside/internal/lab/workload"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // restore has the ledger go on from its last block under a new signing id.
@@ -130,4 +131,27 @@ func TestAFeedEndsAtARestoreThatItsVerifierOutlives(t *testing.T) {
 		require.Equal(t, cut.Transactions, feed.Msg().Next)
 	}
 	requireCode(t, "unavailable", feed.Err())
+}
+
+func TestAFeedIsNotResumedAtANumberThatARestoreDropped(t *testing.T) {
+	t.Parallel()
+	const symptom = "it went on in another history"
+	knownbug.Expect(t, knownbug.Bug{ID: "LV5", Symptom: symptom}, func(t *testing.T) {
+		w := newWorld(t, setup{})
+		image := filepath.Join(t.TempDir(), "data")
+		w.ledger.Stop(0)
+		check(t, os.CopyFS(image, os.DirFS(w.ledger.Data(0))))
+		w.ledger.Restart(0)
+		before := w.watcher().start()
+		saved := before.reach(w.trade(1)).Transactions
+		before.stop()
+
+		w.ledger.Wipe(0)
+		check(t, os.CopyFS(w.ledger.Data(0), os.DirFS(image)))
+		w.restore()
+		after := w.watcher().start()
+		feed := must(after.WatchPayments(t.Context(), &api.WatchPaymentsRequest{From: &saved}))
+		defer feed.Close()
+		require.False(t, feed.Receive(), symptom)
+	})
 }
