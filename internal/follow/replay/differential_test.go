@@ -40,6 +40,7 @@ type tally struct {
 //
 //	go test ./internal/follow/replay -v -run EveryJudge -chains 1000 -first-chain 5000 -timeout 0
 func TestEveryJudgeAgreesOnHostileChains(t *testing.T) {
+	t.Parallel()
 	seen := &tally{outcomes: map[exchange.Outcome]int{}}
 	for seed := *firstChain; seed < *firstChain+*chainCount; seed++ {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {

@@ -79,7 +79,10 @@ func eachDamage(t *testing.T, test func(t *testing.T, cfg Config, name string)) 
 			if damaged == nil {
 				delete(files, name)
 			}
-			t.Run(fmt.Sprint(name, " ", how), func(t *testing.T) { test(t, small(files.write(t)), name) })
+			t.Run(fmt.Sprint(name, " ", how), func(t *testing.T) {
+				t.Parallel()
+				test(t, small(files.write(t)), name)
+			})
 		}
 	}
 }

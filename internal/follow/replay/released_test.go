@@ -54,6 +54,7 @@ func TestAReleasedFolderOpensAndDuels(t *testing.T) {
 }
 
 func TestAPowerLossAtAnyWriteOfAConversionLosesNothing(t *testing.T) {
+	t.Parallel()
 	files := readDirectory("testdata/released")
 	for changes, converted := 0, false; !converted; changes++ {
 		t.Run(strconv.Itoa(changes), func(t *testing.T) {
