@@ -378,6 +378,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [Flake f](flake-f-gateways-on-a-stalled-machine.md) | the test of gateways assumed that none is ever slow | fixed |
 | [Flake g](flake-g-a-slow-block-shrank-the-next.md) | one slow block changed the test of the byte cap | fixed |
 | [Flake h](flake-h-the-last-disk-lacked-the-last-block.md) | tests wiped every disk that held the last block | fixed |
+| [Flake i](flake-i-an-image-not-yet-written.md) | two tests took a state before its image was written | fixed |
 
 ## Reported, and not in this code
 
