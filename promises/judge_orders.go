@@ -70,6 +70,15 @@ func (t *Tx) orderEvents() (events []OrderEvent) {
 // showsOrderEvents is false where nodes of an earlier release have answered, or have written history.
 func (j *Judge) showsOrderEvents() bool { return j.start.Chain.RulesEdition >= 2 }
 
+func (j *Judge) noteOrderOwners() {
+	j.orderOwners = map[Num][]Num{}
+	for _, tx := range j.posted {
+		for _, event := range tx.orderEvents() {
+			j.orderOwners[tx.Number] = append(j.orderOwners[tx.Number], event.Account)
+		}
+	}
+}
+
 // forgetOrderEvents makes every release's answers alike.
 func (j *Judge) forgetOrderEvents() {
 	for _, e := range j.events {

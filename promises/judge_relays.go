@@ -158,8 +158,7 @@ func (t *tape) judgeState(e *Event, s *subscription) []probe {
 	case s.kind == "candles":
 		all := append([]Candle{{}}, t.candles(int(s.number), t.postedBy(m.Height), s.length)...)
 		want := all[len(all)-1]
-		closes := m.Type == "update" && slices.Contains(all[1:], m.Candle) // an earlier interval, as it ended
-		t.check("RELAY-2", m.Candle == want || closes || m.Candle == Candle{} && want.TimeMs+s.length <= t.times[m.Height], "%s gave the candle of block %d as %+v, and the trades give %+v", e.when(), m.Height, m.Candle, want)
+		t.check("RELAY-2", m.Candle == want || m.Candle == Candle{} && want.TimeMs+s.length <= t.times[m.Height], "%s gave the candle of block %d as %+v, and the trades give %+v", e.when(), m.Height, m.Candle, want)
 	case t.keepBook(e, s) && !s.provisional:
 		return t.bookProbes(e, s, m.Height)
 	}
