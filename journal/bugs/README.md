@@ -379,6 +379,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [Flake g](flake-g-a-slow-block-shrank-the-next.md) | one slow block changed the test of the byte cap | fixed |
 | [Flake h](flake-h-the-last-disk-lacked-the-last-block.md) | tests wiped every disk that held the last block | fixed |
 | [Flake i](flake-i-an-image-not-yet-written.md) | two tests took a state before its image was written | fixed |
+| [Flake j](flake-j-a-dead-sequencers-last-chunk.md) | `chaos` panicked on a dead sequencer's last chunk | fixed |
 
 ## Reported, and not in this code
 

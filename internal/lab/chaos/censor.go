@@ -55,10 +55,15 @@ func (r *run) startCensor(ctx context.Context) (*censor, error) {
 	c.perBlock = (capacity(r.cluster.Genesis) + censorsChunk - 1) / censorsChunk
 	posting.Go(func() {
 		var unposted [][]byte
+		own, firstSequence := map[merkle.Hash]bool{}, c.flooders[0].next
 		for number, prev := last.NextChunk, merkle.Hash(last.LastChunkHash); clock.Sleep(ctx, r.cluster.Genesis.BlockTime()); {
 			now, err := up.Cursors(ctx)
 			if err != nil || now.NextChunk < last.NextChunk {
 				continue
+			}
+			if tip := merkle.Hash(now.LastChunkHash); now.NextChunk > last.NextChunk && !own[tip] { // the sequencers left it at the ledger
+				last, unposted, number, prev = now, nil, now.NextChunk, tip
+				c.flooders[0].next = firstSequence
 			}
 			taken, size := now.NextChunk-last.NextChunk, 1
 			if now.InboxPlaced < now.InboxAdded {
@@ -70,6 +75,7 @@ func (r *run) startCensor(ctx context.Context) (*censor, error) {
 			for last, unposted = now, unposted[taken:]; len(unposted) < blocksAhead*c.perBlock; number++ {
 				chunk := &ledger.Chunk{Number: number, Prev: prev, Frames: c.frames(size)}
 				unposted, prev = append(unposted, ledger.Sign(key, r.chain, chunk)), chunk.Hash()
+				own[prev] = true
 			}
 			_ = up.Submit(ctx, unposted...) // check shows whether they landed
 		}
