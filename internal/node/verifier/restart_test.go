@@ -214,7 +214,7 @@ func TestStartFromASnapshot(t *testing.T) {
 	refill := p.gateAt("refill")
 	refill.shut(t)
 	p.start()
-	if log := p.log(); strings.Count(log, "could not start from a snapshot") != 6 || !strings.Contains(log, `final root" source=`+source.config.Listen) {
+	if log := p.log(); strings.Count(log, "could not start from a snapshot") != 6 || !strings.Contains(log, `"started from a snapshot" source=`+source.config.Listen) {
 		t.Fatal("want six snapshots refused, and the seventh taken")
 	}
 	end := source.settle(w.trade(3))
