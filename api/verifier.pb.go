@@ -4245,7 +4245,7 @@ func (x *WithdrawalQuote) GetFee() uint64 {
 
 type OfferSaleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 132 bytes: see docs/signing.md.
+	// 132 bytes: see docs/programmers/signing.md.
 	Sale          []byte    `protobuf:"bytes,1,opt,name=sale,proto3" json:"sale,omitempty"`
 	AtLeast       *Position `protobuf:"bytes,2,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
 	unknownFields protoimpl.UnknownFields

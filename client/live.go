@@ -55,7 +55,7 @@ type Live struct {
 	leaving map[string]int // how often each channel has yet to be told unsubscribed
 }
 
-// Live returns a feed of some channels, such as "trades/0" or "payments/42": see docs/websocket.md. It dials nothing yet.
+// Live returns a feed of some channels, such as "trades/0" or "payments/42": see docs/programmers/websocket.md. It dials nothing yet.
 func (c *Client) Live(channels ...string) *Live {
 	l := &Live{client: c, channels: map[string]*liveChannel{}, leaving: map[string]int{}}
 	l.Subscribe(channels...)

@@ -1,4 +1,4 @@
-// Package internal_test checks that the packages keep to the layers of docs/architecture.md.
+// Package internal_test checks that the packages keep to the layers of docs/contributors/architecture.md.
 package internal_test
 
 import (

@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each design decision: the problem, what was tried, with its numbers, and why one option won. Figures are those of their day,
-and [the manual](../README.md#documentation) has the current ones. [Each bug](bugs/README.md) has an entry of its own, and so has [each check of the promises](promise-checks/README.md).
+and [the manual](../docs/README.md) has the current ones. [Each bug](bugs/README.md) has an entry of its own, and so has [each check of the promises](promise-checks/README.md).
 
 | area | entry | question |
 | --- | --- | --- |

@@ -12,7 +12,7 @@ And a 20-minute run is 48 million transactions, too many to hold as requests and
 | What cuts a link? | a proxy library; 170 lines | Our own, since a fault is a rule over (from, to) and must hold bytes as TCP does. |
 | What fills a disk? | a small tmpfs; a limit on file size | The limit, which needs no privilege and tears a write at any offset. Real `ENOSPC` was tried on separate machines. |
 
-The model was written from `docs/exchange.md` and `docs/signing.md` without reading the rules. It agreed with the verifiers on
+The model was written from `docs/users/exchange.md` and `docs/programmers/signing.md` without reading the rules. It agreed with the verifiers on
 the first run, and on 6 million transactions with 20 kinds of outcome in each set of 51 seeds. Never reached: `more`,
 `too_many_orders`, `state_full` and the crowd fee. The one gap in the documents is which orders a cut-short `cancel_all` removes.
 

@@ -7,7 +7,7 @@ killing any node or all of them. It checks signatures with `curve25519-voi`, and
 ## First figures
 
 One run each, on a 32-core Zen 5 machine that was shared with builds and other clusters (load average 50 to 177).
-The waits are mostly those of a starved machine. `docs/performance.md` has the same commit timed on a quiet one.
+The waits are mostly those of a starved machine. `docs/evaluators/performance.md` has the same commit timed on a quiet one.
 
 | command | result |
 | --- | --- |

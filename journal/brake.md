@@ -1,7 +1,7 @@
 # A floor, high caps, and a brake
 
 A million operations a second needs 2 million signatures and 10.5 million units of work in a block. [Hostile work](hostile-operator.md) of that size takes a verifier
-several block times, so caps that are always safe cannot allow it. [The brake](../docs/brake.md) lets a verifier impose the safe ones when it needs them.
+several block times, so caps that are always safe cannot allow it. [The brake](../docs/watchers/brake.md) lets a verifier impose the safe ones when it needs them.
 
 ## The rule, and what was dropped
 
@@ -59,7 +59,7 @@ This section and the next are of the floor at 300,000 a second. [Raising it](flo
 
 The first attacks on edition 1's books found that resting an order at a new price is the dearest work, and not filling one. At 4.5 million units on 8 cores, such blocks took 2.7 to 4.2 s and the mean
 was 2.2. Charging more work for a new price was the direct fix, and was not taken, since it changes outcomes. Better prefetching, and a floor with fewer frames, brought the mean to 1.24.
-The aim was a slowest block of 1.4 s, and it is missed: [the slowest](../docs/drill.md#attacks) is 2.9 s on 8 cores. A run on 16 busy cores was no faster, and says little.
+The aim was a slowest block of 1.4 s, and it is missed: [the slowest](../docs/watchers/drill.md#attacks) is 2.9 s on 8 cores. A run on 16 busy cores was no faster, and says little.
 We first kept the floor at 425,000 a second, since the engine's mean was under a block time, and meant to state 16 cores for it. That was a guess, and it was wrong twice. The engine is not the verifier:
 with its follower, survey and history it took about 2.0 s on 8 Zen 5 cores. And with 16 Zen 3 cores, offered a block each second, it took 1.85 s on `cancels` and 1.5 s with padding, on a host that other tenants shared.
 Neither has slack, so the floor is 300,000 a second, and the aim of 400,000 is missed too. The limit is resting an order at a new price for 4 units of work.
@@ -68,7 +68,7 @@ Fresh keys no longer matter: 1.28 s a block against 1.24. Unpaid padding adds 0.
 
 ## The drills
 
-The first had 40% of the caps, on one 8-core machine with 4 cores for the verifier: 49 blocks behind at most, and 44 of the clock. [Those at the default caps](../docs/drill.md) used 28 to 57 of 140,
+The first had 40% of the caps, on one 8-core machine with 4 cores for the verifier: 49 blocks behind at most, and 44 of the clock. [Those at the default caps](../docs/watchers/drill.md) used 28 to 57 of 140,
 so the clock stayed. A longer one would let 200 stalling liars who come after a window's 32nd block outlast it.
 
 The run over four batches showed two things. After its restart the verifier had no high block waiting, so it let its own brake lapse at 76 blocks behind, and two more high blocks got in. It now renews a running

@@ -18,7 +18,7 @@ The guide's shell procedures have still not run on real machines.
 
 ## 1. The day
 
-40,000 a second for 20 minutes, by the commands in [load.md](../docs/load.md#on-separate-machines). 200 false roots meet batch 8, and 50 of them outbid the verifiers.
+40,000 a second for 20 minutes, by the commands in [load.md](../docs/evaluators/load.md#on-separate-machines). 200 false roots meet batch 8, and 50 of them outbid the verifiers.
 The operator's key backs an invented withdrawal in batch 16, and `chaos` adds a few liars of its own. A ledger node is killed at 4.5 minutes and the leading sequencer
 at 8.5. Both stay dead until the load has ended.
 

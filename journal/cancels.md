@@ -1,6 +1,6 @@
 # Cancels, replacements and order events
 
-A maker could not always tell which orders it had, change one safely, or get out. [Trading safely](../docs/trading.md) has the result.
+A maker could not always tell which orders it had, change one safely, or get out. [Trading safely](../docs/programmers/trading.md) has the result.
 
 ## Order events
 

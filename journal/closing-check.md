@@ -6,7 +6,7 @@ Commands are in [commands.txt](closing-check/commands.txt). "Passed" means exit 
 
 ## What was promised, and what judges it
 
-[The promises page](../docs/promises.md) has the ids.
+[The promises page](../docs/watchers/promises.md) has the ids.
 
 | promise | from | judged by |
 | --- | --- | --- |

@@ -6,7 +6,7 @@ CometBFT took about 20 ms for each MB of a block, even on loopback: 0.76 s for 3
 in a burst, and each validator wrote the bytes twice, to the consensus log and to the block's file. The leader sent every chunk to all seven. So the wait
 grew with the rate, and no faster link would have helped. A million operations a second need 85 MB every 2 s.
 
-[docs/data.md](../docs/data.md) has the design that was built, and the argument for it. This entry has the choices, and what went wrong on the way.
+[docs/contributors/data.md](../docs/contributors/data.md) has the design that was built, and the argument for it. This entry has the choices, and what went wrong on the way.
 
 ## Choices
 
@@ -22,7 +22,7 @@ grew with the rate, and no faster link would have helped. A million operations a
 
 ## What it measured
 
-Seven validators as processes, three feeders and the readers on one 8-core Zen 5 virtual machine with one disk. The figures are in docs/data.md.
+Seven validators as processes, three feeders and the readers on one 8-core Zen 5 virtual machine with one disk. The figures are in docs/contributors/data.md.
 The mean time to decide was 0.053 s for 2 MB and 0.074 s for 100 MB. No byte was fetched from a peer, and 1.00 was written for each posted.
 
 At 85 MB a profile of the first 12 s put a third of the time in `write`, 30% in the copy out of HTTP/2's buffers and 11% in SHA-256. We take the first two to be mostly

@@ -2,7 +2,7 @@
 
 ## The latest runs
 
-Every run is `quayside bench dispute --full-blocks` with the flags in [../docs/liars.md](../docs/liars.md) and a fresh seed: 7 ledger nodes, 3 sequencers and one verifier. **A** is a virtual
+Every run is `quayside bench dispute --full-blocks` with the flags in [../docs/evaluators/liars.md](../docs/evaluators/liars.md) and a fresh seed: 7 ledger nodes, 3 sequencers and one verifier. **A** is a virtual
 machine with 8 Zen 5 vCPUs that the whole cluster shares. **B** is a 32-core Zen 5 with the verifier alone on 8 CPUs and the rest on 8 others. **C** is its other 16, beside other jobs, at load
 averages of 11 to 99. An answer runs from a turn's start to the first block after the move was sent, and past 6 is rounded up. A second figure is after the restart, and includes
 3 blocks of being down. A clock has 130 blocks. In all of them every false root was removed, no honest stake went out, and the money added up after every block.

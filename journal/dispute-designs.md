@@ -12,7 +12,7 @@ block builder, our 64-way splits and our clocks. They are our reading of those d
 - **Tournament.** Any two idle claims duel, so liars knock one another out, as in Cartesi's PRT.
 - **Shared tree.** Claims commit to their whole history, so one honest split answers everyone who disputes that span, as in BoLD.
   The model is kind to it: liars spend no slots on one another, and timers cost no transactions.
-- **Ranked duels.** Duel only those who outrank you, all at once. See [../docs/protocol.md](../docs/protocol.md).
+- **Ranked duels.** Duel only those who outrank you, all at once. See [../docs/watchers/protocol.md](../docs/watchers/protocol.md).
 
 Each figure is the worst of four styles of liar: prompt, slow, jamming and ambush.
 

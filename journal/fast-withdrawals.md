@@ -39,7 +39,7 @@ Clients step up through three prices instead. That bounds the harm by the user's
 ## Timing
 
 Payees learn their numbers from the block that posts them. So a provider waits a third of a block after it sees one, and its purchase still makes the next.
-The floor is then one block after posting: 2 to 4 s from the request. [Performance](../docs/performance.md#fast-withdrawals) has the runs.
+The floor is then one block after posting: 2 to 4 s from the request. [Performance](../docs/evaluators/performance.md#fast-withdrawals) has the runs.
 
 ## Left open
 

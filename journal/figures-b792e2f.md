@@ -1,8 +1,8 @@
 # The figures of b792e2f
 
-These are that release's, for comparison; several have not been taken again. [Performance](../docs/performance.md) has today's.
+These are that release's, for comparison; several have not been taken again. [Performance](../docs/evaluators/performance.md) has today's.
 
-Measured speed, with the command for each figure. [Load](../docs/load.md) explains the method: arrivals follow a fixed schedule, a wait runs from when a
+Measured speed, with the command for each figure. [Load](../docs/evaluators/load.md) explains the method: arrivals follow a fixed schedule, a wait runs from when a
 request was due, and every answer is checked. Unless a row says otherwise there are 7 ledger nodes, 3 sequencers, 3 million accounts, 2 s blocks, skewed
 traffic that is mostly orders and cancels, and one signature for each operation. A cell with several figures has one for each run.
 Commands follow `quayside`. A figure marked † is from a build shortly before this one; the linked journal entries name each commit and list every run.
@@ -17,7 +17,7 @@ All their hosts had other tenants, and at times withheld several cores.
 
 ## On separate machines
 
-No run in this table had a refusal, an unaccounted request or a violation. [Sizing](../docs/sizing.md) has what each role used.
+No run in this table had a refusal, an unaccounted request or a violation. [Sizing](../docs/operators/sizing.md) has what each role used.
 
 | case | command | operations a second | p99 to `accepted` | p99 to `posted` |
 | --- | --- | --- | --- | --- |
@@ -32,7 +32,7 @@ No run in this table had a refusal, an unaccounted request or a violation. [Sizi
 
 - **Faults and attack** were 200 false roots, a wrong root from the operator, a dead sequencer leader and a dead ledger node. Every false root was removed, and the audit passed.
   The journal has [power loss, partitions and wiped disks](what-broke.md#the-closing-check).
-- **The ceiling** is the [cap on a block's signatures](../docs/drill.md#attacks), with the leader on 1.9 of its 8 cores. Raising it gives up the defence against
+- **The ceiling** is the [cap on a block's signatures](../docs/watchers/drill.md#attacks), with the leader on 1.9 of its 8 cores. Raising it gives up the defence against
   a hostile operator's slow blocks. The limit is then the leader's one thread that runs the rules; at 500,000 a second †, 0.1% were refused.
 - **All 50 verifiers** staked and met 200 false roots, and 25 were killed in their duels. The batch was decided in 322 blocks, nobody lost money, and the longest block took 2.13 s.
 - **The sites** were 40, 60 and 80 ms apart, with 0.2% loss and 1,500-byte packets. With a site of two validators cut off for 50 s, all was served, and p99 to `posted`
@@ -43,7 +43,7 @@ No run in this table had a refusal, an unaccounted request or a violation. [Sizi
 
 ## Disputes
 
-`bench dispute --full-blocks`, with [these flags](../docs/liars.md) and one verifier, on Zen 5. Every false root was removed, no honest stake was lost, and the money added up.
+`bench dispute --full-blocks`, with [these flags](../docs/evaluators/liars.md) and one verifier, on Zen 5. Every false root was removed, no honest stake was lost, and the money added up.
 A clock has 130 blocks. The [journal](dispute-cluster.md) has the other cases, and [a starved verifier](dispute-starved.md).
 
 | attack | block time | blocks to decide | slowest answer, blocks | most clock used |

@@ -1,6 +1,6 @@
 # Raising the floor to 425,000 a second
 
-[The floor](../docs/brake.md) is the rate that survives everything, and it was 300,000. The aim was 400,000 of ordinary trade, with no hostile block over 1.4 s on 8 cores.
+[The floor](../docs/watchers/brake.md) is the rate that survives everything, and it was 300,000. The aim was 400,000 of ordinary trade, with no hostile block over 1.4 s on 8 cores.
 All figures are from 8-core Zen 5 virtual machines with 3 million accounts, at 850,000 signatures and 4.5 or 4.6 million units of work. Each is one run.
 
 ## Where the time went
@@ -46,7 +46,7 @@ the same run had no block over 1.36 s. The benchmark does not do that, since a v
 
 Sizing the recorder first believed a garbage frame's declared work, and asked for 740 GB. The test against the guest caught it.
 
-**The slowest block is still a miss.** [Means](../docs/drill.md#attacks) are 0.4 to 1.0 s, and 1.4 to 1.7 with padding or authentic fillers. Single blocks took up to 2.0 s later in a run, and 3.9 s while memory grew.
+**The slowest block is still a miss.** [Means](../docs/watchers/drill.md#attacks) are 0.4 to 1.0 s, and 1.4 to 1.7 with padding or authentic fillers. Single blocks took up to 2.0 s later in a run, and 3.9 s while memory grew.
 The limit is one thread that rests 1.15 million orders, which an operator can always force, and the first touch of the memory that they take.
 
 ## The drills

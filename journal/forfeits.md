@@ -31,4 +31,4 @@ If the claimant is forfeited first, the claim passes to the final root's oldest 
 
 A liar who also holds a true stake can collect what any true stake could, from its own lies too. So each of its false stakes costs it at least half a bond, and not always a whole one.
 An honest challenger cannot count on the reward, since an ally of the liar may win the duel first.
-Money still queues at most twice, so [the bounds](../docs/protocol.md#bounds) are as they were.
+Money still queues at most twice, so [the bounds](../docs/watchers/protocol.md#bounds) are as they were.

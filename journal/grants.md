@@ -1,7 +1,7 @@
 # Grants, and the end of a key's orders
 
 A stolen trading key could lose all that its account held ([M17](bugs/M17-trading-key-called-safe.md)), and its orders outlived its revocation ([MK60](bugs/MK60-a-revoked-keys-orders-traded.md)).
-[The rules](../docs/exchange.md#grants) have the result.
+[The rules](../docs/users/exchange.md#grants) have the result.
 
 ## What to bound
 

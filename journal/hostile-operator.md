@@ -39,4 +39,4 @@ a block, far fewer than the ledger can pay.
 
 A transfer or a fill may need cells for an asset that the receiver never held, and refusing those would block payments. They are bounded
 by accounts times assets, but are the largest term, and cost the sender nothing. So the worst state is bounded and
-[can be sized for](../docs/replay.md#memory-and-disk), but at 13.5 GB it is over the 8 GB that ordinary use must keep to.
+[can be sized for](../docs/contributors/replay.md#memory-and-disk), but at 13.5 GB it is over the 8 GB that ordinary use must keep to.

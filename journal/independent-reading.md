@@ -1,6 +1,6 @@
 # An independent reading of the protocol and its code
 
-The reader, a model that had written none of it, started from docs/protocol.md and read `game`, `player`, `chain`, `frame`,
+The reader, a model that had written none of it, started from docs/watchers/protocol.md and read `game`, `player`, `chain`, `frame`,
 `machine` and its guest, `sig` (not the assembly), `rules`, `replay`, `trace`, `uplink`, the ledger's API and the verifier's challenger.
 The aim was a false root made final, a true one removed, money lost or minted, or a node stopped.
 

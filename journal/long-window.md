@@ -2,7 +2,7 @@
 
 Quayside refused the real window. Only 64 batches could be open, and backing each of a week's 20,160 would have taken 413 million entries, or 30 GB.
 And a longer window bought nothing, since a lone verifier that was cut off for 91 blocks still lost. The aim was one verifier with one bond that bears 3 days of outage in any pattern, with a bound under four weeks.
-[The protocol](../docs/protocol.md#a-long-window) has the rules that won.
+[The protocol](../docs/watchers/protocol.md#a-long-window) has the rules that won.
 
 ## Games that lost
 
@@ -60,7 +60,7 @@ a thief during an outage of 3 days, and a late joiner. The verifier came back wi
 | the ledger's median time for a block | 29 µs | 40 µs |
 | the ledger's state, with 200 liars' chains through 1 period and through 8 | 39 KB | 149 KB |
 
-The aim was growth of under a fifth, and on so small a state each misses it. With 3 million accounts [each holds](../docs/sizing.md#what-does-not-grow), with no change to the code. That run had no liars.
+The aim was growth of under a fifth, and on so small a state each misses it. With 3 million accounts [each holds](../docs/operators/sizing.md#what-does-not-grow), with no change to the code. That run had no liars.
 
 ## Real processes
 

@@ -53,5 +53,5 @@ Passing over other accounts' events looked like a cure, but a profile put 45% of
 
 ## Account reads
 
-`bench reads` gives [the figures](../docs/market-data.md#speed). Our first guess was the one lock of `net/budget`, which a call takes a dozen times. All locks came to 1.5% of the verifier's time.
+`bench reads` gives [the figures](../docs/programmers/market-data.md#speed). Our first guess was the one lock of `net/budget`, which a call takes a dozen times. All locks came to 1.5% of the verifier's time.
 The read itself is 6%. With JSON, system calls take 19% and `protojson` 19%. Go's HTTP/2 server passes each call between goroutines and writes it in several pieces, so only a third of its time is in handlers.

@@ -3,7 +3,7 @@
 ## The problem
 
 [Lanes](lanes.md) took the markets off the executing thread, and left it every key, balance and event. Replay was no faster than release b792e2f on any number of cores,
-against targets of 1.5, 2.5 and 4 times on 8, 16 and 32. [The manual](../docs/execution.md) says what was built in their place.
+against targets of 1.5, 2.5 and 4 times on 8, 16 and 32. [The manual](../docs/contributors/execution.md) says what was built in their place.
 
 All figures are for the exchange mix among 3 million accounts. "Large" is a quiet 32-core AMD EPYC virtual machine, which was Zen 3 when we looked. "Small" is an 8-core Zen 5 one.
 

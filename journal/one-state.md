@@ -30,7 +30,7 @@ Three smaller changes went with it.
 - **Garbage is sized by the memory that has pointers.** Our first version read Go's count of that at any time. It includes new garbage, so a busy sequencer
   kept the full 40% and took 11.4 GB. Read just after a collection, it gives 8.7.
 
-Duels have a [whole state of their own](../docs/machine.md#from-replay-to-a-move) while they last, because sweeps through a branch are too slow. So the worst
+Duels have a [whole state of their own](../docs/contributors/machine.md#from-replay-to-a-move) while they last, because sweeps through a branch are too slow. So the worst
 state, in a dispute, is only a little smaller than it was.
 
 ## What it cost in speed

@@ -8,7 +8,7 @@ We had written that down as an assumption, and kept a control in the simulator t
 Charters were no answer, since the operator hands them out.
 
 The cause is general. A proposer cannot tell the true claim from the false ones, and a fixed number of blocks holds a fixed number of claims. So a fixed bound and safety go together only if something
-limits the claims. Rank did that by not hearing the poor. The open game lets the money supply do it. [The protocol](../docs/protocol.md) has the result.
+limits the claims. Rank did that by not hearing the poor. The open game lets the money supply do it. [The protocol](../docs/watchers/protocol.md) has the result.
 
 ## Who packs the moves
 

@@ -13,7 +13,7 @@ Market makers write Python, some with asyncio and some without. Code that decide
 
 ## Speed
 
-The [manual](../docs/python-client.md#speed) has the figures and their method. These are from the same run, with the first version as a fifth client.
+The [manual](../docs/programmers/python-client.md#speed) has the figures and their method. These are from the same run, with the first version as a fifth client.
 The machine's load average was from 40 to 120, and the run was at the lowest priority, which makes a switch of threads dearer than on a quiet machine.
 
 | microseconds, median (range) | Go | blocking, at first | now |

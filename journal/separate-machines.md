@@ -7,7 +7,7 @@ Our first figures came from loopback, where links are free. These are the hard c
 Section 2 ran on separate machines. **The other sections ran on one 32-core AMD EPYC machine,** before we had more. Other work kept its load average between
 30 and 280, so their waits are pessimistic, and each was run once. Their links are between network namespaces: `tc tbf` for a cap, and `wirefilter` for delay and
 loss. Rounds, sizes and stakes were read back from the signed blocks by `go run ./journal/separate-machines/blocks CLUSTER`.
-Later runs of some of those cases are in [the figures](../docs/performance.md).
+Later runs of some of those cases are in [the figures](../docs/evaluators/performance.md).
 
 ## 1. Thin links collapsed the ledger
 

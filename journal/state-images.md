@@ -10,7 +10,7 @@ Runs of one build differed by up to a quarter. Old and new were never timed in t
 
 ## What was built
 
-[The manual](../docs/replay.md#going-back) has the design: images with their hashes, and one way to any stretch for probes, the final state and a restart.
+[The manual](../docs/contributors/replay.md#going-back) has the design: images with their hashes, and one way to any stretch for probes, the final state and a restart.
 
 | choice | why |
 | --- | --- |

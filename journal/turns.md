@@ -29,7 +29,7 @@ Only the last was built here. The first had a prototype of its executor alone, o
 
 ## Figures
 
-[The manual](../docs/turns.md#speed) has the runs, on 32 cores without IFMA. In the whole engine, a unit of `combs` went from about 250 ns to 135, and ordinary traffic from 730,000 a second to 1,180,000.
+[The manual](../docs/contributors/turns.md#speed) has the runs, on 32 cores without IFMA. In the whole engine, a unit of `combs` went from about 250 ns to 135, and ordinary traffic from 730,000 a second to 1,180,000.
 That costs a third more processor time. In the first profile, workers spun for about half of their time.
 The executor alone ran the same turns in 1,100 to 1,490 ns an operation on one core, 610 to 690 on four, and 490 to 580 on eight. Twelve gave no more. The first of those is from before draws were prefetched.
 

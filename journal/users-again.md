@@ -63,7 +63,7 @@ differ only in case, punctuation or zeros. Older payments, and references that a
 
 The budget bounded memory, and the flood had been measured on 32 cores. On 8, it starved consensus: a dropped connection cost the stranger nothing to make again.
 The first guess was the uploads. Slowing those helped, and a profile then showed most of the time in unread downloads, 999 to a connection, and in collecting their garbage.
-The node now remembers what an address has wasted ([the rules](../docs/client-limits.md#waste)). Each row is one run, on an 8-core Zen 5 virtual machine that also ran the flood.
+The node now remembers what an address has wasted ([the rules](../docs/operators/client-limits.md#waste)). Each row is one run, on an 8-core Zen 5 virtual machine that also ran the flood.
 
 | code | A: longest with nothing posted | A: requests given up, in all five rounds | B: operations a second; given up; longest with nothing posted | cores of one flooded validator, on 32 |
 | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 package main
 
-// Acts, as the validators' owners make them by docs/operating.md.
+// Acts, as the validators' owners make them by docs/operators/operating.md.
 
 import (
 	"bytes"
@@ -58,7 +58,7 @@ func (r *Run) act(promise string, signers []*Node, flags ...string) Act {
 	return act
 }
 
-// skipOf works out a restore's first account number, by "Account numbers" in docs/ledger-rules.md. Only the votes in its block count.
+// skipOf works out a restore's first account number, by "Account numbers" in docs/contributors/ledger-rules.md. Only the votes in its block count.
 func (r *Run) skipOf(act Act) Num {
 	var genesis struct{ Created time.Time }
 	var draft struct {

@@ -1,6 +1,6 @@
 package main
 
-// A block as GET /v1/blocks gives it, by "Formats" in docs/data.md and "API" in docs/ledger-node.md.
+// A block as GET /v1/blocks gives it, by "Formats" in docs/contributors/data.md and "API" in docs/operators/ledger-node.md.
 
 import (
 	"encoding/binary"

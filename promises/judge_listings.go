@@ -28,7 +28,7 @@ func (j *Judge) listing(op Op) Listing {
 	return shown
 }
 
-// frame follows "The catalog" in docs/ledger-rules.md. The rules read no symbol.
+// frame follows "The catalog" in docs/contributors/ledger-rules.md. The rules read no symbol.
 func (l Listing) frame() []byte {
 	actions := []string{1: "list_asset", "list_market", "halt_market", "reopen_market", "close_market", "set_fees"}
 	frame := []byte{byte(slices.Index(actions, l.Kind)), 0}

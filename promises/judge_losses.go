@@ -1,6 +1,6 @@
 package main
 
-// What the loss of two or three sequencers' disks excuses, by "When the log takes a new id" in docs/sequencer.md.
+// What the loss of two or three sequencers' disks excuses, by "When the log takes a new id" in docs/operators/sequencer.md.
 
 import (
 	"slices"

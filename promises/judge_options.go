@@ -50,7 +50,7 @@ func (j *Judge) judgeFill(number Num, op Op) {
 	}
 }
 
-// holdBlocks is "10 s and 5 blocks" of docs/sequencer.md.
+// holdBlocks is "10 s and 5 blocks" of docs/operators/sequencer.md.
 func holdBlocks(chain Chain) Num { return Num((10*time.Second).Milliseconds())/chain.BlockTimeMs + 5 }
 
 // judgeHolds wants no sequenced trade after an outage until the operator has held trading and resumed it.

@@ -166,7 +166,7 @@ func key32(text string) (key [32]byte) {
 	return key
 }
 
-// upgradeFrame is what the ledger should have posted, by "Posted frames" in docs/signing.md.
+// upgradeFrame is what the ledger should have posted, by "Posted frames" in docs/programmers/signing.md.
 func (j *Judge) upgradeFrame(tx *Tx) []byte {
 	chain := j.termsAt(tx.Height).Chain
 	image := key32(chain.ImageHash)

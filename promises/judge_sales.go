@@ -54,7 +54,7 @@ func (j *Judge) judgeSales() {
 	}
 }
 
-// judgeSelling holds a command to "If nobody buys" in docs/fast-withdrawals.md.
+// judgeSelling holds a command to "If nobody buys" in docs/users/fast-withdrawals.md.
 func (j *Judge) judgeSelling(s *Selling, sales map[Num]Sale) {
 	made := slices.DeleteFunc(slices.Clone(j.outbox), func(w withdrawal) bool { return w.To != s.To || w.Asset != s.Asset || w.Amount != s.Amount })
 	var sale Sale

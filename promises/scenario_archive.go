@@ -1,6 +1,6 @@
 package main
 
-// Archives that fail, by docs/archive.md and docs/old-history.md.
+// Archives that fail, by docs/operators/archive.md and docs/operators/old-history.md.
 
 import (
 	"cmp"

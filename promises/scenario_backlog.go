@@ -1,6 +1,6 @@
 package main
 
-// Full blocks that nobody decides, by rule R12 of docs/protocol.md.
+// Full blocks that nobody decides, by rule R12 of docs/watchers/protocol.md.
 
 import (
 	"fmt"

@@ -1,6 +1,6 @@
 package main
 
-// An operator who fills every block with valid chunks, and never asks for the inbox. Formats are from docs/ledger-rules.md and docs/signing.md.
+// An operator who fills every block with valid chunks, and never asks for the inbox. Formats are from docs/contributors/ledger-rules.md and docs/programmers/signing.md.
 
 import (
 	"context"

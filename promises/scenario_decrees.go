@@ -81,7 +81,7 @@ func (r *Run) replaceKeyBesideDead() {
 	order := shuffled(r.rng, r.sequencers())
 	r.stageKey(key)
 	order[0].kill()
-	time.Sleep(4 * time.Second) // docs/sequencer.md allows the rest after about 2 s
+	time.Sleep(4 * time.Second) // docs/operators/sequencer.md allows the rest after about 2 s
 	r.insistOn("DATA-2", r.rotation(key)...)
 	r.retireIfNamed(key)
 	r.strike(pick(r.rng, []string{"empty disk", "old disk"}), 0, order[1])

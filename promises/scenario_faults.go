@@ -187,7 +187,7 @@ func (r *Run) outagePlans() []outagePlan {
 		{"an empty disk on one sequencer while another is dead", func(hold time.Duration) {
 			order := shuffled(r.rng, r.sequencers())
 			order[0].kill()
-			time.Sleep(4 * time.Second) // docs/sequencer.md allows this after about 2 s
+			time.Sleep(4 * time.Second) // docs/operators/sequencer.md allows this after about 2 s
 			r.strike("empty disk", 0, order[1])
 			r.strike("kill", hold, order[0])
 		}},

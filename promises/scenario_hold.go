@@ -1,6 +1,6 @@
 package main
 
-// "Holds" of docs/ledger-rules.md, under a short window.
+// "Holds" of docs/contributors/ledger-rules.md, under a short window.
 
 import (
 	"fmt"

@@ -1,6 +1,6 @@
 package main
 
-// A lane's life, by docs/listings.md.
+// A lane's life, by docs/operators/listings.md.
 
 import (
 	"fmt"

@@ -1,6 +1,6 @@
 package main
 
-// "A long window" of docs/protocol.md, on short blocks.
+// "A long window" of docs/watchers/protocol.md, on short blocks.
 
 import (
 	"encoding/json"

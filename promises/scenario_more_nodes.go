@@ -1,6 +1,6 @@
 package main
 
-// A running cluster gets another verifier, a gateway and other sequencers, by docs/operating.md.
+// A running cluster gets another verifier, a gateway and other sequencers, by docs/operators/operating.md.
 
 import (
 	"path/filepath"

@@ -1,6 +1,6 @@
 package main
 
-// A chain from before 0.2.0 is moved by an act, by docs/operating.md and the changelog's steps.
+// A chain from before 0.2.0 is moved by an act, by docs/operators/operating.md and the changelog's steps.
 
 import (
 	"path/filepath"

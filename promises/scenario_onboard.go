@@ -1,6 +1,6 @@
 package main
 
-// `quayside onboard`, by "Onboarding" in docs/commands.md.
+// `quayside onboard`, by "Onboarding" in docs/users/commands.md.
 
 import (
 	"encoding/csv"

@@ -61,7 +61,7 @@ func (r *Run) shown(a *attempt) *Tx {
 	return found.Transaction
 }
 
-// tryReferences follows the table of docs/exchange.md, and has nodes forget what they can in between.
+// tryReferences follows the table of docs/users/exchange.md, and has nodes forget what they can in between.
 func tryReferences(r *Run) {
 	const payer, payee = 60, 61
 	sequence := Num(0)

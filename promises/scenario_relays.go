@@ -1,6 +1,6 @@
 package main
 
-// Readers of relays, which keep cursors as docs/websocket.md says.
+// Readers of relays, which keep cursors as docs/programmers/websocket.md says.
 
 import (
 	"context"

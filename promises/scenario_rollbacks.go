@@ -123,7 +123,7 @@ func playRestoredLedger(r *Run) {
 	r.finish()
 }
 
-// backUpBlocks follows "Back up" of docs/operating.md.
+// backUpBlocks follows "Back up" of docs/operators/operating.md.
 func (r *Run) backUpBlocks(flags ...string) (file string) {
 	file = filepath.Join(r.dir, "ledger.tar")
 	for _, command := range []string{"backup", "check-backup"} {

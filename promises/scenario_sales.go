@@ -1,6 +1,6 @@
 package main
 
-// Fast withdrawals, by docs/fast-withdrawals.md and docs/providing.md.
+// Fast withdrawals, by docs/users/fast-withdrawals.md and docs/users/providing.md.
 
 import (
 	"crypto/ed25519"
@@ -123,7 +123,7 @@ func (r *Run) withdrawToSelf(seller, sequence, units Num) Payout {
 	return zeroIfNil(r.outcome(seller, sequence, 0, order, func() {}).Operations[0].Withdrawal)
 }
 
-// signSale follows "Sales" in docs/signing.md.
+// signSale follows "Sales" in docs/programmers/signing.md.
 func signSale(secret ed25519.PrivateKey, chain []byte, w Payout, price, lastBlock Num) []byte {
 	payee := key32(w.To)
 	terms := append(binary.LittleEndian.AppendUint64(nil, uint64(w.Number)), payee[:]...)

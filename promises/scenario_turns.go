@@ -1,6 +1,6 @@
 package main
 
-// A chain with a width, by docs/turns.md.
+// A chain with a width, by docs/contributors/turns.md.
 
 import (
 	"fmt"

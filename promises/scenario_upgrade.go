@@ -1,6 +1,6 @@
 package main
 
-// A loaded chain of the last release goes all the way to this build's rules, by docs/operating.md and the changelog's steps.
+// A loaded chain of the last release goes all the way to this build's rules, by docs/operators/operating.md and the changelog's steps.
 
 import (
 	"fmt"

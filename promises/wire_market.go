@@ -1,6 +1,6 @@
 package main
 
-// The JSON of docs/market-data.md and docs/websocket.md.
+// The JSON of docs/programmers/market-data.md and docs/programmers/websocket.md.
 
 // Print is a trade as market data shows it.
 type Print struct {

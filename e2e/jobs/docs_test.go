@@ -59,7 +59,7 @@ func TestTutorial(t *testing.T) {
 		return cmd
 	}
 	var transcript string
-	for _, script := range append(blocks(t, "tutorial.md"), strings.Join(blocks(t, "api.md"), "")) {
+	for _, script := range append(blocks(t, "tutorial.md"), strings.Join(blocks(t, "programmers/api.md"), "")) {
 		if strings.HasPrefix(script, "quayside devnet") {
 			t.Cleanup(startDevnet(t, shell("exec "+script)))
 			continue

@@ -24,7 +24,7 @@ import (
 
 var pageCommand = regexp.MustCompile(`(?m)^quayside (.*?)\s*(#.*)?$`)
 
-// TestLeaving gives the commands of docs/leaving.md in order, with nothing left of the cluster but its ledger.
+// TestLeaving gives the commands of docs/users/leaving.md in order, with nothing left of the cluster but its ledger.
 func TestLeaving(t *testing.T) {
 	t.Parallel()
 	for edition := 1; edition < len(machine.Editions()); edition++ { // package released leaves under edition 0
@@ -44,7 +44,7 @@ func TestLeaving(t *testing.T) {
 			friend := w.run(t, 0, "key new friend.key")
 			w.run(t, 0, "send --key .quayside/faucet.key 1 USD --to "+friend)
 			var page []string
-			for _, script := range blocks(t, "leaving.md") {
+			for _, script := range blocks(t, "users/leaving.md") {
 				for _, match := range pageCommand.FindAllStringSubmatch(script, -1) {
 					page = append(page, match[1])
 				}

@@ -20,9 +20,9 @@ nodes() { (cd cluster && ls -d $1); }
 on() { sh -c "$(printf %s "$2" | sed -E "s|/var/lib/quayside|$PWD/machines|g; s/(chown quayside:|systemctl [a-z]+) [a-z0-9.-]+/true/g")"; }
 `
 
-// steps returns the shell blocks under a heading of docs/operating.md.
+// steps returns the shell blocks under a heading of docs/operators/operating.md.
 func (s *site) steps(heading string) (blocks []string) {
-	guide, err := os.ReadFile("../../docs/operating.md")
+	guide, err := os.ReadFile("../../docs/operators/operating.md")
 	require.NoError(s.t, err)
 	_, section, _ := strings.Cut(string(guide), "# "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n#")

@@ -1,4 +1,4 @@
-// Package operate follows docs/operating.md and docs/watching.md on real
+// Package operate follows docs/operators/operating.md and docs/watchers/watching.md on real
 // clusters, with the commands that they give, while clients send payments.
 package operate
 

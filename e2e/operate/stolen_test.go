@@ -60,7 +60,7 @@ func (s *site) forge(links *peer.Network, from uint64) job.Verdict {
 	return j.Answers[0].Verdict
 }
 
-// It follows "What a gateway is trusted for", in docs/gateways.md.
+// It follows "What a gateway is trusted for", in docs/operators/gateways.md.
 func TestAStolenGatewayKeyMovesNoMoneyAndIsReplaced(t *testing.T) {
 	devnettest.Parallel(t)
 	t.Run("with a verifier's state", func(t *testing.T) { replaceStolenKey(t, true) })

@@ -45,7 +45,7 @@ type actCmd struct {
 }
 
 func (actCmd) Help() string {
-	return "It says what it finds, what the act gives up and what to do next. See \"Restore\" in docs/operating.md.\n\nExamples:\n\n" +
+	return "It says what it finds, what the act gives up and what to do next. See \"Restore\" in docs/operators/operating.md.\n\nExamples:\n\n" +
 		"  quayside act act.json --home /var/lib/quayside/ledger0 --backup ledger.tar\n  quayside act --all .quayside"
 }
 

@@ -25,7 +25,7 @@ type decreeGameCmd struct {
 }
 
 func (decreeGameCmd) Help() string {
-	return "Every stake is paid back at the switch. See docs/operating.md.\n\nExample:\n\n  quayside decree game game.json --set game.clock=200"
+	return "Every stake is paid back at the switch. See docs/operators/operating.md.\n\nExample:\n\n  quayside decree game game.json --set game.clock=200"
 }
 
 func (c decreeGameCmd) Run(ctx context.Context, out *Output) error {

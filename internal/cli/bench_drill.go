@@ -17,7 +17,7 @@ import (
 type benchDrillCmd struct {
 	Seed *uint64 `help:"Seed of the keys, frames and lies. Without it, one is drawn. With --network, that of the chain's accounts."`
 
-	Attack hostile.Attack `group:"A hostile operator" help:"How it spends each block's work; docs/drill.md lists the attacks. By default, the slowest known one, with its tricks."`
+	Attack hostile.Attack `group:"A hostile operator" help:"How it spends each block's work; docs/watchers/drill.md lists the attacks. By default, the slowest known one, with its tricks."`
 	hostileFlags
 	Swell int `group:"A hostile operator" default:"100" help:"The percentage of the state's room that it has used up before the first block."`
 
@@ -49,7 +49,7 @@ type benchDrillCmd struct {
 
 func (benchDrillCmd) Help() string {
 	return "A running cluster must come from `quayside init --load-accounts`, with no sequencer ever started. " +
-		"Restart its verifier yourself, during the duels. See docs/drill.md.\n\nExamples:\n\n  quayside bench drill --verifier-cpus 0-7\n" +
+		"Restart its verifier yourself, during the duels. See docs/watchers/drill.md.\n\nExamples:\n\n  quayside bench drill --verifier-cpus 0-7\n" +
 		"  quayside bench drill --seed 7 --swell 0 --network net --operator-key net/sequencer0/operator.key --liar-key net/faucet.key"
 }
 

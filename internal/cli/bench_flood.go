@@ -17,7 +17,7 @@ type benchFloodCmd struct {
 }
 
 func (benchFloodCmd) Help() string {
-	return "It judges nothing: run `quayside load` and `quayside liar` beside it. See docs/client-limits.md.\n\n" +
+	return "It judges nothing: run `quayside load` and `quayside liar` beside it. See docs/operators/client-limits.md.\n\n" +
 		"Example:\n\n  quayside bench flood --network net --duration 5m"
 }
 

@@ -21,7 +21,7 @@ type decreeRoomCmd struct {
 }
 
 func (decreeRoomCmd) Help() string {
-	return "It is for a chain whose room for keys, orders or withdrawals is filling up. See docs/operating.md.\n\n" +
+	return "It is for a chain whose room for keys, orders or withdrawals is filling up. See docs/operators/operating.md.\n\n" +
 		"Example:\n\n  quayside decree room room.json --set room.new_keys=4000000,fees.open_account=500 --memory 32"
 }
 

@@ -21,7 +21,7 @@ type decreeValidatorCmd struct {
 }
 
 func (decreeValidatorCmd) Help() string {
-	return "The ledger takes one such decree in 300 blocks. See docs/operating.md.\n\nExample:\n\n" +
+	return "The ledger takes one such decree in 300 blocks. See docs/operators/operating.md.\n\nExample:\n\n" +
 		"  quayside decree validator change.json --add $(quayside key show cluster/ledger5/node.key) --remove $(quayside key show cluster/ledger2/node.key)"
 }
 

@@ -55,7 +55,7 @@ type rotateCmd struct {
 }
 
 func (rotateCmd) Help() string {
-	return "It is safe to run again. See docs/operating.md.\n\nExample:\n\n  quayside rotate --from cluster/sequencer0/operator.key --to next.key"
+	return "It is safe to run again. See docs/operators/operating.md.\n\nExample:\n\n  quayside rotate --from cluster/sequencer0/operator.key --to next.key"
 }
 
 func (c rotateCmd) Run(ctx context.Context, out *Output) error {

@@ -41,7 +41,7 @@ type initCmd struct {
 	foundingFlags
 
 	BlockTime time.Duration     `default:"2s" help:"Time between ledger blocks."`
-	Caps      string            `placeholder:"NAME" help:"The caps and floor of this name, such as 110k. By default, 400k, or with a long window 110k. docs/sizing.md lists them."`
+	Caps      string            `placeholder:"NAME" help:"The caps and floor of this name, such as 110k. By default, 400k, or with a long window 110k. docs/operators/sizing.md lists them."`
 	Set       map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Set a parameter of the genesis, such as game.clock=200."`
 	Bonds     int               `default:"2" help:"Each challenger's money, in bonds. It stakes one, and another if that is put out."`
 	InUse     string            `placeholder:"AMOUNT" help:"How much of the first asset everyone may have together; the bond is 1/20,480 of it, or under a long window 1/2,048. The treasury's excess is reserved. By default, the whole supply."`
@@ -54,7 +54,7 @@ type initCmd struct {
 }
 
 func (initCmd) Help() string {
-	return "Each node gets a folder with its keys, certificate, configuration and systemd unit. See docs/operating.md.\n\n" +
+	return "Each node gets a folder with its keys, certificate, configuration and systemd unit. See docs/operators/operating.md.\n\n" +
 		"Example:\n\n  quayside init cluster --ledger l0,l1,l2,l3,l4 --sequencers s0,s1,s2 --verifiers v0,v1,v2"
 }
 

@@ -23,7 +23,7 @@ type leaveCmd struct {
 
 func (leaveCmd) Help() string {
 	return "It needs only the ledger's nodes, and can be stopped and given again at any time. " +
-		"--timeout is how long the chain may stand still. See docs/leaving.md.\n\n" +
+		"--timeout is how long the chain may stand still. See docs/users/leaving.md.\n\n" +
 		"Example:\n\n  quayside leave --key carrier.key --from friend.key"
 }
 

@@ -23,7 +23,7 @@ import (
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
-// Exit codes. docs/commands.md lists them for users.
+// Exit codes. docs/users/commands.md lists them for users.
 const (
 	exitOK          = 0
 	exitFailed      = 1

@@ -29,7 +29,7 @@ type provideCmd struct {
 }
 
 func (provideCmd) Help() string {
-	return "It runs until Ctrl-C, and keeps no files. See docs/providing.md.\n\n" +
+	return "It runs until Ctrl-C, and keeps no files. See docs/users/providing.md.\n\n" +
 		"Example:\n\n  quayside provide --key provider.key --verifier 127.0.0.1:7400 --limit '250,000 USD'"
 }
 

@@ -44,7 +44,7 @@ type watchCmd struct {
 }
 
 func (watchCmd) Help() string {
-	return "It prints its verdict on each root, and runs until Ctrl-C. See docs/watching.md.\n\n" +
+	return "It prints its verdict on each root, and runs until Ctrl-C. See docs/watchers/watching.md.\n\n" +
 		"Example:\n\n  quayside watch --genesis genesis.json --ledger https://l0.example:7100,https://l1.example:7100"
 }
 

@@ -105,7 +105,7 @@ func describeWindow(g *genesis.Genesis, t genesis.Terms) string {
 		"Blocks take up to %s transactions a second. If all are full, a challenger needs %s GB of disk besides history, and a ledger node that prunes needs %s GB.\n"+
 		"A challenger needs %d cores and a disk that reads %.0f GB/s. It then answers the worst %s duels in %v, of a clock of %v.\n"+
 		"The outbox has room for %.0f withdrawals a second, on average over %v. Refunds and forced withdrawals can pass it, and take %.1f GB more of a verifier's memory in that time.\n"+
-		"The disk, the cores and the caps are scaled from runs of under an hour. See docs/sizing.md.\n",
+		"The disk, the cores and the caps are scaled from runs of under an hour. See docs/operators/sizing.md.\n",
 		amount.Count(p.Window), span(p.Window), span(p.Long.Period), span(p.Long.Allowance), span(p.WindowBound()),
 		amount.Count(t.Limits.BlockSignatures*1000/max(int(blockTime.Milliseconds()), 1)), amount.Count(challengerGB), amount.Count(ledgerGB),
 		challenger.LongCores, challenger.LongDiskBytesASec/1e9, amount.Count(p.MaxOwnDuels()), clock.Span(challenger.SlowestSweep(g, t)), span(p.Clock),

@@ -12,5 +12,5 @@
 //  5. Each validator makes sure that it has the bytes, and only then saves the block.
 //
 // A receipt is a promise, so a store keeps the bytes for as long as a block could hold it,
-// through restarts and whatever else arrives. docs/data.md has the argument in full.
+// through restarts and whatever else arrives. docs/contributors/data.md has the argument in full.
 package data

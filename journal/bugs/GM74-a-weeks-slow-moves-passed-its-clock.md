@@ -1,7 +1,7 @@
 # GM74: a week's slow moves passed its clock
 Status: fixed, within a stated limit
 
-**How it showed.** By scaling [the measured rates](../../docs/sizing.md#its-clock). With the largest state, a hostile operator and 2,047 duels, the stated 8 cores needed 5.5 hours of a 2-hour clock in every round.
+**How it showed.** By scaling [the measured rates](../../docs/operators/sizing.md#its-clock). With the largest state, a hostile operator and 2,047 duels, the stated 8 cores needed 5.5 hours of a 2-hour clock in every round.
 
 **Cause.** The design took its figure from a short window, where duels share 20 batches. In a week each can have its own, so the probe crosses every journal and hashes the whole state at each stop.
 The side that splits second also asked for a stretch's roots and then for a witness, and the probe had left in between. So that move took two sweeps.
@@ -10,4 +10,4 @@ The side that splits second also asked for a stretch's roots and then for a witn
 
 **Tests.** `trace.TestMovesThatNeedRootsAndThenAWitnessShareOneSweep`, `challenger.TestAWeeksDefaultTermsFitItsClock`, `cli.TestInitRefusesALongWindowWhoseMovesWouldNotFitItsClock`.
 
-**The limit.** The side that splits first still needs two sweeps: see [A8](../../docs/protocol.md#what-it-assumes). A challenger checks its cores, but not its disk's speed.
+**The limit.** The side that splits first still needs two sweeps: see [A8](../../docs/watchers/protocol.md#what-it-assumes). A challenger checks its cores, but not its disk's speed.

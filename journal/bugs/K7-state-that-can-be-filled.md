@@ -19,7 +19,7 @@ Tests: `ledger.TestADepositOpensAnAccountForNoLessThanItsFee`, `TestTheOpeningFe
 
 Balances of further assets still have no price, for the reason under "Rejected". The worst state counts every asset in every account, so they cannot pass the stated memory.
 Their test asked for a price, and was replaced by one that asks for that bound: `exchange.TestBalancesOfFurtherAssetsAreWithinTheWorstState`. A genesis is not refused for its worst state; `init` prints it.
-The memory is 232 bytes a cell, from the 15 GB that docs/replay.md gave for 65 million. It was not measured again.
+The memory is 232 bytes a cell, from the 15 GB that docs/contributors/replay.md gave for 65 million. It was not measured again.
 
 **What is left.** Ledger accounts have no cap (`ledger.TestTheSupplyCannotBuyMoreAccountsThanANodeHolds`, which measures 50 and extrapolates).
 

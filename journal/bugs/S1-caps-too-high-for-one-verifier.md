@@ -12,7 +12,7 @@ At the release's 420,000 and 2,800,000, a hostile block took 2.03 s of 2 without
 **Fix.** A new chain has 220,000 signatures, 1,700,000 work and 20 MiB, and a floor with the same signatures and work. The released caps reach these in one decree, which can at most halve a chunk's room.
 The drill now fills all the bytes that the other lanes leave, and fails with under a third of the clock to spare.
 
-**Tests.** `operate.TestAChainWithNoFloorGetsTheSmallestCapsByDecreeAndIsBraked` and `bench.TestADrillFailsWithUnderAThirdOfTheClockToSpare`. Speed is judged by [the drill](../../docs/drill.md), and by no test.
+**Tests.** `operate.TestAChainWithNoFloorGetsTheSmallestCapsByDecreeAndIsBraked` and `bench.TestADrillFailsWithUnderAThirdOfTheClockToSpare`. Speed is judged by [the drill](../../docs/watchers/drill.md), and by no test.
 
 **Cost.** The default ceiling falls from 1.15 million to 110,000 a second. The backlog's limit is counted in blocks at the floor, so at 40,000 a second an undecided batch stops new transactions after about 100 minutes, where it took about 9 hours.
 

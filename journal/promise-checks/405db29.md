@@ -15,7 +15,7 @@ The three records with relays also hold under that judge, which allows only the 
 Every validator went back to an image at block 165, behind an act that said that nothing was lost. Only the sequencers remembered block 196, and all nodes started together.
 The ledger made 39 more blocks before it halted. Block 171 of those had 47 transactions that were signed and posted in the lost blocks. The lossy act then cut at 204, and so kept them. Each is in the chain once.
 
-- **The product** went on for those blocks though readers had outlived the rollback. By [its page](../../docs/ledger-node.md#a-rollback-that-nobody-declared), a sequencer shows its header when it starts, and a node then signs nothing. The sequencers logged the loss about 3 s after their start. Why not sooner was not traced.
+- **The product** went on for those blocks though readers had outlived the rollback. By [its page](../../docs/operators/ledger-node.md#a-rollback-that-nobody-declared), a sequencer shows its header when it starts, and a node then signs nothing. The sequencers logged the loss about 3 s after their start. Why not sooner was not traced.
 - **The checker** took 165 as the last act's cut, where the command said 204. It reads the last cut in the act's file, which here was the earlier act's. With 204, the judge would have passed this, since nothing counted again after the declared restore.
 
 The judge was left as it is: the right cut would make it less strict, and would hide the first point. The scenario was not run again.

@@ -20,8 +20,8 @@ func Default() *Genesis {
 	}
 }
 
-// DefaultLimits returns the limits of docs/parameters.md. One verifier must pass the drill of
-// docs/drill.md at them.
+// DefaultLimits returns the limits of docs/operators/parameters.md. One verifier must pass the drill of
+// docs/watchers/drill.md at them.
 //
 // Caps above the floor's work and signatures are off. They raised the ceiling to 1.15 million a second,
 // but one verifier then failed the drill, 164 blocks behind. Raise them only to caps at which the chain's own
@@ -50,7 +50,7 @@ func DefaultLimits() Limits {
 	}
 }
 
-// DefaultFees returns the fees of docs/parameters.md.
+// DefaultFees returns the fees of docs/operators/parameters.md.
 func DefaultFees() Fees {
 	return Fees{Ledger: 10, InboxItem: 10, OpenAccount: 100, AddKey: 100, Withdrawal: 10}
 }

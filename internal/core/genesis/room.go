@@ -16,7 +16,7 @@ func (g *Genesis) RoomUnder(t Terms) exchange.Room {
 
 // These decide which decrees are valid, so a release cannot change them for blocks that exist.
 const (
-	// cellBytes is what a verifier holds for each cell of a large state during a dispute: see docs/replay.md.
+	// cellBytes is what a verifier holds for each cell of a large state during a dispute: see docs/contributors/replay.md.
 	cellBytes = 232
 	// LeastMemoryGB is the memory of a verifier of the stated size.
 	LeastMemoryGB = 16

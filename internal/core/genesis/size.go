@@ -13,7 +13,7 @@ type Size struct {
 	Floor           Floor
 	Width           uint32
 	Cores, MemoryGB int // of AMD Zen 5
-	// Drilled says that such a verifier has passed the drill of docs/drill.md. Only benchmarks take a size that has not.
+	// Drilled says that such a verifier has passed the drill of docs/watchers/drill.md. Only benchmarks take a size that has not.
 	Drilled bool
 }
 

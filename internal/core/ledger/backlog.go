@@ -49,7 +49,7 @@ func weightOf(load Load, size int, of genesis.Floor) uint64 {
 }
 
 // BacklogLimit returns the weight of undecided frames, in blocks at the caps, at which a ledger takes no more chunks. The ranked game has none.
-// One verifier must pass the drill of docs/drill.md in overtime at it.
+// One verifier must pass the drill of docs/watchers/drill.md in overtime at it.
 func BacklogLimit(t genesis.Terms) uint64 {
 	if t.Game.Ranked() {
 		return 0

@@ -34,7 +34,7 @@ func TestPayingOneselfCostsOnlyTheFee(t *testing.T) { // fault X1
 }
 
 func TestTheSupplyCannotBuyMoreAccountsThanANodeHolds(t *testing.T) {
-	const symptom, memory, sample = "no node could hold the accounts", 4_000_000_000, 50 // a ledger node of docs/sizing.md
+	const symptom, memory, sample = "no node could hold the accounts", 4_000_000_000, 50 // a ledger node of docs/operators/sizing.md
 	knownbug.Expect(t, knownbug.Bug{ID: "K7", Symptom: symptom}, func(t *testing.T) {
 		w := newWorld(t)
 		before := len(w.Marshal())

@@ -360,7 +360,7 @@ func (g *hostile) garble(p frame.Placed) []byte {
 	return data
 }
 
-// authentic is docs/signing.md, with none of the product's arithmetic.
+// authentic is docs/programmers/signing.md, with none of the product's arithmetic.
 func (g *hostile) authentic(p frame.Placed) bool {
 	if !frame.WellFormed(p.Kind, p.Bytes) {
 		return false

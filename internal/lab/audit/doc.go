@@ -3,7 +3,7 @@
 // A record is a folder: the genesis, the opening file, the signed blocks, and
 // every call that clients made with its answer. The audit trusts the validators'
 // signatures and nothing else that a node says. For each promise in
-// docs/promises.md it answers held, broken (with the earliest example) or not
+// docs/watchers/promises.md it answers held, broken (with the earliest example) or not
 // exercised.
 //
 // It makes three passes, so that a record need not fit in memory:

@@ -8,7 +8,7 @@ import (
 	"github.com/tidewell/quayside/internal/lab/audit/model"
 )
 
-// ID names a promise in docs/promises.md.
+// ID names a promise in docs/watchers/promises.md.
 type ID string
 
 // The promises that a record can show. See [Promises] for their words.

@@ -27,7 +27,7 @@ func TestRandomLong(t *testing.T) {
 	}
 }
 
-// With -v and -week this prints the week's table in docs/protocol.md. By default a block stands for 20, so
+// With -v and -week this prints the week's table in docs/watchers/protocol.md. By default a block stands for 20, so
 // that the window is 15,120 blocks, and block space is 20 times as scarce. Two of seven validators censor throughout.
 func TestAWeek(t *testing.T) {
 	day := *dayBlocks

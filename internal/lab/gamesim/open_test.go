@@ -24,7 +24,7 @@ func besieged(lies bool, batches int) func(*Scenario) {
 	return func(sc *Scenario) { lateVerifier(sc); sc.Siege, sc.SiegeLies, sc.Batches = true, lies, batches }
 }
 
-// With -v and -large this prints the table in docs/protocol.md. Two of seven validators censor throughout.
+// With -v and -large this prints the table in docs/watchers/protocol.md. Two of seven validators censor throughout.
 func TestProductionGame(t *testing.T) {
 	outage := func(blocks uint64) func(*Scenario) {
 		return func(sc *Scenario) { sc.Batches, sc.Verifiers[0].DownAt, sc.Verifiers[0].DownFor = 1, 12, blocks }

@@ -25,7 +25,7 @@ func paced(pace Pace, downAt, downFor uint64) Scenario {
 	return sc
 }
 
-// The table in docs/brake.md.
+// The table in docs/watchers/brake.md.
 func TestTheBrakeBoundsTheLag(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {

@@ -1,7 +1,7 @@
 // Package gamesim plays the production game, pool and honest strategy against
 // the cast of liars, on a toy machine, with no sockets and no clock.
 //
-// [Run] plays one [Scenario] and checks every invariant of docs/protocol.md after
+// [Run] plays one [Scenario] and checks every invariant of docs/watchers/protocol.md after
 // each block. A seed gives a scenario, so a failure can be replayed:
 //
 //	go test ./internal/lab/gamesim -run TestRandom -first 1234 -seeds 1

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
-// journalBytesPerWork is above what the attacks of docs/drill.md write, besides their frames, with a third more for images.
+// journalBytesPerWork is above what the attacks of docs/watchers/drill.md write, besides their frames, with a third more for images.
 const journalBytesPerWork = 20
 
 // DisputeDiskBytes returns what the undecided batches can take before the ledger stops taking data (R12).

@@ -1,5 +1,5 @@
 # Prometheus alert rules for one Quayside chain, scraped as the job "quayside".
-# docs/watching.md says what to do about each. A lone watcher can use them as they are.
+# docs/watchers/watching.md says what to do about each. A lone watcher can use them as they are.
 groups:
   - name: quayside-safety
     rules:

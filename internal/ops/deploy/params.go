@@ -15,7 +15,7 @@ import (
 func SetParameter[T genesis.Genesis | genesis.Terms](g *T, path string, value uint64) error {
 	names := strings.Split(path, ".")
 	if path != "reference_room" && (len(names) < 2 || !slices.Contains([]string{"limits", "game", "fees", "room"}, names[0])) {
-		return fmt.Errorf("parameter %q must start with limits., game., fees. or room., or be reference_room; docs/parameters.md lists them", path)
+		return fmt.Errorf("parameter %q must start with limits., game., fees. or room., or be reference_room; docs/operators/parameters.md lists them", path)
 	}
 	var patch any = json.Number(strconv.FormatUint(value, 10))
 	for _, name := range slices.Backward(names) {
@@ -28,7 +28,7 @@ func SetParameter[T genesis.Genesis | genesis.Terms](g *T, path string, value ui
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(g); err != nil {
-		return fmt.Errorf("parameter %s cannot be %d (%w); docs/parameters.md lists the parameters", path, value, err)
+		return fmt.Errorf("parameter %s cannot be %d (%w); docs/operators/parameters.md lists the parameters", path, value, err)
 	}
 	return nil
 }

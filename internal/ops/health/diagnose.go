@@ -300,7 +300,7 @@ func (s Survey) halted(height uint64) string {
 		return fmt.Sprintf(what+"%s signed an act that lacks votes. Run `quayside act` with the same file on %s, and start them.",
 			strings.Join(signed, ", "), strings.Join(silent, ", "))
 	case len(saying(ledgerclient.AwaitsMove)) > 0:
-		return what + "it has rules from before 0.2.0. Stop every node, and move it with `quayside act`: see \"Move an old chain\" in docs/operating.md."
+		return what + "it has rules from before 0.2.0. Stop every node, and move it with `quayside act`: see \"Move an old chain\" in docs/operators/operating.md."
 	case len(saying(ledgerclient.Disputed)) > 0:
 		return what + ledgerclient.Disputed + ", so it will never follow. Stop every ledger node, move its data/ and handovers.bin elsewhere, and restore the backup again with that verifier running."
 	case len(rolledBack) > 0:

@@ -23,7 +23,8 @@ async def home(tmp_path_factory):
 
 
 async def test_the_manual_s_first_program_pays_once_and_its_types_are_checked(devnet, client, bank, home, tmp_path):
-    program = re.search("```python\n(.*?)```", (REPOSITORY / "docs/python-client.md").read_text("utf-8"), re.DOTALL)[1]
+    page = (REPOSITORY / "docs/programmers/python-client.md").read_text("utf-8")
+    program = re.search("```python\n(.*?)```", page, re.DOTALL)[1]
     (tmp_path / "pay.py").write_text(program)
     (tmp_path / ".quayside").symlink_to(devnet.network)
     await devnet.quayside("key", "new", tmp_path / "carrier.key")

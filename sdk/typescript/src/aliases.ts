@@ -1,4 +1,4 @@
-/** The aliases of docs/signing.md. */
+/** The aliases of docs/programmers/signing.md. */
 import { sha256 } from "@noble/hashes/sha2.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 

@@ -1,4 +1,4 @@
-/** The signed format of docs/signing.md. Types can be bypassed, so every field is checked again here. */
+/** The signed format of docs/programmers/signing.md. Types can be bypassed, so every field is checked again here. */
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { parseOwner } from "./address.js";

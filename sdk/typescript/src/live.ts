@@ -1,4 +1,4 @@
-/** Many subscriptions on one connection to a relay. See docs/websocket.md for the channels. */
+/** Many subscriptions on one connection to a relay. See docs/programmers/websocket.md for the channels. */
 import { create } from "@bufbuild/protobuf";
 import type { Levels } from "./book.js";
 import { sleep, toError } from "./deadline.js";

@@ -507,7 +507,7 @@ test("the packed package installs outside the checkout, and its example compiles
   assert.match(stdout, /^the buyer has 245.00 USD and 10 SHA$/m);
 
   // The manual's first program never closes its client, and must still end.
-  const manual = await readFile(join(repository, "docs/typescript-client.md"), "utf8");
+  const manual = await readFile(join(repository, "docs/programmers/typescript-client.md"), "utf8");
   await writeFile(join(cwd, "first.js"), /```ts\n([^]*?)```/.exec(manual)?.[1] ?? "");
   await symlink(devnet.network, join(cwd, ".quayside"));
   const first = await run("node", ["first.js"], { cwd, timeout: 120_000 });

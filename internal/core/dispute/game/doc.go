@@ -29,6 +29,6 @@
 // [State.EndBlock], and carries out the [Transfer]s that they return. [Pool]
 // fills the game's lane of a block, and [Draft] checks a proposed one.
 //
-// docs/protocol.md has the rules (R1...), and the argument for the invariants
+// docs/watchers/protocol.md has the rules (R1...), and the argument for the invariants
 // (GAME-1...) that comments here cite.
 package game

@@ -85,7 +85,7 @@ func (p Params) EarlyLiarsLast() uint64 {
 }
 
 // longBound is [Params.WindowBound] for a long window. A crowd may come at any time, and the later the lighter.
-// It waits out one round, and each later one shrinks V² by 25/64, which docs/protocol.md argues.
+// It waits out one round, and each later one shrinks V² by 25/64, which docs/watchers/protocol.md argues.
 func (p Params) longBound() uint64 {
 	u := p.halfLife()
 	full := (p.Long.Allowance + u - 1) / u // halvings from the largest weight to the least

@@ -268,7 +268,7 @@ func BenchmarkEveryStake(b *testing.B) {
 	}
 }
 
-// These are the examples of docs/game-transactions.md.
+// These are the examples of docs/watchers/game-transactions.md.
 func TestThePublishedBytes(t *testing.T) {
 	aa, bb := bytes.Repeat([]byte{0xaa}, 32), bytes.Repeat([]byte{0xbb}, 32)
 	entries := []game.Entry{{Batch: 7, Parent: merkle.Hash(aa), Root: merkle.Hash(bb)}}

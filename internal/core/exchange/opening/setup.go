@@ -27,7 +27,7 @@ const (
 	DefaultReferenceRoom = 1 << 24
 )
 
-// DefaultRoom returns the room of docs/parameters.md.
+// DefaultRoom returns the room of docs/operators/parameters.md.
 func DefaultRoom() Room {
 	return Room{NewKeys: 1 << 21, Orders: 1 << 22, CrowdFee: 100, Outbox: 1 << 20}
 }

@@ -1,6 +1,6 @@
 // Package model is a second implementation of the exchange, for checking the first.
 //
-// It was written from docs/exchange.md and docs/signing.md alone, and imports
+// It was written from docs/users/exchange.md and docs/programmers/signing.md alone, and imports
 // nothing of this module. It uses plain maps and lists, and has no state root.
 // Where it and a verifier disagree, the rules or their documentation are wrong.
 //

@@ -26,7 +26,7 @@ func signed(body string) []byte {
 	return append(data, make([]byte, 64)...)
 }
 
-// The market is the example of docs/exchange.md.
+// The market is the example of docs/users/exchange.md.
 func TestATradeWorkedByHand(t *testing.T) {
 	x := New(Terms{Assets: 2, Room: Room{Orders: 100}, Markets: []Market{{Base: 1, Lot: 100, Tick: 1}}})
 	x.Fund(x.Open([32]byte{}), 0, 5000)

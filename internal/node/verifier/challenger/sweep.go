@@ -10,7 +10,7 @@ import (
 )
 
 // Under a long window every other stake can lead its duel to a batch of its own. The last such move waits
-// for the probe to sweep all open periods, which must fit a clock (A8). docs/sizing.md says where these rates come from.
+// for the probe to sweep all open periods, which must fit a clock (A8). docs/operators/sizing.md says where these rates come from.
 
 // The machine that a long window's terms are stated for.
 const (

@@ -1,4 +1,4 @@
-"""Many subscriptions on one connection to a relay. See docs/websocket.md for the channels."""
+"""Many subscriptions on one connection to a relay. See docs/programmers/websocket.md for the channels."""
 
 from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing, suppress

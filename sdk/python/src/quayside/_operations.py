@@ -1,4 +1,4 @@
-"""The operations of docs/exchange.md. Each is checked and encoded as it is made."""
+"""The operations of docs/users/exchange.md. Each is checked and encoded as it is made."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass, replace

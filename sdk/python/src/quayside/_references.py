@@ -1,4 +1,4 @@
-"""References and their aliases. Every client must make the same bytes of them: see docs/signing.md."""
+"""References and their aliases. Every client must make the same bytes of them: see docs/programmers/signing.md."""
 
 import re
 import unicodedata

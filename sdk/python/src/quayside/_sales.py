@@ -1,4 +1,4 @@
-"""Fast withdrawals: the payee sells its withdrawal to a provider. See docs/fast-withdrawals.md."""
+"""Fast withdrawals: the payee sells its withdrawal to a provider. See docs/users/fast-withdrawals.md."""
 
 import struct
 from contextlib import suppress

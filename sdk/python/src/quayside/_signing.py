@@ -1,4 +1,4 @@
-"""What a key signs: transactions, as docs/signing.md has them, and its pass."""
+"""What a key signs: transactions, as docs/programmers/signing.md has them, and its pass."""
 
 import re
 from base64 import urlsafe_b64encode

@@ -44,7 +44,7 @@ class NoAccountError(QuaysideError):
 
 
 class NodeError(QuaysideError):
-    """A node's failure. Its `code` is one of those in docs/api.md."""
+    """A node's failure. Its `code` is one of those in docs/programmers/api.md."""
 
     def __init__(self, message: str, code: str = "unavailable", *, stale: bool = False, retry_after: float = 0) -> None:
         super().__init__(message)

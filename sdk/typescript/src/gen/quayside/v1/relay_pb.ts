@@ -342,7 +342,7 @@ export const RelayMessageSchema: GenMessage<RelayMessage> = /*@__PURE__*/
 /**
  * A relay serves feeds over WebSocket, at the path /ws. Each text message from a
  * client is a RelayRequest in JSON, and each from the relay is a RelayMessage.
- * See docs/websocket.md for the channels, and for how to resume.
+ * See docs/programmers/websocket.md for the channels, and for how to resume.
  *
  * @generated from service quayside.v1.RelayService
  */

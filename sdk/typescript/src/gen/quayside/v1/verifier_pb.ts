@@ -2158,7 +2158,7 @@ export const WithdrawalQuoteSchema: GenMessage<WithdrawalQuote> = /*@__PURE__*/
  */
 export type OfferSaleRequest = Message<"quayside.v1.OfferSaleRequest"> & {
   /**
-   * 132 bytes: see docs/signing.md.
+   * 132 bytes: see docs/programmers/signing.md.
    *
    * @generated from field: bytes sale = 1;
    */
