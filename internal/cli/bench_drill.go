@@ -28,7 +28,7 @@ type benchDrillCmd struct {
 	Delay      uint64 `group:"The liars" default:"280" help:"Hold the crowd back until this many blocks after the first batch is sealed."`
 	Overtime   bool   `group:"The liars" help:"Keep every batch undecided until the backlog is full, and then spread the crowd over all of it."`
 
-	MemoryGB int `name:"memory-gb" placeholder:"N" help:"The most memory that the verifier may use. By default, what its caps are stated for."`
+	MemoryGB int `name:"memory-gb" placeholder:"N" help:"The most memory that the verifier may need with the largest possible state. By default, what its caps are stated for."`
 
 	Caps         string            `group:"A cluster of its own" placeholder:"NAME" help:"Use these caps and floor: 110k, 400k or 1m. By default, a new chain's."`
 	Set          map[string]uint64 `group:"A cluster of its own" mapsep:"," placeholder:"NAME=N" help:"Set a parameter, such as limits.floor.work=2800000."`

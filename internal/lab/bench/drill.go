@@ -40,6 +40,14 @@ import (
 // drillHistoryMiB is all the history that the drill's own verifier keeps, so that the disk is left to its defence.
 const drillHistoryMiB = 512
 
+const wholeSwell = 100
+
+// unreachedMB returns what a verifier would hold for the cells that a state lacks of the chain's largest. No one attack fills every room.
+func unreachedMB(g *genesis.Genesis, cells uint64) int64 {
+	const cellBytes = 3*state.CellBytes + 2*state.CellBytes/8 // the head, and with their hashes the mirror and the final state
+	return int64(max(g.WorstCells(g.RoomUnder(g.Terms())), cells)-cells) * cellBytes >> 20
+}
+
 // DrillConfig describes a run of [Drill].
 type DrillConfig struct {
 	Hostile hostile.Config
@@ -72,7 +80,7 @@ func WholeDrill(width uint32) (hostile.Config, siege.Plan) {
 	if width > 1 { // a frame with decoys has no turn, and in lanes a turn would need a signature for each operation
 		attack, tricks.Decoys, tricks.Turns = hostile.Combs, false, 512
 	}
-	return hostile.Config{Attack: attack, Tricks: tricks, Swell: 100},
+	return hostile.Config{Attack: attack, Tricks: tricks, Swell: wholeSwell},
 		siege.Plan{Mob: game.DefaultParams().MaxOwnDuels(), Apart: 200, Crowd: 201, Batches: 18, Delay: 280}
 }
 
@@ -126,6 +134,12 @@ func Drill(ctx context.Context, c DrillConfig) (*DrillResult, error) {
 		return nil, err
 	}
 	defer w.cluster.Close()
+	if c.Hostile.Swell == wholeSwell {
+		w.result.UnreachedMB = unreachedMB(w.cluster.Genesis, hostile.Cells(w.opening))
+	}
+	if w.result.UnreachedMB >= int64(c.MemoryGB)<<10 {
+		return nil, fmt.Errorf("%d GB cannot hold this chain's largest state", c.MemoryGB)
+	}
 	if err := w.spill.start(w.cluster.Of(deploy.Ledger)); err != nil {
 		return nil, err
 	}
@@ -210,15 +224,15 @@ func (w *drillWatch) found(ctx context.Context, dir string) (err error) {
 	return err
 }
 
-func (c *DrillConfig) limitVerifier(node *devnet.Node, cmd *exec.Cmd) {
-	(&DisputeConfig{VerifierCPUs: c.VerifierCPUs}).limitVerifier(node, cmd)
+func (w *drillWatch) limitVerifier(node *devnet.Node, cmd *exec.Cmd) {
+	(&DisputeConfig{VerifierCPUs: w.VerifierCPUs}).limitVerifier(node, cmd)
 	if node.Role != deploy.Verifier {
 		return
 	}
 	// It takes more memory for duels if that is spare, so it must not count this machine's.
 	// The limit is in GiB, as a machine's is, so the collector works harder only once the drill has failed on memory.
-	cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMEMLIMIT=", c.MemoryGB, "GiB"))
-	if c.NoAVX512 {
+	cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMEMLIMIT=", int64(w.MemoryGB)<<10-w.result.UnreachedMB, "MiB"))
+	if w.NoAVX512 {
 		cmd.Env = append(cmd.Environ(), "GODEBUG=cpu.avx512f=off,cpu.avx512vl=off,cpu.avx512bw=off")
 	}
 }

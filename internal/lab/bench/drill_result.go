@@ -60,6 +60,7 @@ type DrillResult struct {
 	VerifierCores  int     `json:"verifier_cores"`
 	MemoryGB       int     `json:"verifier_memory_gb"` // that it may use
 	VerifierRSSMB  int64   `json:"verifier_peak_rss_mb"`
+	UnreachedMB    int64   `json:"unreached_state_mb"` // that the largest possible state would add
 	VerifierDiskMB int64   `json:"verifier_peak_disk_mb,omitempty"`
 }
 
@@ -123,7 +124,8 @@ func (r *DrillResult) err(clock uint64) error {
 	fail(r.LagMaxBlocks > drillMaxLag, "the verifier fell %d blocks behind, and must keep within %d", r.LagMaxBlocks, drillMaxLag)
 	fail(r.LagEndBlocks > drillInStep && r.Pace > drillMaxPace,
 		"the verifier was not catching up: it took %.2f block times for each block, and may take %.2f", r.Pace, drillMaxPace)
-	fail(r.VerifierRSSMB<<20 > int64(r.MemoryGB)*1e9, "the verifier took %.1f GB of memory, and may use %d GB", float64(r.VerifierRSSMB<<20)/1e9, r.MemoryGB)
+	memoryGB := float64((r.VerifierRSSMB+r.UnreachedMB)<<20) / 1e9
+	fail(memoryGB > float64(r.MemoryGB), "with the largest state the verifier would have taken %.1f GB of memory, and may use %d GB", memoryGB, r.MemoryGB)
 
 	const void = "the drill proves nothing, since "
 	fail(r.Fill < drillMinFill, void+"blocks were only %.0f%% full: give the operator and the ledger more cores", 100*r.Fill)

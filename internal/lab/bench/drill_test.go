@@ -69,19 +69,29 @@ func passed() DrillResult {
 
 func TestADrillFailsOnEachOfItsLimits(t *testing.T) {
 	for want, spoil := range map[string]func(*DrillResult){
-		"fell 101 blocks behind": func(r *DrillResult) { r.LagMaxBlocks++ },
-		"was not catching up":    func(r *DrillResult) { r.Pace = 0.97 },
-		"may use 32 GB":          func(r *DrillResult) { r.VerifierRSSMB = 31_000 },
-		"only 89% full":          func(r *DrillResult) { r.Fill = 0.89 },
-		"only 50% of the work":   func(r *DrillResult) { r.WorkUsed = 0.5 },
-		"only 30 of 40 moves":    func(r *DrillResult) { r.Waves[0].Moves = 30 },
-		"only 8 of 10 duels":     func(r *DrillResult) { r.Waves[0].OnTarget = 8 },
-		"not restarted":          func(r *DrillResult) { r.Restarts = 0 },
+		"fell 101 blocks behind":   func(r *DrillResult) { r.LagMaxBlocks++ },
+		"was not catching up":      func(r *DrillResult) { r.Pace = 0.97 },
+		"may use 32 GB":            func(r *DrillResult) { r.VerifierRSSMB = 31_000 },
+		"would have taken 32.5 GB": func(r *DrillResult) { r.UnreachedMB = 1000 },
+		"only 89% full":            func(r *DrillResult) { r.Fill = 0.89 },
+		"only 50% of the work":     func(r *DrillResult) { r.WorkUsed = 0.5 },
+		"only 30 of 40 moves":      func(r *DrillResult) { r.Waves[0].Moves = 30 },
+		"only 8 of 10 duels":       func(r *DrillResult) { r.Waves[0].OnTarget = 8 },
+		"not restarted":            func(r *DrillResult) { r.Restarts = 0 },
 	} {
 		r := passed()
 		spoil(&r)
 		require.ErrorContains(t, r.err(159), want)
 	}
+}
+
+func TestEachSizesMemoryHoldsTheLargestStateOfTheDrillsChain(t *testing.T) {
+	g := load.Genesis(drillBlockTime)
+	g.Opening.Accounts = drillAccounts
+	for _, size := range genesis.Sizes() {
+		require.LessOrEqual(t, g.WorstMemoryGB(g.Room), uint64(size.MemoryGB), size.Name)
+	}
+	require.EqualValues(t, 208, unreachedMB(g, g.WorstCells(g.Room)-1<<20))
 }
 
 func TestCensorsAddTheirLongestWaitToEachMove(t *testing.T) {

@@ -207,7 +207,7 @@ func (w *drillWatch) finish(referee *referee) {
 	for _, node := range w.cluster.Of(deploy.Verifier) {
 		r.VerifierRSSMB = max(r.VerifierRSSMB, node.PeakRSS()>>20)
 	}
-	operator, liars := WholeDrill(g.Limits.Width)
+	operator, liars := WholeDrill(uint32(w.width())) // a width is drilled twice: with turns and without
 	r.Eased = []string{}
 	ease := func(when bool, how string) {
 		if when {
