@@ -3788,7 +3788,9 @@ type GetWithdrawalResponse struct {
 	// Set if it has been sold. The payee then has its money, though `paid` is not yet set.
 	Sale *Sale `protobuf:"bytes,11,opt,name=sale,proto3" json:"sale,omitempty"`
 	// The node lacks the history to say whether it was sold.
-	SaleUnknown   bool `protobuf:"varint,12,opt,name=sale_unknown,json=saleUnknown,proto3" json:"sale_unknown,omitempty"`
+	SaleUnknown bool `protobuf:"varint,12,opt,name=sale_unknown,json=saleUnknown,proto3" json:"sale_unknown,omitempty"`
+	// The number of the transaction that made it, if the node's history has that.
+	Transaction   *uint64 `protobuf:"varint,13,opt,name=transaction,proto3,oneof" json:"transaction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3905,6 +3907,13 @@ func (x *GetWithdrawalResponse) GetSaleUnknown() bool {
 		return x.SaleUnknown
 	}
 	return false
+}
+
+func (x *GetWithdrawalResponse) GetTransaction() uint64 {
+	if x != nil && x.Transaction != nil {
+		return *x.Transaction
+	}
+	return 0
 }
 
 // A withdrawal in the outbox. The ledger pays them in the order of their numbers.
@@ -11089,7 +11098,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x14GetWithdrawalRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x18\n" +
-	"\apartial\x18\x03 \x01(\bR\apartial\"\xf1\x03\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\"\xa8\x04\n" +
 	"\x15GetWithdrawalResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x123\n" +
@@ -11105,7 +11114,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\fbacking_from\x18\n" +
 	" \x01(\x04R\vbackingFrom\x12%\n" +
 	"\x04sale\x18\v \x01(\v2\x11.quayside.v1.SaleR\x04sale\x12!\n" +
-	"\fsale_unknown\x18\f \x01(\bR\vsaleUnknown\"^\n" +
+	"\fsale_unknown\x18\f \x01(\bR\vsaleUnknown\x12%\n" +
+	"\vtransaction\x18\r \x01(\x04H\x00R\vtransaction\x88\x01\x01B\x0e\n" +
+	"\f_transaction\"^\n" +
 	"\x06Payout\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
@@ -12226,6 +12237,7 @@ func file_quayside_v1_verifier_proto_init() {
 	}
 	file_quayside_v1_verifier_proto_msgTypes[11].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[26].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[37].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[55].OneofWrappers = []any{
 		(*GetTransactionRequest_Id)(nil),
 		(*GetTransactionRequest_KeySequence)(nil),

@@ -92,19 +92,20 @@ func (v View) first(records segmentlog.Records, match func(*page, *entry) bool) 
 	return nil, ErrNotFound
 }
 
-// Withdrawal returns a withdrawal and the batch that made it.
-func (v View) Withdrawal(number uint64) (*api.Payout, uint64, error) {
+// Withdrawal returns a withdrawal and the transaction that made it.
+func (v View) Withdrawal(number uint64) (*api.Payout, *api.Transaction, error) {
 	for p, err := range pages(v.WithOlder().FindNewest(withdrawals.term(number), withdrawals.term(number))) {
 		if err != nil {
-			return nil, 0, err
+			return nil, nil, err
 		}
 		for i := range p.events {
 			if e := &p.events[i]; e.Kind == exchange.Withdrew && e.After == number {
-				return p.transaction(v.chain, e.tx).Operations[e.Op].Withdrawal, p.batch, nil
+				tx := p.transaction(v.chain, e.tx)
+				return tx.Operations[e.Op].Withdrawal, tx, nil
 			}
 		}
 	}
-	return nil, 0, ErrNotFound
+	return nil, nil, ErrNotFound
 }
 
 // WithdrawalsThrough returns how many had been made by the end of a block. That must be from least to most.

@@ -215,17 +215,17 @@ func (s *Service) GetWithdrawal(ctx context.Context, r *api.GetWithdrawalRequest
 		return nil, err
 	}
 	return out, s.withHistory(ctx, view, func(view history.View) error {
-		payout, batch, err := view.Withdrawal(r.Number)
+		payout, tx, err := view.Withdrawal(r.Number)
 		if err == nil {
-			out.Withdrawal = payout
+			out.Withdrawal, out.Transaction = payout, &tx.Number
 		} else if !errors.Is(err, history.ErrNotFound) && !errors.Is(err, history.ErrDropped) {
 			return err
 		}
 		if r.Number < final {
 			out.State, out.Paid = api.PostedState_POSTED_STATE_FINAL, r.Number < h.Paid
 		} else if err == nil {
-			out.Batch = batch
-			out.State, out.BlocksToFinal = s.stateOf(batch)
+			out.Batch = tx.Batch
+			out.State, out.BlocksToFinal = s.stateOf(tx.Batch)
 			out.State = min(out.State, api.PostedState_POSTED_STATE_CLAIMED)
 		}
 		if r.Number >= final {

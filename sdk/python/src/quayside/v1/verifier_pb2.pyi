@@ -698,7 +698,7 @@ class GetWithdrawalRequest(_message.Message):
     def __init__(self, number: _Optional[int] = ..., at_least: _Optional[_Union[Position, _Mapping]] = ..., partial: _Optional[bool] = ...) -> None: ...
 
 class GetWithdrawalResponse(_message.Message):
-    __slots__ = ("position", "freshness", "withdrawal", "state", "paid", "batch", "blocks_to_final", "partial", "overtime", "backing_from", "sale", "sale_unknown")
+    __slots__ = ("position", "freshness", "withdrawal", "state", "paid", "batch", "blocks_to_final", "partial", "overtime", "backing_from", "sale", "sale_unknown", "transaction")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     FRESHNESS_FIELD_NUMBER: _ClassVar[int]
     WITHDRAWAL_FIELD_NUMBER: _ClassVar[int]
@@ -711,6 +711,7 @@ class GetWithdrawalResponse(_message.Message):
     BACKING_FROM_FIELD_NUMBER: _ClassVar[int]
     SALE_FIELD_NUMBER: _ClassVar[int]
     SALE_UNKNOWN_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_FIELD_NUMBER: _ClassVar[int]
     position: Position
     freshness: Freshness
     withdrawal: Payout
@@ -723,7 +724,8 @@ class GetWithdrawalResponse(_message.Message):
     backing_from: int
     sale: Sale
     sale_unknown: bool
-    def __init__(self, position: _Optional[_Union[Position, _Mapping]] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., withdrawal: _Optional[_Union[Payout, _Mapping]] = ..., state: _Optional[_Union[PostedState, str]] = ..., paid: _Optional[bool] = ..., batch: _Optional[int] = ..., blocks_to_final: _Optional[int] = ..., partial: _Optional[bool] = ..., overtime: _Optional[_Union[Overtime, _Mapping]] = ..., backing_from: _Optional[int] = ..., sale: _Optional[_Union[Sale, _Mapping]] = ..., sale_unknown: _Optional[bool] = ...) -> None: ...
+    transaction: int
+    def __init__(self, position: _Optional[_Union[Position, _Mapping]] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., withdrawal: _Optional[_Union[Payout, _Mapping]] = ..., state: _Optional[_Union[PostedState, str]] = ..., paid: _Optional[bool] = ..., batch: _Optional[int] = ..., blocks_to_final: _Optional[int] = ..., partial: _Optional[bool] = ..., overtime: _Optional[_Union[Overtime, _Mapping]] = ..., backing_from: _Optional[int] = ..., sale: _Optional[_Union[Sale, _Mapping]] = ..., sale_unknown: _Optional[bool] = ..., transaction: _Optional[int] = ...) -> None: ...
 
 class Payout(_message.Message):
     __slots__ = ("number", "to", "asset", "amount")
