@@ -59,7 +59,7 @@ func TestReleasedHistoryAnswersBeforeAndAfterItIsReindexedAndArchived(t *testing
 		store = open(1)
 		runUntil(t, store, func() bool { return len(store.Catalog().Refs) > 0 })
 		require.NoError(t, store.Skip(history.Position{Height: 1 << 30, Transactions: 1 << 30})) // so that no old segment is among the last two
-		store.LeaveFree(0)
+		store.LeaveFree(history.Room{})
 		require.NoFileExists(t, filepath.Join(dir, "verifier0/data/history/00000000.log"), release)
 		wantFound(t, store, stored)
 		require.NoError(t, store.Close())

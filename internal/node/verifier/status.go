@@ -88,7 +88,7 @@ func (n *node) alerts(a replica.Assessment) (alerts []alert) {
 		if note := h.Note(h.Recorded.Get()); note != "" {
 			add(h.IsRefilling(), "short_history", "%s", note)
 		}
-		add(h.NeedsRoom(), "low_disk", "the disk is nearly full: the oldest history is dropped once under %d MiB is free", h.DiskReserve()>>20)
+		add(h.NeedsRoom(), "low_disk", "the disk is nearly full: %s", h.RoomNote())
 	}
 	if c := n.defender.Standing(); c != nil {
 		add(c.Trouble != "", "unstaked", "%s", c.Trouble)

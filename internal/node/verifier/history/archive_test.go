@@ -236,8 +236,36 @@ func TestAnArchiveThatIsAwayCostsOnlyOldReadsAndLosesNothing(t *testing.T) {
 	require.NoError(t, os.Remove(dir))
 	require.NoError(t, os.Rename(dir+".away", dir))
 	require.NoError(t, k.tend())
-	k.LeaveFree(0)
+	k.LeaveFree(Room{})
 	require.Less(t, k.View().Bytes(), int64(2*tinyBudget))
+	require.Empty(t, c.readAll(t, k.Store))
+}
+
+func TestAFullDiskCostsNoBlockThatTheArchiveLacks(t *testing.T) {
+	t.Parallel()
+	c, folder := newChain(t, 24), newFolder(t)
+	full := Room{Reserve: 1 << 61, Floor: 1 << 61}
+	k, dir := c.keeper(t, folder, 0).follow(c.blocks[:6]), folder.String()
+	require.NoError(t, os.Rename(dir, dir+".away"))
+	require.NoError(t, os.WriteFile(dir, nil, 0o600))
+	k.follow(c.blocks[:15]).LeaveFree(full)
+	k.follow(c.blocks[:20])
+	recorded := Gap{To: c.blocks[15].before()}
+	require.True(t, k.View().Sound().Covers(recorded))
+	require.NoError(t, k.Failure())
+	require.Equal(t, c.blocks[20].before(), k.View().Start(), "it must deny nothing of the blocks that it left out")
+	require.Empty(t, k.Gaps())
+	require.ErrorIs(t, k.Filler().Append(copyOf(c.blocks[15])), segmentlog.ErrNoRoom)
+
+	require.NoError(t, os.Remove(dir))
+	require.NoError(t, os.Rename(dir+".away", dir))
+	require.NoError(t, k.tend())
+	k.LeaveFree(full)
+	require.False(t, k.OutOfRoom(), "the archive has taken all that waited")
+
+	k.LeaveFree(Room{})
+	k.archiver.Lenders = []Lender{c.keeper(t, newFolder(t), 0).follow(c.blocks)}
+	require.NoError(t, k.follow(c.blocks).tend())
 	require.Empty(t, c.readAll(t, k.Store))
 }
 
@@ -336,7 +364,7 @@ func TestALostVolumeIsBorrowedAgain(t *testing.T) {
 	require.ErrorIs(t, c.readAll(t, k.Store)[0], archive.ErrMissing)
 	_ = k.tend() // which finds the gap
 	require.NoError(t, k.tend())
-	k.LeaveFree(0)
+	k.LeaveFree(Room{})
 	require.Empty(t, c.readAll(t, k.Store))
 }
 

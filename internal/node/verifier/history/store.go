@@ -23,13 +23,14 @@ const retryBlocks = 15
 // No duel needs history, so no failure of its files ends a store. It goes out of service:
 // its views hold no block, and so deny nothing, and the blocks that it misses leave a gap.
 type Store struct {
-	dir             string
-	chain           frame.ChainID
-	budget, reserve int64
-	encoder         blockEncoder
-	late            lateStories
-	archiver        *archiver // nil if old history is dropped
-	chores          []*chore
+	dir      string
+	chain    frame.ChainID
+	budget   int64
+	room     atomic.Pointer[Room]
+	encoder  blockEncoder
+	late     lateStories
+	archiver *archiver // nil if old history is dropped
+	chores   []*chore
 	// telling orders what the log is told of the archive.
 	telling sync.Mutex
 
@@ -47,6 +48,7 @@ func Open(dir string, chain frame.ChainID, budget int64, start Position) (*Store
 // OpenWith is [Open] for a store that, unless archiving is nil, keeps all history: [Store.Run] moves it to the archive.
 func OpenWith(dir string, chain frame.ChainID, budget int64, start Position, archiving *Archiving) (*Store, error) {
 	s := &Store{dir: dir, chain: chain, budget: budget}
+	s.room.Store(new(Room))
 	s.log.Store(segmentlog.Absent(start))
 	if archiving != nil {
 		library, err := OpenLibrary(dir, chain, *archiving, start, s.tellArchived)
@@ -65,18 +67,27 @@ func OpenWith(dir string, chain frame.ChainID, budget int64, start Position, arc
 	return s, nil
 }
 
-// LeaveFree makes history drop its oldest part, whatever its budget, while the disk has fewer bytes free.
-func (s *Store) LeaveFree(bytes int64) {
-	s.reserve = bytes
-	_ = s.beside(func(log *segmentlog.Log) error { return log.LeaveFree(bytes) }) // Failure has it
+// Room is how much of its disk history leaves to others.
+type Room = segmentlog.Room
+
+// LeaveFree sets the store's room. Any goroutine may call it.
+func (s *Store) LeaveFree(room Room) {
+	s.room.Store(&room)
+	_ = s.beside(func(log *segmentlog.Log) error { return log.LeaveFree(room) }) // Failure has it
 }
+
+// Room returns what LeaveFree set.
+func (s *Store) Room() Room { return *s.room.Load() }
+
+// OutOfRoom reports whether new blocks are left out, to keep older ones that the archive lacks.
+func (s *Store) OutOfRoom() bool { return s.log.Load().OutOfRoom() }
 
 func (s *Store) open(start Position) error {
 	log, err := segmentlog.Open(s.dir, s.budget, start, termsOf(s.chain), s.archived())
 	if err != nil {
 		return err
 	}
-	if err := log.LeaveFree(s.reserve); err != nil {
+	if err := log.LeaveFree(s.Room()); err != nil {
 		return errors.Join(err, log.Close())
 	}
 	s.log.Store(log)
@@ -113,7 +124,7 @@ func (s *Store) Failure() error {
 	return nil
 }
 
-// Append adds a block, unless it is already there. Blocks that were left out before it become a gap.
+// Append adds a block, unless it is already there. Blocks that were left out before it become a gap, as does one that there is no room for.
 // The store may still be used after an error.
 func (s *Store) Append(b *Block) error {
 	return s.advance(b.before(), positionAfter(b.Summary), func(log *segmentlog.Log) error {
@@ -152,6 +163,9 @@ func (s *Store) advance(before, after Position, write func(*segmentlog.Log) erro
 	}
 	if log := s.log.Load(); err == nil && log.View().End().Height < after.Height {
 		err = write(log)
+		if errors.Is(err, segmentlog.ErrNoRoom) {
+			err = log.Skip(after)
+		}
 	}
 	if err != nil {
 		s.suspend(err, after)

@@ -63,7 +63,7 @@ func NewHistorian(r *replica.Replica, keeping Keeping) *Historian {
 		shedBlocks:   r.Metrics.Counter("history_shed_blocks_total", "Blocks left out of history because the disk was too slow."),
 	}
 	r.Recorder, h.keeper = h, keeper{h, call.NewClient()}
-	r.OnceOpen(h.record, h.syncHistory, h.refill, h.keeper.run)
+	r.OnceOpen(h.record, h.syncHistory, h.refill, h.keepRoom, h.keeper.run)
 	return h
 }
 
@@ -113,7 +113,7 @@ func (h *Historian) Open(base *ledger.State, engine *replay.Engine) (_ uint64, e
 		return 0, err
 	}
 	_ = historyChainFormat.WriteBytes(h.historyChainPath(), h.ID[:]) // if that fails, so does history, which says so
-	h.History.LeaveFree(replica.ReserveFor(engine))
+	h.leaveRoom(context.Background(), replica.ReserveFor(engine), base.Game().Counts().Duels)
 	h.toRecord, h.historyRoom = make(chan queued, h.QueueBlocks), semaphore.NewWeighted(h.QueueBytes)
 	h.allowance = h.historyAllowance(base.Game().Params())
 	h.publishHistory()

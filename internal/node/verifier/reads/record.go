@@ -92,9 +92,6 @@ func (h *Historian) record(ctx context.Context) error {
 		h.recording.Store(new(time.Now()))
 		defer h.recording.Store(nil)
 		h.Pause("record", b.Height)
-		if b.Seals {
-			h.History.LeaveFree(h.DiskReserve())
-		}
 		h.append(b)
 		h.historyRoom.Release(b.bytes)
 		h.publishHistory()

@@ -357,6 +357,8 @@ func (h *Historian) gapNote(recorded *history.View) string {
 	switch progress := h.refilled.Load(); {
 	case h.History.Failure() != nil:
 		return note + ": its files have failed, and it will be refilled once they work"
+	case h.History.OutOfRoom():
+		return note + ": no more is recorded until the archive takes what waits for it, or the disk has room"
 	case len(h.History.Gaps()) == 0:
 		return note + ": there is no room for more; free some disk, or raise history_mib if you set it, and a restart refills it"
 	case progress == nil || progress.problem == nil && progress.target == 0:
@@ -366,11 +368,4 @@ func (h *Historian) gapNote(recorded *history.View) string {
 	default:
 		return fmt.Sprintf("%s: it is being refilled from the ledger, at block %d of %d", note, progress.height, progress.target)
 	}
-}
-
-// NeedsRoom reports whether the disk is about to cost history that no setting gave up.
-func (h *Historian) NeedsRoom() bool {
-	free, err := disk.FreeBytes(h.Data)
-	const warningShare = 10 // of history's size
-	return err == nil && free < h.DiskReserve()+max(h.DiskReserve(), h.Recorded.Get().Bytes()/warningShare)
 }

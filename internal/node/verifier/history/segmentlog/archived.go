@@ -37,13 +37,15 @@ func (l *Log) SetArchived(archived Archived) {
 // Unarchived returns the oldest run of sealed blocks that is ripe for the archive, or an empty span.
 //
 // A run is ripe once it takes a quarter of the budget, or so many bytes. A shorter one is if it can
-// never grow, or if it lies before a gap while more than the budget waits.
+// never grow, or if it lies before a gap while more than the budget waits. On a cramped disk, any is.
 func (l *Log) Unarchived(most int64) Span {
 	v := l.View()
 	sound := v.archived.sound()
-	crowded := v.WaitingBytes() > l.budget
+	cramped := l.isCramped()
+	crowded := cramped || v.WaitingBytes() > l.budget
 	var run Span
 	var bytes int64
+scan:
 	for i := range v.all {
 		s := &v.all[i]
 		for _, rest := range (Spans{s.span()}).Without(sound) {
@@ -54,13 +56,16 @@ func (l *Log) Unarchived(most int64) Span {
 				run.From, bytes = rest.From, 0
 			}
 			if s.sealed == nil {
-				return Span{}
+				break scan
 			}
 			run.To, bytes = rest.To, bytes+s.bytes()
 			if bytes >= min(l.budget/4, most) || slices.ContainsFunc(sound, func(next Span) bool { return next.From.Height == run.To.Height }) {
 				return run
 			}
 		}
+	}
+	if cramped && !run.IsEmpty() {
+		return run
 	}
 	return Span{}
 }
@@ -74,33 +79,4 @@ func (v *View) WaitingBytes() (sum int64) {
 		}
 	}
 	return sum
-}
-
-// trim drops segments while there is no room: first those that the archive has, and then the oldest.
-// With an archive, only a full disk costs it a segment that is nowhere else.
-// It spares the open one and the one that is being sealed.
-func (l *Log) trim() error {
-	for v := l.View(); len(v.all) > 2; v = l.View() {
-		full := l.freeIsUnder(l.reserve.Load())
-		if !full && v.Bytes() <= l.budget {
-			break
-		}
-		sound := v.archived.sound().Without(v.archived.Unseen)
-		i := slices.IndexFunc(v.all[:len(v.all)-2], func(s segment) bool { return sound.Covers(s.span()) })
-		if i < 0 && !full && v.archived.Archive != nil {
-			break
-		} else if i < 0 {
-			l.trimmed.Store(true)
-		}
-		if err := l.drop(v.all[max(i, 0)]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// hasRoomForMore reports whether blocks older than every segment would be kept, if they were filled in.
-func (l *Log) hasRoomForMore(v *View) bool {
-	withinBudget := !l.Trimmed() && v.Bytes() <= l.budget/4*3
-	return (withinBudget || v.archived.Archive != nil) && !l.freeIsUnder(2*l.reserve.Load())
 }

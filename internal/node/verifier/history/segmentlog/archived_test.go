@@ -29,7 +29,7 @@ func TestSpansAreSetsOfBlocks(t *testing.T) {
 // elsewhere stands for an archive that is never read.
 type elsewhere struct{ Archive }
 
-func TestWithAnArchiveOnlyAFullDiskCostsTheLastCopy(t *testing.T) {
+func TestWithAnArchiveOnlyALogThatYieldsDropsWhatThatLacks(t *testing.T) {
 	const budget = 100 << 10
 	m := newModel(t, 1, budget)
 	m.log.SetArchived(Archived{Archive: elsewhere{}})
@@ -41,22 +41,27 @@ func TestWithAnArchiveOnlyAFullDiskCostsTheLastCopy(t *testing.T) {
 
 	ripe, before := m.log.Unarchived(budget), m.log.View().Bytes()
 	m.log.SetArchived(Archived{Archive: elsewhere{}, Spans: Spans{ripe}, Damaged: Spans{ripe}})
-	m.check(m.log.LeaveFree(0))
+	m.check(m.log.LeaveFree(Room{}))
 	require.Equal(t, before, m.log.View().Bytes())
 
 	m.log.SetArchived(Archived{Archive: elsewhere{}, Spans: Spans{ripe}, Unseen: Spans{ripe}})
-	m.check(m.log.LeaveFree(0))
+	m.check(m.log.LeaveFree(Room{}))
 	require.Equal(t, before, m.log.View().Bytes())
 
 	m.log.SetArchived(Archived{Archive: elsewhere{}, Spans: Spans{ripe}})
-	m.check(m.log.LeaveFree(0))
+	m.check(m.log.LeaveFree(Room{}))
 	require.Equal(t, ripe.To, m.log.View().all[0].start)
 	require.Equal(t, Position{}, m.log.View().Start())
 
-	m.check(m.log.LeaveFree(1 << 61))
+	m.check(m.log.LeaveFree(allTheDisk))
+	require.Equal(t, ripe.To, m.log.View().all[0].start)
+	m.check(m.log.LeaveFree(Room{Floor: allTheDisk.Floor, Yield: true}))
+	require.Equal(t, ripe.To, m.log.View().all[0].start, "the reserve is still free")
+
+	m.check(m.log.LeaveFree(Room{Reserve: allTheDisk.Reserve, Floor: allTheDisk.Floor, Yield: true}))
 	require.Len(t, m.log.View().all, 2)
 	require.Empty(t, m.log.Gaps())
-	m.check(m.log.LeaveFree(0))
+	m.check(m.log.LeaveFree(Room{}))
 	require.Equal(t, Spans{{ripe.To, m.log.View().Start()}}, m.log.Gaps())
 }
 

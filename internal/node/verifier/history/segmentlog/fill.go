@@ -9,7 +9,7 @@ import (
 // Gaps returns the runs of blocks that are worth filling, oldest first. Those before the
 // oldest segment are not if there is little room, since they would be dropped again.
 func (l *Log) Gaps() Spans {
-	if l.closed.Load() {
+	if l.closed.Load() || l.OutOfRoom() {
 		return nil
 	}
 	v := l.View()
@@ -71,6 +71,9 @@ func (f *Filler) whileOpen(change func() error) error {
 }
 
 func (f *Filler) append(before Position, records []Record) error {
+	if f.log.OutOfRoom() {
+		return ErrNoRoom
+	}
 	if f.open != nil && f.open.end != before {
 		if err := f.flush(); err != nil {
 			return err

@@ -6,11 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+var allTheDisk = Room{Reserve: 1 << 61, Floor: 1 << 61}
+
 func TestRoomIsGivenBackWithoutWaitingForASegmentToFill(t *testing.T) {
-	const allTheDisk = 1 << 62
 	for name, squeeze := range map[string]func(*model){
 		"others fill the disk": func(m *model) {
-			m.log.reserve.Store(allTheDisk)
+			m.log.room.Store(&allTheDisk)
 			end := m.log.View().End()
 			m.records = append(m.records, Record{Kind: BlockEnd, Height: end.Height + 1, First: end.Transactions})
 			m.check(m.log.Append(m.records[len(m.records)-1:]))

@@ -60,12 +60,13 @@ type Indexer func(dst []Term, r *Record) ([]Term, error)
 
 // Log is the writing end.
 type Log struct {
-	dir     string
-	budget  int64
-	reserve atomic.Int64 // see [Log.LeaveFree]
-	view    atomic.Pointer[View]
-	numbers atomic.Uint64 // of the next segment; they say nothing of the order
-	trimmed atomic.Bool   // a segment has been dropped for room
+	dir       string
+	budget    int64
+	room      atomic.Pointer[Room]
+	view      atomic.Pointer[View]
+	numbers   atomic.Uint64 // of the next segment; they say nothing of the order
+	trimmed   atomic.Bool   // a segment has been dropped for room
+	outOfRoom atomic.Bool
 
 	// filling is held by each call of a filler, and to close the log. Another may then open the folder.
 	filling sync.Mutex
@@ -88,6 +89,7 @@ func Open(dir string, budget int64, start Position, indexer Indexer, archived Ar
 		return nil, err
 	}
 	l := &Log{dir: dir, budget: budget, writer: writer{indexer: indexer}}
+	l.room.Store(new(Room))
 	l.view.Store(newView(nil, archived))
 	if err := l.load(start); err != nil {
 		return nil, errors.Join(err, l.Close())
@@ -99,24 +101,9 @@ func Open(dir string, budget int64, start Position, indexer Indexer, archived Ar
 func Absent(at Position) *Log {
 	l := new(Log)
 	l.closed.Store(true)
+	l.room.Store(new(Room))
 	l.view.Store(newView([]segment{{files: new(files), start: at, end: at}}, Archived{}))
 	return l
-}
-
-// LeaveFree makes the log drop its oldest part, whatever its budget, while the disk has fewer bytes free.
-func (l *Log) LeaveFree(bytes int64) error {
-	l.writing.Lock()
-	defer l.writing.Unlock()
-	l.reserve.Store(bytes)
-	return l.trim()
-}
-
-// Trimmed reports whether the log has dropped its oldest part for room since it was opened.
-func (l *Log) Trimmed() bool { return l.trimmed.Load() }
-
-func (l *Log) freeIsUnder(bytes int64) bool {
-	free, err := disk.FreeBytes(l.dir)
-	return err == nil && free < bytes
 }
 
 // View returns the log as it is now.
@@ -147,12 +134,14 @@ func without(segments []segment, number uint64) []segment {
 }
 
 // Append adds the next block's records. The last, and no other, must be of
-// kind [BlockEnd]. After an error the log may only be closed.
+// kind [BlockEnd]. After any error but [ErrNoRoom] the log may only be closed.
 func (l *Log) Append(records []Record) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	if err := l.trim(); err != nil { // others may have filled the disk
 		return err
+	} else if l.OutOfRoom() {
+		return ErrNoRoom
 	}
 	open := *l.View().last()
 	if err := l.writer.write(&open, records); err != nil {

@@ -295,7 +295,7 @@ func TestLogGivesWayOnADiskThatIsNearlyFull(t *testing.T) {
 	if start := m.log.View().Start(); start != (Position{}) {
 		t.Fatalf("a log within its budget starts at %+v", start)
 	}
-	m.check(m.log.LeaveFree(1 << 62))
+	m.check(m.log.LeaveFree(allTheDisk))
 	for last := m.log.View().last().number; m.log.View().last().number == last; {
 		m.append()
 	}
