@@ -21,7 +21,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [OP24](OP24-a-whole-restore-left-roots-undefended.md) | the guide's whole restore let a false root become final | partly fixed |
 | [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | partly fixed |
 | [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | partly fixed |
-| [POST-7](POST-7-a-late-reset-on-starved-cores.md) | a wrong provisional outcome stood for 26 blocks, on starved cores | seen once |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
 | [RU82](RU82-a-revocation-left-funds-held.md) | a revocation left its orders' funds held, and could not be finished | partly fixed |
 | [RU84](RU84-cancels-do-not-go-first-after-an-outage.md) | cancels do not go first after the sequencers were down, or the ledger halted | partly fixed |
@@ -284,6 +283,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PC2](PC2-restarts-outlast-the-bound.md) | with no verifier that stays, each liar's bond bought a window | fixed |
 | [PC11](PC11-a-failing-sequencer-closed-its-port-at-once.md) | a sequencer that dropped its log reset its clients' connections | fixed |
 | [PC12](PC12-a-bond-that-no-verifier-could-lock.md) | a decree set a bond that no verifier could lock | fixed |
+| [POST-7](POST-7-a-late-reset-on-starved-cores.md) | a wrong provisional outcome stood for 26 blocks, on starved cores | fixed |
 | [READ-4](READ-4-fresh-though-behind.md) | a verifier that was 15 short blocks behind called its answers fresh | fixed |
 | [ROOT-6](ROOT-6-richer-liars-won.md) | richer liars made a false root final | fixed |
 | [RU10](RU10-a-spare-key-cost-more-than-was-listed.md) | a spare key cost more than the chain and the commands said | fixed |

@@ -302,10 +302,11 @@ func (c *cluster) ledgerLinks(to condition) {
 type condition int
 
 const (
-	passing condition = iota
-	severed           // connections are closed
-	frozen            // bytes wait, and arrive late
-	deaf              // only the answers wait
+	passing  condition = iota
+	severed            // connections are closed
+	frozen             // bytes wait, and arrive late
+	deaf               // only the answers wait
+	crawling           // answers come at some 4 kB a second
 )
 
 type proxy struct {
@@ -379,6 +380,9 @@ type gated struct {
 
 func (g gated) Write(data []byte) (int, error) {
 	for g.proxy.get() == frozen || g.answers && g.proxy.get() == deaf {
+		time.Sleep(5 * time.Millisecond)
+	}
+	for owed := len(data); owed > 0 && g.answers && g.proxy.get() == crawling; owed -= 20 {
 		time.Sleep(5 * time.Millisecond)
 	}
 	return g.Writer.Write(data)

@@ -78,6 +78,8 @@ func (n *node) refusesBooks() error {
 		return connect.NewError(connect.CodeUnavailable, front.ErrStopping)
 	case len(n.cfg.Peers) > 1 && n.member.Leader() == n.cfg.Name:
 		return connect.NewError(connect.CodeUnavailable, errLeads)
+	case n.overdue(n.preview.Feed.Checked()):
+		return connect.NewError(connect.CodeUnavailable, errFeedStale)
 	}
 	return nil
 }

@@ -22,6 +22,9 @@ const (
 	// feedPatience is how many heartbeats a feed may be out of date before it ends.
 	feedPatience = 5
 	maxFiltered  = 1024
+	// A feed also ends once it has not been compared with the last uncheckedBlocks, nor with those of the last
+	// uncheckedTime. That is half of what POST-7 allows: what it shows last has yet to be posted.
+	uncheckedBlocks, uncheckedTime = 5, 5 * time.Second
 )
 
 var errFeedStale = errors.New("this node's provisional state is not current; try another node")
@@ -43,8 +46,11 @@ func (s service) WatchProvisional(ctx context.Context, request *api.WatchProvisi
 		if s.stopping.Err() != nil {
 			return connect.NewError(connect.CodeUnavailable, front.ErrStopping)
 		}
-		grew := feed.Grew.Next()
+		grew, checked := feed.Grew.Next(), feed.Checked()
 		reset, records := feed.Read(cursor)
+		if s.overdue(checked) {
+			return connect.NewError(connect.CodeUnavailable, errFeedStale)
+		}
 		update := wanted.update(reset, records)
 		if reset == nil && len(records) == 0 {
 			select {
@@ -68,6 +74,13 @@ func (s service) WatchProvisional(ctx context.Context, request *api.WatchProvisi
 		}
 	}
 	return ctx.Err()
+}
+
+// overdue reports whether the ledger may have gone too far past the last block that a feed was compared with.
+// Raft brings transactions however slowly the node runs blocks, so progress alone says nothing.
+func (n *node) overdue(checked uint64) bool {
+	slack := max(uncheckedBlocks, uint64(uncheckedTime/n.genesis.BlockTime()))
+	return checked > 0 && (max(n.replica.Log().Posted().Height, n.ledger.Tip().Height) > checked+slack || n.ledgerSilent())
 }
 
 // missesBlocks reports whether the node has run no block since an earlier one, though others may have come.

@@ -91,6 +91,7 @@ type Feed struct {
 
 	mu      sync.Mutex
 	current bool
+	checked uint64 // the last block that the records since the last reset have been compared with
 	ring    [keptRecords]*Record
 	count   uint64 // of all records ever
 	dropped uint64 // of those
@@ -158,6 +159,19 @@ func (f *Feed) reset(ticket, logID uint64) {
 	f.unread, f.halted = 0, false // what was run and not published is run again
 	f.mu.Unlock()
 	f.Grew.Notify()
+}
+
+func (f *Feed) setChecked(height uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.checked = height
+}
+
+// Checked returns the last block that could have withdrawn what the feed shows, or 0 before it has begun.
+func (f *Feed) Checked() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.checked
 }
 
 func (f *Feed) setCurrent(current bool) {

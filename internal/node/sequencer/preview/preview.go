@@ -100,6 +100,7 @@ func (p *Preview) advance(ran uint64) bool {
 		p.catchUp(r, log)
 	}
 	r.confirm(p.view.Recent(), ran, log)
+	p.Feed.setChecked(r.height)
 	if r.stale && !p.leading {
 		p.replace(nil)
 	}
@@ -161,6 +162,7 @@ func (p *Preview) rebuild() {
 	}
 	p.rebuilds.Add(1)
 	p.Feed.reset(ticket, log.ID)
+	p.Feed.setChecked(r.height)
 	for range 3 { // each pass has only what committed during the one before
 		p.catchUp(r, log)
 		log = p.replica.Log()
