@@ -46,3 +46,10 @@ With 3 cores for each run the leader served no more than in the first 50 s with 
 In that run the thread that tries turns ran for only 76% of the time, and the first 10 s had been served in full. We did not find what it waited for.
 Our guess is that refused streams all wait for their answers, pause, and then send their arrears together, so that the leader idles and is swamped in turn.
 If so, a stream should wait for the leader's queue as it now does for signatures. That, and sequencers of 16 cores, are the next things to try.
+
+## A second visit: the questions
+
+1. What does the leader's builder wait for at a million, and which way of running turns serves most on a sequencer's 8 cores? A leader alone on 8 cores takes over a million, so the loss shows only with real links, followers and gateways.
+2. Do the default caps hold 400,000 a second for 20 minutes, with kills and liars, so that batches become final under the load?
+
+The same 17 machines are the fewest that can say.
