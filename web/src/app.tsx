@@ -38,7 +38,7 @@ function page([name, first = "", second]: string[]): ComponentChildren {
     batches: <Batches from={n} disputed={false} />,
     disputes: <Batches from={n} disputed />,
     batch: n !== undefined && <Dispute batch={n} stake={wholeNumber(second)} />,
-    transactions: <Transactions from={n} />,
+    transactions: <Transactions key={second} from={n} before={wholeNumber(second)} />,
     tx: transaction !== undefined && <Transaction which={transaction} />,
     account: account !== undefined && <Account account={account} />,
     withdrawal: n !== undefined && <Withdrawal which={n} />,

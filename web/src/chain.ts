@@ -1,11 +1,10 @@
 import type { Reader, verifier } from "@tidewell/quayside";
 import { createContext } from "preact";
 import { useContext } from "preact/hooks";
-import { counted, duration } from "./format.js";
+import { counted, duration, minute } from "./format.js";
 
 /** How long a block's time, or the failure to get it, is remembered. */
 const SHARED_MS = 5000;
-const DATE = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "short" });
 
 /** The parts of the genesis file that GetChain does not spell out. */
 interface Genesis {
@@ -40,7 +39,7 @@ export class Chain {
   /** The same for a wait, with the date on which it ends if that is an hour or more away. */
   wait(blocks: bigint): string {
     const ms = Number(blocks) * this.blockMs;
-    return ms < 3_600_000 ? duration(ms) : `${duration(ms)} (${DATE.format(Date.now() + ms)})`;
+    return ms < 3_600_000 ? duration(ms) : `${duration(ms)} (${minute(Date.now() + ms)})`;
   }
 
   /** When a block was made, in milliseconds since 1970. Rows of one block share one request. */

@@ -2,10 +2,20 @@
 
 const GROUPED = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
 const COMPACT = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
-const MOMENT = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "medium" });
+const TO_THE_MINUTE = {
+  day: "numeric",
+  month: "short",
+  year: "numeric",
+  hour: "2-digit",
+  minute: "2-digit",
+  timeZoneName: "short",
+} as const;
+const MINUTE = new Intl.DateTimeFormat("en-GB", TO_THE_MINUTE);
+const MOMENT = new Intl.DateTimeFormat("en-GB", { ...TO_THE_MINUTE, second: "2-digit" });
 
 export const number = (n: number | bigint) => GROUPED.format(n);
 export const compact = (n: number | bigint) => COMPACT.format(n);
+export const minute = (ms: number | bigint) => MINUTE.format(Number(ms));
 export const moment = (ms: number | bigint) => MOMENT.format(Number(ms));
 
 /** Such as "1 root" or "2,000 roots". */

@@ -4,6 +4,7 @@ import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { placeOrder, transfer, verifier, withdraw } from "@tidewell/quayside";
 import { createKeyFile } from "@tidewell/quayside/node";
 import { eventually } from "../../sdk/typescript/test/devnet.js";
@@ -98,6 +99,10 @@ test("accounts, transactions and markets are found by the search box, and show w
   await search(carrier.key.publicKey);
   await card("Statement").getByText("+102.00 USD").waitFor();
   assert.match(await card("Balances").innerText(), /USD\s+102.00\s+0.00\s+LAX\s+510\s+386/);
+  await card("Keys")
+    .getByRole("button", { name: carrier.key.publicKey.slice(0, 8) })
+    .click();
+  await see(carrier.key.publicKey);
   await look("account");
 
   await search("lax/usd");
@@ -115,6 +120,20 @@ test("accounts, transactions and markets are found by the search box, and show w
   await see("Account 1C");
   await search("account 2");
   await card("Keys").waitFor();
+});
+
+test("an order that partly traded shows its id and what rests, and a batch lists only its own transactions", async () => {
+  const { signer } = await trader("latecomer", "1,000 USD");
+  const tx = await signer.execute(placeOrder({ market: 0, orderId: 71, side: "buy", price: 2550, lots: 9 }));
+  await open(`tx/${tx.id}`);
+  await see("as order 71", "traded 6 LAX", /rested order 71 of .*: 3 LAX at 25.50 USD/);
+
+  const batch = await eventually(async () => (await client.batches({ from: tx.batch, limit: 1 })).batches[0]);
+  await signer.execute(transfer(0, { asset: 0, units: 1 }));
+  await open(`batch/${tx.batch}`);
+  await card("Contents").getByRole("link").click();
+  await see("as order 71");
+  assert.equal(await card("In the posted order").locator("tbody tr").count(), Number(batch.transactions));
 });
 
 test("an id that is searched before it is posted is found afterwards, and its failure is plain", async () => {
@@ -224,6 +243,12 @@ test(`a dispute with ${RIVALS} rivals is told as the ledger has it, on the page 
   assert.ok(text.includes(`Stake ${duel.loser} lost, and forfeited ${bond}.`));
   await page.getByRole("button", { name: "Show all" }).click();
   await eventually(async () => (await card("Stakes").locator("tbody tr").count()) === record.rivalCount);
+  await card("Stakes")
+    .getByRole("link")
+    .filter({ hasNotText: `stake ${duel.loser}` })
+    .last()
+    .click();
+  await eventually(async () => Math.abs((await card(/^Duel/).boundingBox())?.y ?? Infinity) < 100);
 
   const told = await devnet.quayside("dispute", "show", String(batch), "--stake", String(duel.loser));
   for (const words of [
@@ -241,6 +266,19 @@ test(`a dispute with ${RIVALS} rivals is told as the ledger has it, on the page 
     await search(`stake ${stake}`);
     await see(`Stake ${stake} ran out of time`);
   }
+  // Which batch puts a stake out is a matter of timing, so the answer is changed here.
+  await page.route("**/GetDispute", async (route) => {
+    const response = await route.fetch();
+    const told = fromBinary(verifier.GetDisputeResponseSchema, await response.body());
+    const rivals = told.rivals.map((rival) => ({ ...rival, outInBatch: 1n }));
+    const body = toBinary(verifier.GetDisputeResponseSchema, { ...told, rivals, duels: [] });
+    await route.fulfill({ response, body: Buffer.from(body) });
+  });
+  await open(`batch/${batch}/${duel.loser}`);
+  const onward = page.getByRole("link", { name: "See how it lost in batch 1" });
+  assert.equal(await onward.getAttribute("href"), `#/batch/1/${duel.loser}`);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+
   const { id } = await signer.execute(transfer(0, { asset: 0, units: 1 }));
   await open("markets");
   await page.route("**/GetDispute", () => undefined); // as on a link too thin for them

@@ -20,16 +20,27 @@ test("in overtime a withdrawal says which dispute it waits for", async () => {
   const { batch } = await eventually(async () => (await client.status()).overtime);
 
   await open("withdrawal/0");
+  await see(/The first is in about \d/);
   await page.getByRole("link", { name: `See batch ${batch}` }).click();
-  await see("In overtime for", "The rules end it by block");
-  assert.match(await card("Rounds").innerText(), /Tables/);
+  await see("In overtime for", /The rules end it by block [\d,]+, in \d/);
+  assert.match(await card("Rounds").innerText(), /counts in the next too[^]*Tables\s+Duels in play/);
   await look("overtime-batch");
   await open("");
   await see("Withdrawals are waiting");
   await look("overtime-overview");
   await attack;
   await open("withdrawal/0");
-  await see("The ledger has paid it");
+  await see(/The ledger has paid it, on \d/);
+  const height = Number(/in block ([\d,]+)/.exec(await card("Record").innerText())?.[1]?.replaceAll(",", ""));
+  const { blocks } = await client.blocks({ from: height - 1, limit: 2 });
+  assert.deepEqual(
+    blocks.map(({ withdrawalsPaid }) => withdrawalsPaid),
+    [0n, 1n],
+  );
+  await card("Record").getByRole("link", { name: "batch" }).waitFor();
+  await look("paid-withdrawal");
+  await card("Record").getByRole("link", { name: "#" }).click();
+  await see("withdraw 12.34 USD");
 });
 
 test("a stake that threw its duel is told as fined", async () => {

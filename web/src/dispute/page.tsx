@@ -1,4 +1,5 @@
 import type { verifier } from "@tidewell/quayside";
+import { useEffect, useRef } from "preact/hooks";
 import { type Chain, useChain } from "../chain.js";
 import { counted, number, sentence } from "../format.js";
 import { progressOf, Stage, stageOf } from "../pages/batches.js";
@@ -69,6 +70,12 @@ function Telling({ story, duels, stake }: { story: Story; duels: verifier.Duel[]
   const contested = story.batch.invalidRoots > 0 || story.batch.rootCount > 1;
   const duel = story.bestDuel(duels, stake);
   const chosen = stake !== undefined ? [stake] : duel ? [duel.higher, duel.lower] : [];
+  const shown = useRef<HTMLDivElement>(null);
+  useEffect(() => {
+    if (stake !== undefined) {
+      shown.current?.scrollIntoView();
+    }
+  }, [stake]);
   return (
     <>
       <p class={`headline ${tone}`}>{text}</p>
@@ -77,7 +84,9 @@ function Telling({ story, duels, stake }: { story: Story; duels: verifier.Duel[]
       {contested && (
         <div class="columns dispute">
           <Rivals story={story} chosen={chosen} />
-          {duel ? <DuelCard story={story} duel={duel} /> : <NoDuel story={story} stake={stake} />}
+          <div class="chosen" ref={shown}>
+            {duel ? <DuelCard story={story} duel={duel} /> : <NoDuel story={story} stake={stake} />}
+          </div>
         </div>
       )}
       {story.dispute.rounds.length > 0 && <Rounds dispute={story.dispute} />}
@@ -101,7 +110,14 @@ function NoDuel({ story, stake }: { story: Story; stake: bigint | undefined }) {
     <Card title="Duel">
       {rival && rival.outHeight > 0n ? (
         <Nothing title={`Stake ${rival.stake} ${story.fateOf(rival).words} in block ${number(rival.outHeight)}`}>
-          The duels listed for this batch do not include one that it lost.
+          {rival.outInBatch > 0n ? (
+            <>
+              A stake is out of all its batches at once.{" "}
+              <a href={href("batch", rival.outInBatch, rival.stake)}>See how it lost in batch {rival.outInBatch}</a>
+            </>
+          ) : (
+            "The duels listed for this batch do not include one that it lost."
+          )}
         </Nothing>
       ) : (
         <Nothing title={stake === undefined ? "No duel has begun" : `Stake ${stake} has had no duel in this batch`}>
@@ -130,7 +146,8 @@ function timing(
     return ["Can be final", "no date", "It follows a false root"];
   }
   if (overtime && inOvertime(batch)) {
-    const latest = `The rules end it by block ${number(overtime.decidedByHeight)}`;
+    const left = overtime.decidedByHeight > height ? overtime.decidedByHeight - height : 0n;
+    const latest = `The rules end it by block ${number(overtime.decidedByHeight)}, in ${chain.wait(left)}`;
     return ["In overtime for", chain.time(height - overtime.sinceHeight), latest];
   }
   if (overtime) {
@@ -184,7 +201,7 @@ function Contents({ batch }: { batch: verifier.Batch }) {
       <Facts
         of={{
           Data: (
-            <a href={href("transactions", batch.firstTransaction)}>
+            <a href={href("transactions", batch.firstTransaction, batch.firstTransaction + batch.transactions)}>
               {counted(batch.transactions, "transaction")} in {counted(batch.frames, "frame")}
             </a>
           ),

@@ -11,7 +11,8 @@ export function Rounds({ dispute: { rounds, roundCount, roundBlocks } }: { dispu
         {roundBlocks > 0n
           ? `Every two stakes who disagree have a duel, or if they are many, those that face each other in two rows. Duels that still run after ${counted(roundBlocks, "block")} are dropped, and paid for from their sides’ allowances.`
           : "The ledger seats the stakes at as few tables as it has room for. At a table, every two who disagree have a duel."}{" "}
-        Those who are left play again, until they all back one root.
+        Those who are left play again, until they all back one root. A duel that outlasts its round counts in the next
+        too.
       </p>
       <div class="short">
         <Table
@@ -29,7 +30,7 @@ export function Rounds({ dispute: { rounds, roundCount, roundBlocks } }: { dispu
               ),
             },
             { head: "Tables", kind: "number", cell: ({ tables }) => (tables > 0 ? number(tables) : "two rows") },
-            { head: "Duels", kind: "number", cell: ({ duels }) => number(duels) },
+            { head: "Duels in play", kind: "number", cell: ({ duels }) => number(duels) },
           ]}
         />
       </div>

@@ -20,10 +20,17 @@ const unfinished = ["cut_short", "more"];
 export const failuresOf = ({ operations }: verifier.Transaction) =>
   operations.filter(({ outcome }) => outcome !== "ok" && !unfinished.includes(outcome));
 
+/** Transactions' numbers. */
+interface Range {
+  from: bigint | undefined;
+  before: bigint | undefined;
+}
+
 /** Takes one page from the feed, within the history that the node keeps. By default, the latest. */
-async function page(reader: Reader, from: bigint | undefined, signal: AbortSignal) {
+async function page(reader: Reader, { from, before }: Range, signal: AbortSignal) {
   const status = await reader.status({ signal });
-  const [oldest, end] = [status.historyFrom?.transactions ?? 0n, status.historyTo?.transactions ?? 0n];
+  const [oldest, kept] = [status.historyFrom?.transactions ?? 0n, status.historyTo?.transactions ?? 0n];
+  const end = before !== undefined && before < kept ? before : kept;
   const wanted = from ?? end - PAGE;
   const first = wanted > oldest ? wanted : oldest;
   const last = first + PAGE < end ? first + PAGE : end;
@@ -45,14 +52,16 @@ function worstOutcome({ operations, effect }: verifier.Transaction): string {
   return effect === Effect.APPLIED ? (operations.find((op) => op.outcome !== "ok")?.outcome ?? "ok") : Effect[effect];
 }
 
-export function Transactions({ from }: { from: bigint | undefined }) {
+export function Transactions({ from, before }: Range) {
   const chain = useChain();
   const polled = usePoll(
-    ({ signal }) => page(chain.reader, from, signal),
+    ({ signal }) => page(chain.reader, { from, before }, signal),
     [],
     () => 2 * chain.blockMs,
   );
   const { first = 0n, oldest = 0n } = polled.data ?? {};
+  const next = first + PAGE;
+  const newer = href("transactions", ...(before === undefined ? [next] : next < before ? [next, before] : [before]));
   return (
     <>
       <Title text="Transactions">
@@ -62,7 +71,7 @@ export function Transactions({ from }: { from: bigint | undefined }) {
           </a>
         )}
         {from !== undefined && (
-          <a class="button" href={href("transactions", first + PAGE)}>
+          <a class="button" href={newer}>
             Newer
           </a>
         )}

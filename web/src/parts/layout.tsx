@@ -1,5 +1,5 @@
 import type { ComponentChildren } from "preact";
-import { useEffect } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { Nothing, type Tone } from "./states.js";
 
 interface Parent {
@@ -63,12 +63,15 @@ export function Meter({ share, tone }: { share: number; tone: Tone }) {
   );
 }
 
-/** A hash, key or address. The short form has the whole in its tooltip. */
-export function Hash({ of, whole }: { of: string; whole?: boolean }) {
-  return (
-    <code class={whole ? "whole" : undefined} title={of}>
-      {whole ? of : `${of.slice(0, 8)}…${of.slice(-4)}`}
-    </code>
+/** A hash, key or address. A tap on the short form shows the whole. */
+export function Hash({ of, whole = false }: { of: string; whole?: boolean }) {
+  const [opened, setOpened] = useState("");
+  return whole || opened === of ? (
+    <code class="whole">{of}</code>
+  ) : (
+    <button type="button" class="hash" title={of} onClick={() => setOpened(of)}>
+      <code>{`${of.slice(0, 8)}…${of.slice(-4)}`}</code>
+    </button>
   );
 }
 

@@ -28,7 +28,7 @@ export function OperationText({ op }: { op: verifier.Operation }) {
       return (
         <>
           <Side side={op.side} /> {chain.deal(op)}
-          {terms(op)}
+          {terms(op)} <span class="quiet">as order {op.orderId}</span>
         </>
       );
     case "replace":
@@ -125,7 +125,9 @@ const causes: Record<string, string> = {
 /** What became of orders in ways that the operation's own words and its trades do not show. */
 export function OrderChanges({ op }: { op: verifier.Operation }) {
   const chain = useChain();
-  const unasked = op.orderEvents.filter(({ kind, reason }) => kind === "dropped" || reason in causes);
+  const unasked = op.orderEvents.filter(
+    ({ kind, reason }) => kind === "rested" || kind === "dropped" || reason in causes,
+  );
   return (
     <>
       {unasked.map((event) => (
