@@ -11,6 +11,21 @@ A founding market has a range of addresses to itself, and every account has a pl
 | closing a deep book | all at once is unbounded; 511 orders a frame, which the admin repeats | frames |
 | whom the Go client asks for the catalog | a verifier could lie about decimals; the ledger | the ledger, so `markets` and `pay` need it |
 
+## A million orders in one market
+
+Each group first had a sixteenth of the room, 262,144 orders. A turn runs groups on different cores, so they cannot share a counter. And a pool never shrinks, so the state's bound is the sum of each group's *peak*.
+
+| way | why not |
+| --- | --- |
+| a million for each group | 63 million more cells at worst, or 15 GB |
+| count a group's room in cells, of which most orders take under 1.5 and not 4 | under a million, and the limit would depend on the shape of tries |
+| one deep group, or a flag at listing | the admin must guess the market |
+| top groups up as each block begins | A sequencer does not know where blocks will end. Its rooms would drift from the ledger's, and its provisional outcomes with them. This was my first choice, until I read the preview |
+| **a reserve, from which a full group takes a lot, outside turns** | |
+
+The bound is unchanged. `BenchmarkDeepestLane` rests 1,245,184 orders in one market and closes it in 2.7 s, in a state of 113 MB. That is 2,437 frames, so `market close` would need 77 rounds.
+The price: the reserve is given out once, a stranger can use it up for about a million crowd fees, and filling another group then costs half as much as it did. Founding markets keep their fixed shares.
+
 ## What went wrong
 
 - The differential test found that a transfer with a reference overwrote the root of its account's holdings. Both are in one cell.

@@ -66,3 +66,38 @@ func TestAPlannedTurnGivesTheSerialStatementsWhileRoomForBalancesIsScarce(t *tes
 	t.Logf("of %d transactions in turns, %d paid for room as they traded, and %d found none", inTurns, fees, refusals)
 	require.Positive(t, min(fees, refusals))
 }
+
+func TestNoPlannedTurnRefusesAnOrderThatTheReserveHasRoomFor(t *testing.T) {
+	const accounts, share = 8, 256
+	for _, cores := range []int{1, leastTeam} {
+		setup := exchange.Setup{Edition: exchange.Edition, Assets: 4, Width: 4, Room: exchange.Room{Orders: exchange.Groups * share, CrowdFee: 1, Outbox: 1}}
+		v := newVenue(t, setup, slices.Repeat([]uint64{1 << 20}, accounts))
+		x, preview := newTwin(v), teamOn(v)
+		preview.Cores = cores
+		lane := frame.ListingItem{Action: frame.ListMarket, Base: 1, Lot: 1, Tick: 1}
+		v.add(frame.Placed{Kind: frame.Listing, First: true, Bytes: lane.Append(nil)}, true)
+		preview.Run(v.frames, v.authentic, nil)
+		x.catchUp(t, v)
+
+		var foreseen exchange.Recorder
+		var outcomes []exchange.Outcome
+		var inTurns int
+		for id := range uint32(5 * share / accounts) {
+			txs, ordered := make([][]byte, accounts), make([][]byte, accounts)
+			for i := range txs {
+				txs[i] = v.tx(uint64(i), frame.Op{Kind: frame.PlaceOrder, Side: frame.Buy, OrderID: id, Price: 3, Lots: 1})
+			}
+			orders, turns := tryShared(t, preview, [][][]byte{txs}, v.height, nil, &foreseen)
+			for at, i := range orders[0] {
+				ordered[at] = txs[i]
+			}
+			outcomes, inTurns = append(outcomes, foreseen.Outcomes...), inTurns+turns[0]
+			v.add(sequenced(frame.MaxFrameWork, ordered...), true)
+			extras := slices.Repeat([]uint32{exchange.FillWork}, accounts)
+			v.frames[0].Bytes = withTurn(t, setup.Width, ordered, frame.Turn{Txs: turns[0]}, extras, accounts*exchange.YoungKeyWork).Bytes
+			x.catchUp(t, v)
+		}
+		require.Equal(t, 4*share+share*3/4, slices.Index(outcomes, exchange.StateFull))
+		require.Greater(t, inTurns, len(outcomes)/2)
+	}
+}

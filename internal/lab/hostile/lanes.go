@@ -50,6 +50,9 @@ func (p preparer) listLanes() {
 		p.runs <- frames
 		frames = nil
 	}
+	for group := 0; group < exchange.Groups && p.Turns > 0; group++ {
+		p.growGroup(lanesEach + group)
+	}
 	p.block(p.lanes()-lanesEach, func(i int) tx {
 		op := inMarket(lanesEach + i)
 		t := p.repeat(p.dealers[0], len(lanePrices), func() frame.Op {
@@ -60,4 +63,21 @@ func (p preparer) listLanes() {
 		t.extra = len(t.ops) * exchange.FillWork
 		return t
 	})
+}
+
+// growGroup gives a lane's group its even share of the room, which no turn could take.
+func (p preparer) growGroup(lane int) {
+	const each = 64
+	room, _ := p.rooms()
+	for _, kind := range []frame.OpKind{frame.PlaceOrder, frame.Cancel} {
+		p.block(int(room.Orders)/exchange.Groups/each, func(i int) tx {
+			op := frame.Op{Kind: kind, Market: uint16(lane), Side: frame.Buy, OrderID: uint32(i * each), Price: 1, Lots: 1}
+			t := p.repeat(p.dealers[i%len(p.dealers)], each, func() frame.Op {
+				op.OrderID++
+				return op
+			})
+			t.extra = exchange.FillWork
+			return t
+		})
+	}
 }

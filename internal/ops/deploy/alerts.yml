@@ -59,7 +59,7 @@ groups:
         expr: quayside_verifier_alert{name="low_disk"} == 1
         labels: {severity: warn}
         annotations:
-          summary: "{{ $labels.instance }} is short of disk, and drops its oldest history to make room."
+          summary: "{{ $labels.instance }} is short of disk, so its history will stop or be dropped."
       - alert: HistoryFailed
         expr: quayside_verifier_alert{name=~"history_failed|archive_failed|false_history"} == 1
         labels: {severity: warn}

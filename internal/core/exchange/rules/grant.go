@@ -196,12 +196,13 @@ func (x *exchange) setGrant(m *market, op *frame.Op) Outcome {
 	m.host.Commit()
 	if at == 0 {
 		switch {
-		case m.orders >= m.room:
+		case x.isFull(m):
 			return StateFull
 		case !x.burn(x.crowdFee(m)):
 			return InsufficientFee
 		}
 		at = m.addGrant(op.Key, &key)
+		x.grow(m)
 	}
 	g := edit[grantCell](m.host, m.at(at))
 	endsOrders := g.orders > 0 || key.flags&limitedKey == 0

@@ -13,7 +13,7 @@ type listed struct {
 	assets, markets uint32
 	holdings        uint32 // that exist
 	pooled, spare   ref    // the highest holding ever used, and the first free one
-	Pad             uint32
+	reserve         uint32 // the room for orders that no group has yet
 	Unused          [5]uint64
 }
 
@@ -27,18 +27,6 @@ type assetCell struct {
 
 func (x *exchange) assetCount() uint64  { return x.params.assets + uint64(x.listed.assets) }
 func (x *exchange) marketCount() uint64 { return x.params.markets + uint64(x.listed.markets) }
-
-// commonRoom is what the listed markets of one group have together. Those of all groups could fill one part with [grantLink]s.
-func (p *params) commonRoom() uint32 { return max(min(p.room.Orders, maxMarketOrders)/Groups, 1) }
-
-// shareCommonRoom also keeps the cells for each common part's roots out of its pool.
-func (x *exchange) shareCommonRoom() {
-	for part := range uint64(Groups) {
-		pool := edit[marketCell](x.host, poolsStart+part)
-		pool.pooled, pool.room = max(pool.pooled, groupRows), x.params.commonRoom()
-		x.host.Commit()
-	}
-}
 
 func (x *exchange) listingFrame(data []byte) Verdict {
 	var item frame.ListingItem

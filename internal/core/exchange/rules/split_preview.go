@@ -18,6 +18,7 @@ type Trial struct {
 	txs      []frame.Tx
 	unposted *Unposted
 	late     placeSet // those that follow the turn
+	orders   int      // that all of txs place
 	unfunded int
 	byShard  [MaxHosts]struct {
 		late     placeSet
@@ -48,7 +49,9 @@ func (t *Trial) Plan(h *Host, f *decoded.Frame, txs []frame.Tx, at *frame.Placed
 	h.prefetch(&t.scratch)
 	var places deskPlaces
 	t.clearTasks()
+	t.orders = 0
 	for i := range txs {
+		t.orders += int(txs[i].Orders)
 		if x.canTryInTurn(&txs[i]) {
 			t.assign(&x, i, &places)
 			continue
@@ -94,7 +97,7 @@ func (t *Trial) takeWhole(x *exchange, i uint8) bool {
 	d := &t.scratch.draws[i]
 	amounts, orders := d.amounts, d.orders
 	x.take(d)
-	whole := d.amounts == amounts && d.orders == orders && t.unposted.spares(x, d)
+	whole := d.amounts == amounts && d.orders == orders && t.unposted.spares(x, d) && !x.couldGrow(&t.scratch.Entries[i], t.orders)
 	if t.scratch.Entries[i].Orders > 0 && (x.isListed(d.assets[1]) || x.isListed(d.assets[2])) {
 		whole = whole && x.listed.holdings+frame.MaxSignatures*mostOpened <= x.params.holdingRoom()/2
 	}

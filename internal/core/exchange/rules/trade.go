@@ -94,7 +94,7 @@ func (x *exchange) placeOrder(m *market, op *frame.Op) Outcome {
 	n.asset, n.amount = m.hold(op.Side, uint32(op.Price), op.Lots, m.fees.worstRate(op))
 	n.rests = op.TimeInForce.Rests()
 	if n.rests {
-		n.full, n.fee, m.lastBlock = m.orders >= m.room, x.crowdFee(m), uint32(op.LastBlock)
+		n.full, n.fee, m.lastBlock = x.isFull(m), x.crowdFee(m), uint32(op.LastBlock)
 		if outcome := x.checkLife(m.lastBlock); outcome != OK {
 			return outcome
 		}
@@ -146,6 +146,7 @@ func (x *exchange) enter(m *market, op *frame.Op, name *path, rests bool) Outcom
 			return unpaid
 		}
 		m.rest(name, &level, op.Side, lots, op.Lots)
+		x.grow(m)
 		x.settle(m)
 	case lots == op.Lots:
 		return Unfilled
@@ -158,14 +159,6 @@ func (x *exchange) needHolding(m *market, op *frame.Op, n *need) {
 	brought, _ := m.stake(op.Side.Opposite(), 0, 0)
 	fee, room := x.holdingFee(x.account, brought)
 	n.fee, n.full, n.opens = max(n.fee, fee), n.full || room != OK, fee != 0
-}
-
-// crowdFee returns what it costs to take more of a market's room.
-func (x *exchange) crowdFee(m *market) uint64 {
-	if m.orders > m.room/2 {
-		return uint64(x.params.room.CrowdFee)
-	}
-	return 0
 }
 
 // mayTake says whether an order that reaches the book may trade.

@@ -114,7 +114,8 @@ func (x *exchange) putOff(s *Scratch, i int, delays map[uint32]delay) {
 // mostOpened is how many balances one transaction can make.
 const mostOpened = 2 * frame.TxWork / FillWork
 
-// hasRoomAsIfSerial reports whether the room for balances is as it was at a transaction's draw, and will be for all its operations.
+// hasRoomAsIfSerial reports whether the room for balances is as it was at a transaction's draw, and will be for all its operations,
+// and whether its group has all the room for orders that it could get.
 func (x *exchange) hasRoomAsIfSerial(tx *frame.Tx, d *draw) bool {
 	for n, asset := range d.assets {
 		if tx.Orders > 0 && x.isListed(asset) &&
@@ -122,5 +123,14 @@ func (x *exchange) hasRoomAsIfSerial(tx *frame.Tx, d *draw) bool {
 			return false
 		}
 	}
-	return true
+	return !x.couldGrow(&tx.Entry, int(tx.Orders))
+}
+
+// couldGrow reports whether a transaction places orders in a group that so many more would make draw on the reserve, which no turn can.
+func (x *exchange) couldGrow(tx *frame.Entry, orders int) bool {
+	if tx.Orders == 0 || tx.Desk.Number() < x.host.founded || x.listed.reserve == 0 {
+		return false
+	}
+	pool := as[marketCell](x.host.Peek(poolsStart + uint64(groupOf(tx))))
+	return int(pool.orders)+orders > int(pool.room)
 }

@@ -30,6 +30,7 @@ type usage struct {
 	cells           uint64         // of the books
 	markets         []share        // nil while the books have their room in common
 	listed          [groups]uint64 // the orders and grants in each group's listed markets
+	grown           [groups]uint64 // each group's room, if it has ever taken from the reserve
 	cleared, paid   uint64         // withdrawals
 	mayPassOutbox   bool           // the running transaction is forced, and has made no withdrawal
 }
@@ -54,7 +55,7 @@ func (x *Exchange) shareOut() {
 // bookRoom returns the room that a market's orders take from.
 func (x *Exchange) bookRoom(market uint16) share {
 	if int(market) >= x.foundingMarkets {
-		return share{x.used.listed[market%groups], max(min(x.terms.Room.Orders, maxShare)/groups, 1)}
+		return share{x.used.listed[market%groups], x.groupRoom(market % groups)}
 	}
 	if x.used.markets != nil {
 		return x.used.markets[market]
@@ -62,10 +63,28 @@ func (x *Exchange) bookRoom(market uint16) share {
 	return share{max(x.used.orders, x.used.cells), x.terms.Room.Orders}
 }
 
+func (x *Exchange) evenShare() uint64 { return max(min(x.terms.Room.Orders, maxShare)/groups, 1) }
+
+func (x *Exchange) groupRoom(group uint16) uint64 {
+	return max(x.used.grown[group], (3*x.evenShare()+3)/4)
+}
+
+// reserve is the listed markets' room that no group has.
+func (x *Exchange) reserve() uint64 {
+	left := groups * x.evenShare()
+	for group := range uint16(groups) {
+		left -= x.groupRoom(group)
+	}
+	return left
+}
+
 func (x *Exchange) countOrder(market uint16, change int) {
 	x.used.orders += uint64(change)
 	if int(market) >= x.foundingMarkets {
 		x.used.listed[market%groups] += uint64(change)
+		if room := x.bookRoom(market); room.orders > room.limit {
+			x.used.grown[market%groups] = room.limit + min(max(x.evenShare()/16, 1), x.reserve())
+		}
 	} else if x.used.markets != nil {
 		x.used.markets[market].orders += uint64(change)
 	}
@@ -97,7 +116,8 @@ func (x *Exchange) keyFee() (fee uint64, spare bool) {
 
 func (x *Exchange) roomForOrder(market uint16) bool {
 	room := x.bookRoom(market)
-	return fits(room.orders < room.limit, &x.Crowded.Books)
+	grows := int(market) >= x.foundingMarkets && !x.inTurn() && x.reserve() > 0
+	return fits(room.orders < room.limit || grows, &x.Crowded.Books)
 }
 
 // inOutbox counts the withdrawals that take room. Before edition 2, a paid one does until it is cleared.
@@ -134,7 +154,11 @@ func (s side) ownCells(at int) uint64 {
 }
 
 func (x *Exchange) crowdFee(market uint16, ioc bool) uint64 {
-	if room := x.bookRoom(market); ioc || room.orders <= room.limit/2 {
+	room := x.bookRoom(market)
+	if int(market) >= x.foundingMarkets {
+		room.limit = x.evenShare()
+	}
+	if ioc || room.orders <= room.limit/2 {
 		return 0
 	}
 	return x.terms.Room.CrowdFee
@@ -174,3 +198,5 @@ func (x *Exchange) payForRoom(account, fee uint64) bool {
 	source.Available -= fee
 	return true
 }
+
+func (x *Exchange) inTurn() bool { return x.barred.amounts != nil }
