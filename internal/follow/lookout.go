@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -17,9 +18,9 @@ import (
 )
 
 const (
-	// A lookout saves its header no oftener than lookInterval. It shows it that often while no block has come for idleBlocks.
-	lookInterval = time.Second
-	idleBlocks   = 2
+	// A lookout saves its header no oftener than lookInterval. It shows it that often, or every retryInterval while no node answers.
+	lookInterval  = time.Second
+	retryInterval = 100 * time.Millisecond
 )
 
 // ErrRestored means that a restore has lost blocks which a node's data rests on. The node then calls [Lookout.SetAside], and starts again.
@@ -42,6 +43,11 @@ type Lookout struct {
 	// seen is memory's header, decoded.
 	seen     era.Header
 	advanced time.Time // when that came
+	// recalled is the header that the node started with, until an honest validator must have been shown it.
+	// A snapshot can take the node past that block, and then only they can judge it.
+	recalled       []byte
+	recalledHeight uint64
+	told           bool // some node has been shown it
 	// placed is set once the node has opened its data.
 	placed   bool
 	disowned bool
@@ -170,6 +176,15 @@ func (l *Lookout) lacksSeen(ctx context.Context) bool {
 	return ctx.Err() != nil || err == nil && l.contradicts(b)
 }
 
+// Suspects reports whether a ledger that the node has followed up to height may have lost blocks that the node has seen.
+// The node must then send it nothing that it signed before. One block short is no sign of that: an outage
+// can leave the validators there, and they may need that block's chunks again to decide it.
+func (l *Lookout) Suspects(height uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.disowned || height+1 < l.recalledHeight || l.recalled != nil && !l.told
+}
+
 // Trouble says why the node has stopped following, or returns "".
 func (l *Lookout) Trouble() string {
 	l.mu.Lock()
@@ -208,14 +223,39 @@ func (l *Lookout) Run(ctx context.Context) error {
 
 // keepShown also asks for news of an act, which a node that follows nothing would not hear of.
 func (l *Lookout) keepShown(ctx context.Context) {
-	for ; ctx.Err() == nil; clock.Sleep(ctx, lookInterval) {
-		l.mu.Lock()
-		header, idle := l.header, time.Since(l.advanced) > max(lookInterval, idleBlocks*l.blockTime)
-		l.mu.Unlock()
-		if idle {
-			asking, cancel := context.WithTimeout(ctx, 2*lookInterval)
-			l.Show(asking, header)
-			cancel()
+	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
+		pause = retryInterval
+		if header, due := l.due(); due && l.show(ctx, header) {
+			pause = lookInterval
 		}
 	}
+}
+
+// due returns the header to show, which may be nil, and whether it is time to.
+func (l *Lookout) due() ([]byte, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.recalled != nil && !l.told {
+		return l.recalled, true
+	} else if time.Since(l.advanced) > era.Hearing(l.blockTime) {
+		return l.header, true
+	}
+	return l.recalled, l.recalled != nil
+}
+
+// show reports whether any node answered.
+func (l *Lookout) show(ctx context.Context, header []byte) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*lookInterval)
+	defer cancel()
+	var answers int
+	l.Show(ctx, header, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.told = true
+		answers++
+		if answers > l.Validators().Faulty() && bytes.Equal(header, l.recalled) {
+			l.recalled = nil
+		}
+	})
+	return answers > 0
 }

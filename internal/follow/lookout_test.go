@@ -242,3 +242,32 @@ func TestANewNodeStartsFromTheHandoversThatItsHomePins(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(k.config.Home, home.HandoversFile)))
 	require.Equal(t, k.ledger.Era.Validators, k.open().Validators(), "it has saved them")
 }
+
+// A snapshot takes a node past its header, so no block contradicts that. Nor is the node ever idle.
+func TestTheHeaderOfAnEarlierLifeIsShownThoughBlocksCome(t *testing.T) { // RESTORE-1
+	k := newKeeper(t, false)
+	k.readSix()
+	k.ledger.RollBack(3)
+	k.ledger.Grow(9)
+	k.ledger.Shown()
+	l := k.open()
+	require.ErrorIs(t, l.Follow(t.Context(), 10, func(b ledgerclient.Block) error { return until(12)(b.Height) }), errFarEnough)
+	require.True(t, l.Suspects(12), "no validator has been told")
+	ended := make(chan error)
+	go func() { ended <- k.live(l, 13, until(13)) }()
+	k.wantShown(6)
+	k.ledger.Grow(1)
+	require.ErrorIs(t, <-ended, errFarEnough)
+}
+
+func TestALedgerIsSuspectUntilItIsWithinABlockOfTheHeader(t *testing.T) { // RESTORE-1
+	k := newKeeper(t, true)
+	require.False(t, k.open().Suspects(0), "a new node remembers nothing")
+	k.readSix()
+	l := k.open()
+	require.ErrorIs(t, k.live(l, 1, func(uint64) error {
+		require.Eventually(t, func() bool { return !l.Suspects(5) }, time.Minute, time.Millisecond)
+		return errFarEnough
+	}), errFarEnough)
+	require.True(t, l.Suspects(4))
+}

@@ -124,7 +124,7 @@ func (l *Lookout) recall(g *genesis.Genesis) error {
 	l.memory = saved
 	for _, e := range eras.All() { // the header may be of a block that the newest has dropped
 		if seen, err := e.Header(saved.header); err == nil {
-			l.seen = seen
+			l.seen, l.recalled, l.recalledHeight = seen, saved.header, seen.Height
 			return nil
 		}
 	}
@@ -211,6 +211,7 @@ func (l *Lookout) SetAside() error {
 	l.aside.Store(&aside)
 	l.Log.Error(l.Alert(), "had_blocks_through", l.reached, "signing_id", newest.SigningID.String())
 	l.memory, l.seen = memory{signingID: newest.SigningID}, era.Header{}
+	l.recalled, l.recalledHeight = nil, 0
 	return l.save()
 }
 

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 
+	"connectrpc.com/connect"
+
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -58,8 +60,8 @@ func (c *Client) Validators() era.Set { return c.Eras.List().Newest().Validators
 func (c *Client) faulty() int { return c.Validators().Faulty() }
 
 // Show gives every node a signed header, if there is one, and learns of any newer era that a node has.
-// A validator that has lost that block stops. It waits for a silent node until ctx ends.
-func (c *Client) Show(ctx context.Context, header []byte) {
+// A validator that has lost that block stops. It waits for a silent node until ctx ends, and calls answered for each of the others at once.
+func (c *Client) Show(ctx context.Context, header []byte, answered func()) {
 	request := &api.LedgerShowHeaderRequest{SignedHeader: header}
 	for _, h := range c.Eras.List().Handovers() {
 		request.Handovers = append(request.Handovers, h.Encode())
@@ -67,8 +69,12 @@ func (c *Client) Show(ctx context.Context, header []byte) {
 	var calls sync.WaitGroup
 	for _, n := range c.nodes() {
 		calls.Go(func() { // a node that is down is shown it the next time
+			var err error
 			if header != nil {
-				_, _ = n.api.ShowHeader(ctx, request)
+				_, err = n.api.ShowHeader(ctx, request)
+			}
+			if err == nil || connect.IsWireError(err) || connect.CodeOf(err) == connect.CodeUnimplemented {
+				answered() // nobody is to wait for a node's archive, or for its upgrade
 			}
 			_, _ = c.status(ctx, n)
 		})

@@ -1,10 +1,14 @@
 package validator_test
 
 import (
+	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +21,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
@@ -84,6 +89,29 @@ func TestAReaderThatOutlivesARollbackStopsTheLedger(t *testing.T) { // OP24
 		w.Restart(0)
 		w.show(shown, 0) // which tells the others
 		w.restart(1, 2, 3)
+		w.stoppedUntilALossyAct(t, shown)
+	})
+	t.Run("with no block made, though all start at once", func(t *testing.T) { // RESTORE-1
+		t.Parallel()
+		w := newWorld(t, 4)
+		w.StartAll()
+		reader := follow.LookoutConfig{Home: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
+		check(os.Mkdir(filepath.Join(reader.Home, home.DataDir), 0o755))
+		lookout := must(follow.OpenLookout(t.Context(), w.Genesis, w.Client(), reader))
+		shown := w.rollBack(func() {
+			w.advance(8)
+			require.ErrorIs(t, lookout.Follow(t.Context(), w.state.Height(), func(ledgerclient.Block) error { return io.EOF }), io.EOF)
+		})
+		var watching sync.WaitGroup
+		t.Cleanup(watching.Wait)
+		watching.Go(func() { _ = lookout.Run(t.Context()) }) // the act ends it
+		var signatures atomic.Int64
+		for _, n := range w.Nodes {
+			n.Hooks.Signed = func(int64, int32, int) { signatures.Add(1) }
+		}
+		restartAll(w.Cluster)
+		awaitProblem(t, w.Cluster, ledgerclient.RolledBack)
+		require.Zero(t, signatures.Load())
 		w.stoppedUntilALossyAct(t, shown)
 	})
 	t.Run("once it has passed the lost block", func(t *testing.T) {

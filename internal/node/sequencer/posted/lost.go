@@ -37,6 +37,12 @@ func (v *View) Orphaned() bool {
 	return orphan != nil && orphan == v.Head()
 }
 
+// Suspect is [follow.Lookout.Suspects] at a head. A log that is being read again holds chunks that were posted long ago.
+func (v *View) Suspect(head *Head) bool {
+	lookout, ok := v.Ledger.(*follow.Lookout)
+	return ok && lookout.Suspects(head.Height)
+}
+
 // lookForHead asks the ledger nodes for a head that no block has followed. With no answer, it knows no more than before.
 func (v *View) lookForHead(ctx context.Context, head *Head) {
 	if v.Ran() == nil || time.Since(head.Seen) < max(lossInterval, quietBlocks*v.Genesis.BlockTime()) {

@@ -106,7 +106,7 @@ func (p *Poster) post(log *backlog.Log, head *posted.Head) error {
 		return nil
 	}
 	p.keep(unposted, head.Chunk.Number, head.Limits)
-	if err := p.findKey(head.Operator); err != nil {
+	if err := p.findKey(head.Operator); err != nil || p.View.Suspect(head) {
 		p.feeder.Post(nil)
 		return err
 	}

@@ -88,6 +88,7 @@ type Engine struct {
 	session    *session
 	founded    time.Time // the date of the era's first block
 	vouchedAt  int64     // the height at which it started, if it was vouched for
+	resumed    bool      // the node has just started, with blocks
 	trimmer    walTrimmer
 	relay      *lateRelay
 	curtain    *curtain
@@ -105,7 +106,7 @@ func New(ctx context.Context, cfg Config) (_ *Engine, err error) {
 	e := &Engine{
 		Config: cfg, validators: signed.ValidatorsOf(g, cfg.Era), timing: NewTiming(g.BlockTime()), evidence: spare(cfg.Log),
 		founded: foundedAt(g, cfg.Last), store: &blockStore{before: int64(cfg.Era.First) - 1},
-		trimmer: walTrimmer{path: wal}, ingesting: make(chan struct{}, 1),
+		trimmer: walTrimmer{path: wal}, ingesting: make(chan struct{}, 1), resumed: cfg.Previous == nil && cfg.Last != nil,
 	}
 	e.store.save = func(block *types.Block, parts *types.PartSet, commit *types.Commit) error {
 		e.gate.decided(block.Height)

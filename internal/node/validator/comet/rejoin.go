@@ -9,6 +9,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
@@ -40,11 +41,18 @@ func (e *Engine) rejoin(ctx context.Context) error {
 	return nil
 }
 
+// hearsReaders holds for a moment after the start of a node whose ledger stands still. Every disk may have been
+// put back, and a reader that knows better is to say so before a block is made in place of a lost one.
+func (e *Engine) hearsReaders(height int64) bool {
+	return e.resumed && time.Since(e.rollCall.started) < era.Hearing(e.timing.Block) &&
+		e.rollCall.count(height+1).voting <= e.Era.Validators.Faulty()
+}
+
 func (e *Engine) askGuard(g *guard) error {
-	if e.rollCall.isHeld() {
+	p := e.App.Progress()
+	if e.rollCall.isHeld() || e.hearsReaders(p.Height) {
 		return nil
 	}
-	p := e.App.Progress()
 	if e.vouchedAt > 0 {
 		return e.allow(p.Height+1, noRound, 0)
 	}
