@@ -237,7 +237,7 @@ func (l *Lookout) due() ([]byte, bool) {
 	defer l.mu.Unlock()
 	if l.recalled != nil && !l.told {
 		return l.recalled, true
-	} else if time.Since(l.advanced) > era.Hearing(l.blockTime) {
+	} else if time.Since(l.advanced) > era.Quiet(l.blockTime) {
 		return l.header, true
 	}
 	return l.recalled, l.recalled != nil

@@ -63,6 +63,4 @@ It found a halt, 2 runs of 2: one validator decided a block first, a verifier re
 Such a verifier now counts as away. With the wait cut to 8 s, the ledger then went on by itself, 2 runs of 2.
 One node that was long down also holds the ledger, if the rest restart with the verifiers away. While that node catches up, `status` asks for the verifiers, but also blames a slow disk or link.
 
-**A reader can speak late.** In [one check](../promise-checks/405db29.md), only sequencers outlived the images, and the ledger made 39 blocks before they stopped it. It posted 47 lost transactions again.
-By reading, `keepShown` shows a node's last header only while no block comes. A sequencer that replays at its start is not idle, and may lead before it reaches that header's height.
-Showing the header until then, and posting nothing until then, would narrow this. Neither is built.
+Readers that outlived the images once [spoke too late](RESTORE-1-readers-spoke-too-late.md).

@@ -214,6 +214,8 @@ func appendFixed(dst []byte, tag protowire.Number, value uint64) []byte {
 	return protowire.AppendFixed64(protowire.AppendTag(dst, tag, protowire.Fixed64Type), value)
 }
 
-// Hearing is how long a reader goes without a block before it shows its last header to the validators.
-// Validators that have all just started wait as long before they sign.
-func Hearing(blockTime time.Duration) time.Duration { return max(time.Second, 2*blockTime) }
+// Quiet is how long a reader goes without a block before it shows its last header to the validators.
+func Quiet(blockTime time.Duration) time.Duration { return max(time.Second/2, 2*blockTime) }
+
+// Hearing is how long validators that have all just started wait for that, before they sign.
+func Hearing(blockTime time.Duration) time.Duration { return Quiet(blockTime) + time.Second }

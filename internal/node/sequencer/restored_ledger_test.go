@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"net/http"
@@ -38,6 +39,7 @@ func TestALogFromBeforeTheLedgersRestoreTakesNothingAndSaysWhy(t *testing.T) {
 	c.ledger.Restart(0)
 	c.wipe(0, 1)
 	check(os.RemoveAll(filepath.Join(c.data(2), "posted.checkpoint"))) // or it would stop when the ledger gets there
+	check(os.RemoveAll(filepath.Join(c.data(2), "last-header")))       // or it would stop the ledger, if it had saved a lost block's
 	c.start(0, 1, 2)
 	for i := range c.members {
 		c.awaitProblem(i, "they must declare that with `quayside act`")
@@ -51,6 +53,60 @@ func TestALogFromBeforeTheLedgersRestoreTakesNothingAndSaysWhy(t *testing.T) {
 	c.wipe(0, 1, 2)
 	c.start(0, 1, 2)
 	require.Equal(t, api.Receipt_POSTED, c.post(0, lost)[0].Status)
+}
+
+// The validator pays no heed to their header, so only the sequencers' own doubt holds the chunk back.
+func TestNothingIsPostedToALedgerThatLacksBlocksWhichWereSeen(t *testing.T) { // RESTORE-1
+	t.Parallel()
+	c := startCluster(t)
+	startLedgerWithout := func(path string) {
+		c.ledger.Nodes[0].Hooks.Serve = func(port http.Handler) http.Handler {
+			mux := http.NewServeMux()
+			mux.Handle("/", port)
+			mux.Handle(path, http.NotFoundHandler())
+			return mux
+		}
+		c.ledger.Restart(0)
+	}
+	c.ledger.Stop(0)
+	backup, seen := filepath.Join(t.TempDir(), "data"), c.status(0).LedgerHeight+40
+	check(os.CopyFS(backup, os.DirFS(c.ledger.Data(0))))
+	startLedgerWithout("/v1/chunks")
+	c.await("a payment is accepted", func() bool { return taken(c.record.submit(c.members[0], false, c.pay(1, 0)).Receipts[0]) })
+	for i := range c.members {
+		c.await("it has the blocks", func() bool { return c.status(i).LedgerHeight >= seen })
+	}
+	for range 2 { // one save may have begun already
+		var before [3][]byte
+		saved := func(i int) []byte { return must(os.ReadFile(filepath.Join(c.data(i), "last-header"))) }
+		for i := range before {
+			before[i] = saved(i)
+		}
+		for i := range before {
+			c.await("it has saved its header", func() bool { return !bytes.Equal(before[i], saved(i)) })
+		}
+	}
+
+	c.stop(0, 1, 2)
+	c.ledger.Stop(0)
+	check(os.RemoveAll(c.ledger.Data(0)))
+	check(os.CopyFS(c.ledger.Data(0), os.DirFS(backup)))
+	c.record = newRecord(c.record.chain) // its audit rightly fails a loss
+	for i := range c.members {
+		check(os.RemoveAll(filepath.Join(c.data(i), "posted.checkpoint")))
+	}
+	c.start(0, 1, 2)
+	startLedgerWithout(apiconnect.LedgerServiceShowHeaderProcedure)
+	up := c.ledger.Client()
+	for height := uint64(1); height < seen; height++ {
+		require.Empty(t, must(up.Block(t.Context(), height)).Data, "block %d", height)
+	}
+
+	c.stop(0, 1, 2)
+	c.ledger.Wipe(0)
+	c.wipe(0, 1, 2)
+	c.ledger.Restart(0)
+	c.start(0, 1, 2) // for the audit
 }
 
 // The ledger stands still after its restore, as it does while the verifiers replay, so no block can show the loss.

@@ -15,8 +15,11 @@ import (
 
 // rejoin sees a node that has started through the heights at which its key may have signed before.
 func (e *Engine) rejoin(ctx context.Context) error {
+	if e.resumed {
+		e.hearReaders(ctx)
+	}
 	g := &guard{peers: len(e.Era.Validators) - 1, quorum: e.Era.Validators.Quorum(), overdue: e.timing.Overdue}
-	for !e.signer.allowed(e.App.Progress().Height + 1) {
+	for ctx.Err() == nil && !e.signer.allowed(e.App.Progress().Height+1) {
 		if err := e.askGuard(g); err != nil || !clock.Sleep(ctx, WatchInterval) {
 			return err
 		}
@@ -41,18 +44,21 @@ func (e *Engine) rejoin(ctx context.Context) error {
 	return nil
 }
 
-// hearsReaders holds for a moment after the start of a node whose ledger stands still. Every disk may have been
-// put back, and a reader that knows better is to say so before a block is made in place of a lost one.
-func (e *Engine) hearsReaders(height int64) bool {
-	return e.resumed && time.Since(e.rollCall.started) < era.Hearing(e.timing.Block) &&
-		e.rollCall.count(height+1).voting <= e.Era.Validators.Faulty()
+// hearReaders waits for a moment after a start, unless the ledger is running. Every disk may have been put back, and a reader that
+// knows better is to say so before a block is made in place of a lost one. It counts naps, since a stalled process has heard nobody.
+func (e *Engine) hearReaders(ctx context.Context) {
+	for range era.Hearing(e.timing.Block) / WatchInterval {
+		if e.rollCall.count(e.App.Progress().Height+1).voting > e.Era.Validators.Faulty() || !clock.Sleep(ctx, WatchInterval) {
+			return
+		}
+	}
 }
 
 func (e *Engine) askGuard(g *guard) error {
-	p := e.App.Progress()
-	if e.rollCall.isHeld() || e.hearsReaders(p.Height) {
+	if e.rollCall.isHeld() {
 		return nil
 	}
+	p := e.App.Progress()
 	if e.vouchedAt > 0 {
 		return e.allow(p.Height+1, noRound, 0)
 	}
