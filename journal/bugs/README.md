@@ -124,6 +124,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL90](CL90-a-catalog-outlived-a-restore.md) | a client could pay in another asset than it named, after a restore | fixed, within a stated limit |
 | [CL91](CL91-a-listed-asset-crashed-released-clients.md) | a listed asset crashed the released `balance` and `pay` | fixed |
 | [CL92](CL92-anothers-withdrawal-was-called-sold.md) | `withdrawal --fast` succeeded on another's withdrawal | fixed |
+| [CL93](CL93-python-errors-could-not-leave-a-process.md) | the Python client's errors could not leave a worker process | fixed |
 | [CM1](CM1-rest-paid-rows-again.md) | `pay --rest` paid rows again | fixed |
 | [CM2](CM2-lapsed-decree-called-enacted.md) | a decree that changed nothing was called enacted | fixed |
 | [CM3](CM3-backup-emptied-the-last.md) | a failed backup emptied the last good one | fixed |

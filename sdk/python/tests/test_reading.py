@@ -161,3 +161,9 @@ async def test_a_network_s_own_authority_is_trusted_and_files_from_windows_work(
     (tmp_path / "network.toml").write_text("verifers = []")
     with pytest.raises(q.InputError, match=r"network\.toml: the setting 'verifers' is unknown"):
         await q.Client.open(tmp_path)
+
+
+async def test_too_many_references_are_refused_at_once(stage):
+    client = await stage.client(await stage.node())
+    with pytest.raises(q.InputError, match="at most 1024 references at a time, not 20000"):
+        await client.references(3, ["INV-1"] * 20_000)

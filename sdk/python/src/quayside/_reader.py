@@ -22,6 +22,7 @@ from .v1 import verifier_pb2 as v
 Interval = Literal["1m", "5m", "15m", "30m", "1h", "4h", "1d"]
 
 _LONGEST_LIST = 100_000  # of orders, or of levels on a side
+_MAX_REFERENCES = 1024
 _MIN_LIFE_BLOCKS = 4  # for an order to be posted, and to rest before its last
 
 
@@ -239,6 +240,8 @@ class Reader:
         """Which of up to 1,024 references an account has paid under. It needs no history."""
         if isinstance(references, str):
             raise InputError("references must be a list, not one str")
+        if len(references) > _MAX_REFERENCES:  # a node's refusal of a large request would pass for a busy node's
+            raise InputError(f"ask about at most {_MAX_REFERENCES} references at a time, not {len(references)}")
         request = v.FindReferencesRequest(
             account=whole("account", account), references=[reference_of(text) for text in references]
         )

@@ -6,6 +6,15 @@ from .v1 import sequencer_pb2, verifier_pb2
 class QuaysideError(Exception):
     """The base of every error here."""
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Pickles it for another process. The default would call `__init__` with the message."""
+        cause = self.__cause__ if isinstance(self.__cause__, QuaysideError) else None
+        return _unpickled, (type(self),), {**vars(self), "args": self.args, "__cause__": cause}
+
+
+def _unpickled(kind: type[QuaysideError]) -> QuaysideError:
+    return kind.__new__(kind)
+
 
 class InputError(QuaysideError, ValueError):
     """An amount, an operation, a key or a setting is wrong. Nothing was sent."""
