@@ -1,7 +1,7 @@
 # Validators that lie, and an operator who posts bad frames
 
 The promises allow two dishonest validators of seven, and any operator. The [closing check](closing-check.md) could test neither under the audit:
-the tools could only make validators fail or censor, and the audit called any bad frame a broken promise. [The promises page](../docs/watchers/promises.md#cheats) has the five faults that now exist.
+the tools could only make validators fail or censor, and the audit called any bad frame a broken promise. [The promises page](../docs/evaluators/faults.md#cheats) has the five faults that now exist.
 
 ## How to make a validator lie
 

@@ -19,7 +19,7 @@ of the code found the same fault in six more places:
 
 All of a move's work goes through one queue, by the deadline on its clock, and leaves it when the move is no longer due. Replay and reads wait while a move is in
 its third block or later. Replay has deadlines too, so it goes on if a move needs it, if it is half a window behind, or if its queue is about to stop the node from
-seeing new turns. [../docs/operators/verifier.md](../docs/operators/verifier.md#verdicts-and-duels) has the order. `internal/node/verifier/challenger/trace/order_test.go` plays a one-core engine in false time, and
+seeing new turns. [../docs/operators/verifier.md](../docs/operators/verifier.md#verdicts-and-disputes) has the order. `internal/node/verifier/challenger/trace/order_test.go` plays a one-core engine in false time, and
 `internal/node/verifier/precedence_test.go` holds moves at a gate, so neither depends on a machine's speed.
 
 ## The failure, staged on purpose
