@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each design decision: the problem, what was tried, with its numbers, and why one option won. Figures are those of their day,
-and [the manual](../docs/README.md) has the current ones. [Each bug](bugs/README.md) has an entry of its own, and so has [each check of the promises](promise-checks/README.md).
+and [the manual](../docs/README.md) has the current ones. Entries use [the code's words](../docs/glossary.md#names-in-commands-settings-and-code), such as duel for a bisection game. [Each bug](bugs/README.md) has an entry of its own, and so has [each check of the promises](promise-checks/README.md).
 
 | area | entry | question |
 | --- | --- | --- |
@@ -10,6 +10,7 @@ and [the manual](../docs/README.md) has the current ones. [Each bug](bugs/README
 | | [open-game-liars](open-game-liars.md) | How do the liars and the referee play the open game? |
 | | [open-game-cluster](open-game-cluster.md) | How did each attack on the open game go on a real cluster? |
 | | [old-chains](old-chains.md) | How does a chain leave the ranked game, whole chunks and edition 0 at once? |
+| | [old-rules](old-rules.md) | How do the ranked game and edition 0 differ from today's rules? |
 | | [outbox](outbox.md) | Does a week need more than 12 withdrawals a second, and what does it cost to fill their room? |
 | | [long-window](long-window.md) | Which game lets one verifier be cut off for 3 days of a 7-day window, and still ends? |
 | | [second-reading-game](second-reading-game.md) | Did holds, deeds, scouts or the changed drill let anything through? |
@@ -28,6 +29,7 @@ and [the manual](../docs/README.md) has the current ones. [Each bug](bugs/README
 | | [fourth-reading](fourth-reading.md) | Which stated bounds gave way when a fourth reader attacked the game with its longer clock? |
 | | [floor](floor.md) | How did the floor get from 300,000 to 425,000, and what do the drills show? |
 | | [drill](drill.md) | How can liars with no engine cost a verifier the most, and which caps bear that? |
+| | [million](million.md) | What kept one challenger from passing the drill at higher caps? |
 | exchange | [exchange-cells](exchange-cells.md) | How are accounts and books laid out in 64-byte cells? |
 | | [references](references.md) | How does the chain refuse a repeated invoice, in bounded work and state? |
 | | [listings](listings.md) | Where do thousands of markets and assets live, at no cost while idle? |
@@ -101,12 +103,16 @@ and [the manual](../docs/README.md) has the current ones. [Each bug](bugs/README
 | | [what-broke](what-broke.md) | What broke under faults? |
 | | [users-again](users-again.md) | Which known faults came back when tried again as a user? |
 | | [failed-before](failed-before.md) | Does each known fault have a test that fails without its fix? |
+| | [faults-elsewhere](faults-elsewhere.md) | Which faults have broken other systems, and which test covers each here? |
 | | [cheats](cheats.md) | What did validators that lie, and an operator's bad frames, break? |
 | | [flaky-tests](flaky-tests.md) | Why did CI never pass in one piece? |
 | | [closing-check](closing-check.md) | Did release 0.2.0 keep each promise under faults and load? |
 | code | [design-review](design-review.md) | Which warnings hid a fault, and what was written twice? |
+| | [style-review](style-review.md) | What did a newcomer trip over, in the manual and the code? |
+| | [manual](manual.md) | How does the manual use the field's words, while commands keep their names? |
 | speed | [baseline](baseline.md) | Which commit is speed measured against? |
 | | [figures-b792e2f](figures-b792e2f.md) | What did the release before 0.2.0 measure? |
+| | [figures-0.2.0](figures-0.2.0.md) | What did release 0.2.0 measure? |
 | | [cluster-speed](cluster-speed.md) | Where was the cluster's bottleneck, after each fix? |
 | | [million-cluster](million-cluster.md) | What gave way on separate machines on the way to a million a second? |
 | | [final-runs](final-runs.md) | What did the released code hold on separate machines, and what gave way? |
