@@ -2,7 +2,7 @@ import js from "@eslint/js";
 import { defineConfig, globalIgnores } from "eslint/config";
 import typescript from "typescript-eslint";
 
-export default defineConfig(globalIgnores(["**/dist/", "**/gen/", "bin/", "web/static/"]), {
+export default defineConfig(globalIgnores(["**/dist/", "**/gen/", "bin/", "web/**/static/"]), {
   files: ["**/*.ts", "**/*.tsx"],
   extends: [js.configs.recommended, typescript.configs.strictTypeChecked, typescript.configs.stylisticTypeChecked],
   languageOptions: { parserOptions: { projectService: true } },

@@ -53,6 +53,10 @@ func (c devnetCmd) Run(ctx context.Context, out *Output) error {
 	if err := c.listAccounts(out, c.Dir, options.Accounts); err != nil {
 		return err
 	}
+	app, err := serveApp(cluster)
+	if err != nil {
+		out.Progress("The nodes run without the app: %v", err)
+	}
 	explorer := serve.URL(cluster.Verifiers[0])
 	var others string
 	if len(cluster.Challengers) > 0 {
@@ -67,14 +71,15 @@ func (c devnetCmd) Run(ctx context.Context, out *Output) error {
 	for _, provider := range cluster.Of(devnet.Provider) {
 		others += "\n  provider    " + provider.Address
 	}
-	err = out.Result(describeNetwork(cluster.Network, map[string]any{"network": file, "faucet_key": faucet, "explorer": explorer}),
+	err = out.Result(describeNetwork(cluster.Network, map[string]any{"network": file, "faucet_key": faucet, "explorer": explorer, "app": app}),
 		`Chain %s is up, with a block every %v. Ctrl-C stops it.
+  app         %s
   explorer    %s
   network     %s
   test money  %s
   ledger      %s
   sequencers  %s
-  verifiers   %s%s`, cluster.Genesis.ID(), cluster.Genesis.BlockTime(), explorer, file, faucet,
+  verifiers   %s%s`, cluster.Genesis.ID(), cluster.Genesis.BlockTime(), app, explorer, file, faucet,
 		strings.Join(cluster.Ledger, " "), strings.Join(cluster.Sequencers, " "), strings.Join(cluster.Verifiers, " "), others)
 	if err != nil {
 		return err

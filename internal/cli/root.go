@@ -36,6 +36,7 @@ type root struct {
 	Sequencer sequencerCmd `cmd:"" group:"Run" help:"Run a sequencer."`
 	Gateway   gatewayCmd   `cmd:"" group:"Run" help:"Run a gateway, which takes clients for the sequencers."`
 	Relay     relayCmd     `cmd:"" group:"Run" help:"Run a relay, which serves feeds over WebSocket."`
+	App       appCmd       `cmd:"" group:"Run" help:"Serve the phone app, or write its files."`
 	Provide   provideCmd   `cmd:"" group:"Run" help:"Buy withdrawals for a fee, so that their payees need not wait."`
 	Verifier  verifierCmd  `cmd:"" group:"Run" help:"Run a verifier."`
 

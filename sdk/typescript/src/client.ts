@@ -1,16 +1,17 @@
 import { create } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
-import { bytesToHex } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { parseAddress } from "./address.js";
 import type { CallOptions } from "./deadline.js";
 import { forbiddenKeys } from "./devkeys.js";
 import { whole } from "./encoding.js";
 import { NoAccountError } from "./errors.js";
-import type { ProvisionalUpdate } from "./gen/quayside/v1/sequencer_pb.js";
+import { type ProvisionalUpdate, type Receipt, Refusal_Code } from "./gen/quayside/v1/sequencer_pb.js";
 import { type Freshness, GetChainResponseSchema, type Key } from "./gen/quayside/v1/verifier_pb.js";
 import type { SigningKey } from "./keys.js";
 import { checkCall, checkFeed } from "./names.js";
 import type { Whole } from "./operations.js";
+import { signedPass } from "./pass.js";
 import { CLUSTER_OPTIONS, openSession, Reader, type ReaderOptions, type Session, startSession } from "./reader.js";
 import { Sequencers } from "./sequencers.js";
 import { Signer } from "./signer.js";
@@ -76,6 +77,35 @@ export class Client extends Reader {
     const { next, signingId } = await this.#sequencers.nextSequence(entry.index, signal);
     const parts = { reader: this, sequencers: this.#sequencers, clientLife: this.life };
     return new Signer({ ...parts, ...bounds, key, entry, next, signingId });
+  }
+
+  /** A key's next sequence number by the sequencers' word, and the signing id under which it counts. */
+  async nextSequence(key: Whole, options?: CallOptions): Promise<{ next: bigint; signingId: string }> {
+    checkCall(options);
+    return this.life.run(options, (signal) => this.#sequencers.nextSequence(whole("key", key), signal));
+  }
+
+  /**
+   * Offers the bytes of `signTransaction`, and returns one sequencer's receipt. Offering them again is always safe.
+   * It is for a program that saves them first, to outlive a crash. Others want a {@link Signer}.
+   */
+  async submit(
+    bytes: Uint8Array,
+    signingId: string,
+    options: CallOptions & { key?: SigningKey } = {},
+  ): Promise<Receipt> {
+    checkCall(options, "key");
+    const request = { chainId: hexToBytes(signingId), transactions: [bytes] };
+    const headers = options.key && (await signedPass(options.key, signingId));
+    return this.life.run(options, (signal) =>
+      this.#sequencers.ring.call(signal, async (node, call) => {
+        const [receipt] = (await node.submit(request, { ...call, headers })).receipts;
+        if (!receipt?.status || receipt.refusal?.code === Refusal_Code.UNAVAILABLE) {
+          throw new Error(receipt?.refusal?.message ?? "it cannot tell whether it took the transaction");
+        }
+        return receipt;
+      }),
+    );
   }
 
   /**

@@ -1,6 +1,8 @@
 /** The keys that this repository and its documents give away, as internal/user/devkeys lists them. */
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { parseOwner } from "./address.js";
+import { InputError } from "./errors.js";
 import { publicKeyOfSeed } from "./keys.js";
 
 const LISTED_SEEDS = 256;
@@ -29,4 +31,16 @@ export async function forbiddenKeys(genesisJson: string): Promise<ReadonlySet<st
   }
   known ??= Promise.all(seeds().map(publicKeyOfSeed)).then((keys) => new Set(keys));
   return known;
+}
+
+export function refuseForbidden(forbidden: ReadonlySet<string>, owner: string): void {
+  if (forbidden.has(owner.toLowerCase())) {
+    throw new InputError(`key ${owner} is a development key, which anyone can derive, so it works only on a devnet`);
+  }
+}
+
+/** Refuses an address for which no one, or anyone, can sign. A `Signer` does this for you. */
+export async function checkOwner(chain: { genesisJson: string }, address: string): Promise<void> {
+  parseOwner(address, "address");
+  refuseForbidden(await forbiddenKeys(chain.genesisJson), address);
 }

@@ -17,6 +17,7 @@ export type { Book, Levels } from "./book.js";
 export { Catalog, type Amount } from "./catalog.js";
 export { Client, type ClientOptions } from "./client.js";
 export type { CallOptions } from "./deadline.js";
+export { checkOwner } from "./devkeys.js";
 export {
   referenceOf,
   signTransaction,

@@ -14,6 +14,11 @@ export function passHeaders(key: SigningKey, signingId: string): Headers {
   return headers;
 }
 
+/** Returns the same headers, once they have the pass. */
+export async function signedPass(key: SigningKey, signingId: string): Promise<Headers> {
+  return new Headers({ [PASS_HEADER]: await signPass(key, signingId) });
+}
+
 async function signPass(key: SigningKey, signingId: string): Promise<string> {
   const message = concatBytes(utf8ToBytes("quayside pass 1\0"), hexToBytes(signingId), utf8ToBytes("the sequencers"));
   const pass = concatBytes(hexToBytes(key.publicKey), await key.sign(new Uint8Array(message)));

@@ -2,6 +2,7 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { covers, leadingCancels, onlyReduces, READ_PATIENCE_MS } from "./cancels.js";
 import type { Amount } from "./catalog.js";
 import { type CallOptions, expired, Life, onDeadline, toError } from "./deadline.js";
+import { refuseForbidden } from "./devkeys.js";
 import { encodeOperations, idOf, Messages, salted, withSignature } from "./encoding.js";
 import { Expiry } from "./expiry.js";
 import { ClosedError, InputError, NotTakenError, OutcomeError, UnsoldError } from "./errors.js";
@@ -246,9 +247,7 @@ export class Signer {
 
   #checkOwner(op: Operation): void {
     const owner = op.kind === "withdraw" ? op.address : "publicKey" in op ? op.publicKey : "";
-    if (this.#parts.forbidden.has(owner.toLowerCase())) {
-      throw new InputError(`key ${owner} is a development key, which anyone can derive, so it works only on a devnet`);
-    }
+    refuseForbidden(this.#parts.forbidden, owner);
   }
 
   /** Holds up the line until a verifier has said where the chain is. */

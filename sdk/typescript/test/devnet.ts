@@ -17,6 +17,7 @@ export const run = promisify(execFile);
 type Role = "ledger" | "sequencer" | "verifier" | "challenger" | "relay";
 
 interface Addresses {
+  app: string;
   ledger: string[];
   challengers: string[];
   relays: string[];
@@ -144,7 +145,7 @@ export class Devnet {
   async #claimPorts(): Promise<boolean> {
     const configs = readdirSync(this.network).filter((name) => /^(ledger|sequencer|relay|verifier.*)\d+$/.test(name));
     const text = configs.map((name) => readFileSync(join(this.network, name, "node.toml"), "utf8")).join();
-    for (const port of new Set(text.match(/(?<=127\.0\.0\.1:)\d+/g))) {
+    for (const port of new Set(`${text} ${this.addresses.app}`.match(/(?<=127\.0\.0\.1:)\d+/g))) {
       this.#claims.push(createSocket("udp4").bind(Number(port), "127.0.0.1").unref());
     }
     const bound = await Promise.allSettled(this.#claims.map((claim) => once(claim, "listening")));

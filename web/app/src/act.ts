@@ -1,0 +1,116 @@
+/**
+ * Signs what the user has confirmed, once.
+ *
+ * The signed bytes are on the phone's disk before any node sees them, and only those bytes are ever sent again.
+ * They carry one nonce, so they run once at most. They also carry a last block, so that one which never arrives
+ * has a known end. follow.ts takes them from there.
+ */
+import { type Client, type Operation, RestoredError, sequencer, signTransaction } from "@tidewell/quayside";
+import { type HeldKey, signerOf } from "./keys.js";
+import { type Action, advance, change, type Intent, inTurn, load } from "./store.js";
+
+/** How long a payment may take to reach the ledger. Orders get the chain's `inbox_blocks`. */
+export const LIFE_MS = 600_000;
+/** For this long, an equal payment or withdrawal is taken for a mistake. */
+const TWIN_MS = 3_600_000;
+
+/** The same money was sent a moment ago, and the user has not said that this is another. */
+export class TwinError extends Error {
+  constructor(readonly twin: Action) {
+    super("you have just sent the same amount");
+  }
+}
+
+export const isUnderWay = ({ stage }: Action) => stage === "sending" || stage === "accepted";
+
+/** The first outcome that kept a posted action from doing all that it asked. */
+export const failureOf = ({ posted }: Action) => posted?.operations.find(({ outcome }) => outcome !== "ok")?.outcome;
+
+const mayHaveRun = (action: Action) => action.stage !== "dropped" && action.stage !== "undone" && !failureOf(action);
+
+/** What two equal movements of money share. The chain itself guards a payment with a reference. */
+function likeness([op]: Operation[]): string | undefined {
+  if (op?.kind === "transfer" && op.reference === undefined) {
+    return `pay ${op.amount} of ${op.asset} to ${op.account}`;
+  }
+  return op?.kind === "withdraw" ? `withdraw ${op.amount} of ${op.asset}` : undefined;
+}
+
+/** A cancel is never too late, so it need not wait for a verifier. */
+async function lastBlockFor(client: Client, operations: Operation[]): Promise<bigint> {
+  if (operations.every(({ kind }) => kind === "cancel" || kind === "cancel_all")) {
+    return 0n;
+  }
+  const { freshness } = await client.references(0, []);
+  if (freshness?.stale) {
+    throw new Error(`the exchange’s records are out of date: ${freshness.reason}`);
+  }
+  const { limits } = JSON.parse(client.chain.genesisJson) as { limits: { inbox_blocks: number } };
+  const trades = operations.some(({ kind }) => kind === "place_order" || kind === "replace");
+  return client.verifiedHeight + (trades ? BigInt(limits.inbox_blocks) : BigInt(LIFE_MS) / client.chain.blockTimeMs);
+}
+
+/** Offers an action's bytes, and notes the answer. It returns any refusal. */
+export async function offer(client: Client, action: Action, key?: HeldKey): Promise<sequencer.Refusal | undefined> {
+  const { status, refusal } = await client.submit(action.bytes, action.signingId, { key: key && signerOf(key) });
+  const taken = status === sequencer.Receipt_Status.ACCEPTED || status === sequencer.Receipt_Status.POSTED;
+  const stage = taken ? "accepted" : action.stage;
+  if (stage !== action.stage || refusal?.message !== action.refusal) {
+    await advance(action, { stage, refusal: refusal?.message });
+  }
+  return refusal;
+}
+
+export interface ActOptions {
+  /** The id of the twin that the user has been shown. */
+  besides?: string;
+}
+
+/** Signs and saves an intent. If it throws, nothing was saved, and so nothing will be sent. */
+export function act(client: Client, key: HeldKey, index: bigint, intent: Intent, options?: ActOptions): Promise<void> {
+  return inTurn(async () => {
+    const { actions } = await load();
+    if (actions.some(({ id }) => id === intent.id)) {
+      return;
+    }
+    const { operations } = intent;
+    const like = likeness(operations);
+    const twin = like && actions.find((other) => likeness(other.operations) === like && mayHaveRun(other));
+    if (twin && twin.id !== options?.besides && (isUnderWay(twin) || Date.now() - twin.madeMs < TWIN_MS)) {
+      throw new TwinError(twin);
+    }
+    // The sequencers must have the earlier ones first, or this one would take a nonce of theirs.
+    const unsent = actions.filter(
+      ({ stage, signingId }) => stage === "sending" && signingId === client.chain.signingId,
+    );
+    for (const earlier of unsent.reverse()) {
+      const refusal = await offer(client, earlier, key);
+      if (refusal?.retryAfterMs && refusal.code !== sequencer.Refusal_Code.SEQUENCE_GAP) {
+        throw new Error(`“${earlier.title}” is still waiting to be accepted: ${refusal.message}`);
+      }
+    }
+    const [lastBlock, { next: sequence, signingId }] = await Promise.all([
+      lastBlockFor(client, operations),
+      client.nextSequence(index),
+    ]);
+    if (signingId !== client.chain.signingId) {
+      throw new RestoredError(signingId, client.chain.signingId);
+    }
+    const place = { key: index, sequence, lastBlock };
+    const signed = await signTransaction(signerOf(key), { ...place, chainId: signingId, domain: "T", operations });
+    if (actions.some(({ transactionId }) => transactionId === signed.id)) {
+      throw new Error("the very same is on its way already");
+    }
+    await change("actions", intent.id, () => ({
+      ...intent,
+      ...place,
+      revision: 0,
+      madeMs: Math.max(Date.now(), (actions[0]?.madeMs ?? 0) + 1), // in order, even if the clock is set back
+      signingId,
+      publicKey: key.publicKey,
+      transactionId: signed.id,
+      bytes: signed.bytes,
+      stage: "sending",
+    }));
+  });
+}

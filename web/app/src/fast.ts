@@ -1,0 +1,74 @@
+/**
+ * A fast withdrawal after it is posted. Only the key of the address that a withdrawal pays can sell it, so it pays a
+ * purse of this phone's. The purse sells it, and sends the price on to the user's address. Each step is safe to repeat.
+ */
+import { type Client, UnsoldError } from "@tidewell/quayside";
+import { type HeldKey, signerOf } from "./keys.js";
+import { ledgerAccount, signSend, submitSend } from "./ledger.js";
+import { type Action, advance, type Device, type Fast, inTurn, load } from "./store.js";
+
+export const withdrawalOf = ({ posted }: Action) => posted?.operations[0]?.withdrawal;
+
+export async function carryFast(client: Client, device: Device, action: Action): Promise<void> {
+  const { fast } = action;
+  const payout = withdrawalOf(action);
+  const purse = device.purses.find(({ publicKey }) => publicKey === payout?.to);
+  if (!fast || !payout || !purse) {
+    return;
+  }
+  if (fast.send) {
+    const { next } = await ledgerAccount(client, purse.publicKey);
+    await (next > fast.send.sequence
+      ? advance(action, { fast: { ...fast, delivered: true } })
+      : submitSend(client, fast.send.bytes));
+    return;
+  }
+  if (fast.price !== undefined || action.paid) {
+    return signOnward(client, purse, action, fast, fast.price ?? payout.amount);
+  }
+  const { sale, paid } = await client.withdrawal(payout.number);
+  if (sale ?? paid) {
+    await advance(action, { paid, fast: { ...fast, price: sale?.price } });
+  } else if (fast.offerUntil > 0) {
+    const maxFee = { asset: payout.asset, units: fast.maxFee };
+    const sold =
+      Date.now() < fast.offerUntil
+        ? await client.sellWithdrawal(signerOf(purse), payout.number, { maxFee, timeoutMs: Infinity }).catch(unsold)
+        : undefined;
+    await advance(action, { fast: { ...fast, price: sold?.price, offerUntil: 0 } });
+  }
+}
+
+function unsold(error: unknown): undefined {
+  if (!(error instanceof UnsoldError)) {
+    throw error;
+  }
+}
+
+/** Signs and saves the send of what has arrived. One send at a time has the purse's nonce. */
+function signOnward(client: Client, purse: HeldKey, action: Action, fast: Fast, arrived: bigint): Promise<void> {
+  return inTurn(async () => {
+    const holdsNonce = (other: Action) =>
+      other.fast?.send && (!other.fast.delivered || other.signingId !== client.chain.signingId);
+    if ((await load()).actions.some(holdsNonce)) {
+      return;
+    }
+    const { balance, next } = await ledgerAccount(client, purse.publicKey);
+    const used = (other: Action) => withdrawalOf(other)?.to === purse.publicKey && other.fast?.send?.sequence === next;
+    const amount = (balance < arrived ? balance : arrived) - client.chain.ledgerFee;
+    if (amount > 0n && !(await load()).actions.some(used)) {
+      const bytes = await signSend(client, purse, next, fast.to, amount);
+      await advance(action, { fast: { ...fast, send: { sequence: next, amount, bytes } } });
+    }
+  });
+}
+
+/** Keeps a send only if the restored ledger has it. Anything before it is read from the chain again. */
+export async function fastAfterRestore(client: Client, action: Action): Promise<Fast | undefined> {
+  const { fast } = action;
+  const purse = withdrawalOf(action)?.to;
+  if (fast?.send && purse && (await ledgerAccount(client, purse)).next > fast.send.sequence) {
+    return fast;
+  }
+  return fast && { to: fast.to, maxFee: fast.maxFee, offerUntil: 0 };
+}

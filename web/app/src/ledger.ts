@@ -1,0 +1,61 @@
+/** The little of the base ledger that a purse needs: its balance, and a send. */
+import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { base64 } from "@scure/base";
+import { type Client, DeadlineError } from "@tidewell/quayside";
+import { type HeldKey, signerOf } from "./keys.js";
+import { settings } from "./settings.js";
+
+const SEND = 1;
+const PATIENCE_MS = 5000;
+
+/** Calls every node, since they pass no transaction on, and returns the first answer that is not from the past. */
+async function call<T>(client: Client, method: string, request: object): Promise<T> {
+  const floor = client.verifiedHeight;
+  const answers = settings.ledger.map(async (node) => {
+    const response = await fetch(`${node}/quayside.v1.LedgerService/${method}`, {
+      method: "POST",
+      headers: { "Content-Type": "application/json" },
+      body: JSON.stringify(request),
+      signal: AbortSignal.timeout(PATIENCE_MS),
+    });
+    const answer = (await response.json()) as T & { height?: string };
+    const history = response.headers.get("Quayside-Signing-Id") ?? response.headers.get("Quayside-Chain");
+    if (!response.ok || history !== client.chain.signingId || BigInt(answer.height ?? 0) < floor) {
+      throw new Error(`${node} is not up to date`);
+    }
+    return answer;
+  });
+  return Promise.any(answers).catch((cause: unknown) => {
+    throw new DeadlineError("no ledger node answered", { cause });
+  });
+}
+
+/** What an address has of asset 0, and its next nonce. */
+export async function ledgerAccount(client: Client, address: string): Promise<{ balance: bigint; next: bigint }> {
+  const told = await call<{ balances?: string[]; nextSequence?: string }>(client, "GetAccount", {
+    address: base64.encode(hexToBytes(address)),
+  });
+  return { balance: BigInt(told.balances?.[0] ?? 0), next: BigInt(told.nextSequence ?? 0) };
+}
+
+function u64(value: bigint): Uint8Array {
+  const view = new DataView(new ArrayBuffer(8));
+  view.setBigUint64(0, value, true);
+  return new Uint8Array(view.buffer);
+}
+
+/** Signs a send of asset 0. */
+export async function signSend(client: Client, from: HeldKey, sequence: bigint, to: string, amount: bigint) {
+  const head = concatBytes(Uint8Array.of(SEND), hexToBytes(from.publicKey));
+  const body = concatBytes(head, u64(sequence), hexToBytes(to), Uint8Array.of(0), u64(amount));
+  const message = new Uint8Array(["L".charCodeAt(0), ...hexToBytes(client.chain.signingId), ...body]);
+  return concatBytes(body, await signerOf(from).sign(message));
+}
+
+/** Offers a signed send, and returns the words of any refusal. Offering it again is always safe. */
+export async function submitSend(client: Client, bytes: Uint8Array): Promise<string | undefined> {
+  const told = await call<{ refusals?: { message: string }[] }>(client, "Submit", {
+    transactions: [base64.encode(bytes)],
+  });
+  return told.refusals?.[0]?.message;
+}

@@ -1,0 +1,29 @@
+import type { ComponentChildren } from "preact";
+import { Nothing } from "../../src/parts/states.js";
+import type { Tab } from "./parts/frame.js";
+import { Account, ReplaceSpare } from "./screens/account.js";
+import { Home, Sent } from "./screens/home.js";
+import { Pay } from "./screens/pay.js";
+import { Receipt } from "./screens/receipt.js";
+import { Request, Requests } from "./screens/request.js";
+import { Withdraw } from "./screens/withdraw.js";
+
+export const TABS: Tab[] = [
+  { label: "Home", icon: "home", pages: ["", "action", "sent", "pay", "request", "withdraw"] },
+  { label: "Account", icon: "account", pages: ["account", "spare"] },
+];
+
+export function page([name = "", ...route]: string[]): ComponentChildren {
+  const [first = ""] = route;
+  const pages: Record<string, ComponentChildren> = {
+    "": <Home />,
+    sent: <Sent />,
+    action: <Receipt key={first} id={first} />,
+    pay: <Pay key={route.join("/")} route={route} />,
+    request: first ? <Request key={first} reference={first} /> : <Requests />,
+    withdraw: <Withdraw />,
+    account: <Account />,
+    spare: <ReplaceSpare />,
+  };
+  return new Map(Object.entries(pages)).get(name) ?? <Nothing title="There is no such page">Check the link.</Nothing>;
+}

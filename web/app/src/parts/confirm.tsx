@@ -1,0 +1,72 @@
+import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
+import { moment } from "../../../src/format.js";
+import { Notice } from "../../../src/parts/states.js";
+import { href } from "../../../src/route.js";
+import { LIFE_MS, TwinError } from "../act.js";
+import { reloadIfRestored, useSession } from "../session.js";
+import type { Action, Fast, Intent } from "../store.js";
+import { plainly } from "../words.js";
+import { Form, Screen } from "./form.js";
+
+interface Props extends Pick<Intent, "title" | "operations"> {
+  fast?: Pick<Fast, "to" | "maxFee">;
+  label: string;
+  onBack: () => void;
+  /** By default, it goes to the receipt. */
+  onSent?: (id: string) => void;
+  children?: ComponentChildren;
+}
+
+/** The last look before signing. However often its button is pressed, it signs once. */
+export function Confirm({ title, operations, fast, label, onBack, onSent, children }: Props) {
+  const { act } = useSession();
+  const [id] = useState(() => crypto.randomUUID());
+  const [twin, setTwin] = useState<Action>();
+  const [besides, setBesides] = useState<string>();
+  const send = async () => {
+    try {
+      await act({ id, title, operations, fast: fast && { ...fast, offerUntil: Date.now() + LIFE_MS } }, { besides });
+    } catch (error) {
+      reloadIfRestored(error);
+      if (!(error instanceof TwinError) || error.twin.id === twin?.id) {
+        throw new Error(`${plainly(error)} Nothing was sent now.`, { cause: error });
+      }
+      setTwin(error.twin);
+      return;
+    }
+    if (onSent) {
+      onSent(id);
+    } else {
+      location.replace(href("action", id));
+    }
+  };
+  return (
+    <Screen title="Check and confirm" back={onBack}>
+      {/* The second half of a double tap on the screen before must not confirm this one. */}
+      <div onClickCapture={(event) => event.detail > 1 && event.preventDefault()}>
+        <Form label={label} onSubmit={send}>
+          <section class="card">
+            <h2 class="summary">{title}</h2>
+            {children}
+          </section>
+          {twin && (
+            <Notice tone="warn" title="You have sent this already.">
+              <a href={href("action", twin.id)}>
+                {twin.title}, {moment(twin.madeMs)}
+              </a>
+              <label class="tick">
+                <input
+                  type="checkbox"
+                  checked={besides === twin.id}
+                  onChange={(event) => setBesides(event.currentTarget.checked ? twin.id : undefined)}
+                />
+                Send it a second time
+              </label>
+            </Notice>
+          )}
+        </Form>
+      </div>
+    </Screen>
+  );
+}

@@ -1,0 +1,142 @@
+import { formatAccount } from "@tidewell/quayside";
+import { useChain } from "../../../src/chain.js";
+import { moment } from "../../../src/format.js";
+import { Card } from "../../../src/parts/layout.js";
+import { Loaded, Nothing, Notice } from "../../../src/parts/states.js";
+import { usePoll } from "../../../src/poll.js";
+import { href } from "../../../src/route.js";
+import { isUnderWay } from "../act.js";
+import { Screen } from "../parts/form.js";
+import { Icon } from "../parts/icon.js";
+import { StageBadge } from "../parts/progress.js";
+import { useSession } from "../session.js";
+import { liveKey } from "../standing.js";
+import type { Action } from "../store.js";
+import { Leftovers } from "./leftovers.js";
+
+const SHOWN = 3;
+/** The lines of the statement in which the latest money received is looked for. */
+const LINES = 50;
+
+function Actions({ actions }: { actions: Action[] }) {
+  return (
+    <ul class="rows">
+      {actions.map((action) => (
+        <li key={action.id}>
+          <a href={href("action", action.id)}>
+            <span>
+              {action.title}
+              <small>{moment(action.madeMs)}</small>
+            </span>
+            <StageBadge action={action} />
+          </a>
+        </li>
+      ))}
+    </ul>
+  );
+}
+
+export function Sent() {
+  const { actions } = useSession();
+  return (
+    <Screen title="Sent from this phone" back={href()}>
+      <div class="card">{actions.length > 0 ? <Actions actions={actions} /> : <Nothing title="Nothing yet" />}</div>
+    </Screen>
+  );
+}
+
+function Received() {
+  const chain = useChain();
+  const { client, account, state } = useSession();
+  const polled = usePoll(
+    (call) => client.statement(account, { ...call, latest: true, limit: LINES }),
+    [state.balances.map(({ available }) => available).join()],
+    () => 5 * chain.blockMs,
+  );
+  return (
+    <Card title="Received lately">
+      <Loaded from={polled.data ? { data: polled.data } : polled}>
+        {({ lines }) => {
+          const received = lines.filter(
+            ({ credit, reason }) => credit > 0n && ["transfer", "deposit"].includes(reason),
+          );
+          return received.length === 0 ? (
+            <p class="quiet">No payment is among your latest activity.</p>
+          ) : (
+            <ul class="rows">
+              {received
+                .reverse()
+                .slice(0, SHOWN)
+                .map((line) => (
+                  <li>
+                    <span>
+                      {line.counterparty === undefined ? "Deposit" : `From ${formatAccount(line.counterparty)}`}
+                      {line.reference && <small>{line.reference}</small>}
+                      <small>{moment(line.timeMs)}</small>
+                    </span>
+                    <b class="good ink">+{chain.amount(line.asset, line.credit)}</b>
+                  </li>
+                ))}
+            </ul>
+          );
+        }}
+      </Loaded>
+    </Card>
+  );
+}
+
+export function Home() {
+  const chain = useChain();
+  const { state, device, actions, available } = useSession();
+  const held = state.balances.find(({ asset }) => asset === 0)?.held;
+  const credits = state.balances.filter(({ asset }) => asset !== 0);
+  return (
+    <div class="home">
+      <Screen title="Home">
+        {!liveKey(state, device.sparePublic) && (
+          <Notice tone="bad" title="Your spare key no longer works.">
+            <a href={href("spare")}>Make a new one</a>
+          </Notice>
+        )}
+        <section class="balance" aria-label="Balance">
+          <span>Available</span>
+          <strong>{chain.amount(0, available(0))}</strong>
+          {held ? <span>and {chain.amount(0, held)} in open orders</span> : null}
+          <div>
+            {(["Pay", "Request", "Withdraw"] as const).map((label) => {
+              const name = label.toLowerCase() as Lowercase<typeof label>;
+              return (
+                <a href={href(name)}>
+                  <Icon name={name} />
+                  {label}
+                </a>
+              );
+            })}
+          </div>
+        </section>
+        <Leftovers />
+        {credits.length > 0 && (
+          <Card title="Credits">
+            <ul class="rows">
+              {credits.map((balance) => (
+                <li>
+                  <span>
+                    {chain.catalog.asset(balance.asset).symbol}
+                    {balance.held > 0n && <small>and {chain.amount(balance.asset, balance.held)} in open orders</small>}
+                  </span>
+                  <b>{chain.amount(balance.asset, balance.available)}</b>
+                </li>
+              ))}
+            </ul>
+          </Card>
+        )}
+        {actions.length > 0 && (
+          <Card title="Sent from this phone" note={actions.length > SHOWN && <a href={href("sent")}>See all</a>}>
+            <Actions actions={actions.filter((action, age) => age < SHOWN || isUnderWay(action))} />
+          </Card>
+        )}
+        <Received />
+      </Screen>
+    </div>
+  );
+}

@@ -1,0 +1,63 @@
+/** Money that a fast withdrawal left in a purse, as when its phone was lost before it could send it on. */
+import { useState } from "preact/hooks";
+import { useChain } from "../../../src/chain.js";
+import { Card } from "../../../src/parts/layout.js";
+import { usePoll } from "../../../src/poll.js";
+import { failureOf, isUnderWay } from "../act.js";
+import type { HeldKey } from "../keys.js";
+import { ledgerAccount, signSend, submitSend } from "../ledger.js";
+import { Field, Form } from "../parts/form.js";
+import { useSession } from "../session.js";
+import { readAddress } from "./withdraw.js";
+
+const LOOK_MS = 60_000;
+
+function Leftover({ purse, balance, next }: { purse: HeldKey; balance: bigint; next: bigint }) {
+  const chain = useChain();
+  const session = useSession();
+  const { client } = session;
+  const [to, setTo] = useState("");
+  const amount = balance - client.chain.ledgerFee;
+  // It sends all that there is, under the nonce that came with the balance, so a second try cannot pay again.
+  const send = async () => {
+    const refusal = await submitSend(
+      client,
+      await signSend(client, purse, next, await readAddress(session, to), amount),
+    );
+    if (refusal) {
+      throw new Error(refusal);
+    }
+  };
+  return (
+    <Card title="A withdrawal is waiting for you">
+      <p>A fast withdrawal left {chain.amount(0, balance)} on the ledger, and did not get to send it on.</p>
+      <Form label={`Send ${chain.amount(0, amount)}`} onSubmit={send}>
+        <Field label="Ledger address" value={to} onInput={setTo} code />
+      </Form>
+    </Card>
+  );
+}
+
+export function Leftovers() {
+  const { client, device, actions } = useSession();
+  const open = actions.filter(
+    (action) => action.fast && !action.fast.delivered && (isUnderWay(action) || (action.posted && !failureOf(action))),
+  );
+  const busy = open.flatMap(({ operations: [op] }) => (op?.kind === "withdraw" ? [op.address] : []));
+  const idle = device.purses.filter(({ publicKey }) => !busy.includes(publicKey));
+  const { data = [] } = usePoll(
+    async () => {
+      const all = idle.map(async (purse) => ({ purse, ...(await ledgerAccount(client, purse.publicKey)) }));
+      return (await Promise.all(all)).filter(({ balance }) => balance > client.chain.ledgerFee);
+    },
+    [idle.length],
+    (found) => (found?.length ? 0 : LOOK_MS),
+  );
+  return (
+    <>
+      {data.map((found) => (
+        <Leftover key={found.purse.publicKey} {...found} />
+      ))}
+    </>
+  );
+}

@@ -1,0 +1,66 @@
+/** A phone that has keys, and no account that they work for. */
+import { formatAccount, formatAddress, type verifier } from "@tidewell/quayside";
+import { Card, Hash } from "../../../src/parts/layout.js";
+import { Loaded, Notice } from "../../../src/parts/states.js";
+import { usePoll } from "../../../src/poll.js";
+import { Form, Screen } from "../parts/form.js";
+import { QrCode, Share } from "../parts/share.js";
+import { askFaucet, settings } from "../settings.js";
+import { type Device, erase } from "../store.js";
+
+const FAUCET_RETRY_MS = 5000;
+
+function FromFaucet({ publicKey }: { publicKey: string }) {
+  const { error } = usePoll(
+    () => askFaucet(publicKey).then(() => true),
+    [],
+    (given) => (given ? Infinity : FAUCET_RETRY_MS),
+  );
+  return (
+    <Screen title="Opening your account">
+      <p>It comes with test money, and takes a few seconds.</p>
+      <Loaded from={{ error }}>{() => null}</Loaded>
+    </Screen>
+  );
+}
+
+export function NoAccount({ device }: { device: Device }) {
+  if (settings.faucet) {
+    return <FromFaucet publicKey={device.sparePublic} />;
+  }
+  const code = formatAddress(device.sparePublic);
+  return (
+    <Screen title="Ask for your account">
+      <p>
+        Send this sign-up code to <b>{settings.contact || "the exchange’s office"}</b>. It is no secret, and nobody can
+        spend with it.
+      </p>
+      <Card title="Sign-up code">
+        <QrCode text={code} label="The sign-up code, to scan" />
+        <Hash of={code} whole />
+        <Share text={code} what="code" />
+      </Card>
+      <Notice tone="info" title="Waiting for your account.">
+        It shows here as soon as it is open. You can close the app meanwhile.
+      </Notice>
+    </Screen>
+  );
+}
+
+export function NoAccess({ device, state }: { device: Device; state?: verifier.GetAccountResponse }) {
+  const own = (device.spare ?? device.phone).publicKey;
+  const revoked = state?.keys.some((key) => key.revoked && key.publicKey === own);
+  const account = formatAccount(device.account ?? state?.account ?? 0n);
+  return (
+    <Screen title="This phone is signed out">
+      <p>
+        {!state
+          ? `Account ${account} was opened after the backup from which the exchange was restored, so it is gone. Your spare key can sign up again.`
+          : revoked
+            ? `Its key for account ${account} has been revoked, as when another phone takes over. If that was not you, use your spare key now.`
+            : `Account ${account} does not have its key, as after a restore of the exchange. Your spare key gets you back in.`}
+      </p>
+      <Form label="Start again" onSubmit={erase} />
+    </Screen>
+  );
+}

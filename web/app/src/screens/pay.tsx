@@ -1,0 +1,125 @@
+import {
+  type Amount,
+  formatAccount,
+  type Operation,
+  parseAccount,
+  transfer,
+  transferUnlessSimilar,
+} from "@tidewell/quayside";
+import { useState } from "preact/hooks";
+import { useChain } from "../../../src/chain.js";
+import { Facts } from "../../../src/parts/layout.js";
+import { Notice } from "../../../src/parts/states.js";
+import { href } from "../../../src/route.js";
+import { qualified, readInvoice } from "../invoice.js";
+import { Confirm } from "../parts/confirm.js";
+import { Field, Form, Screen, useAmount } from "../parts/form.js";
+import { type Session, useSession } from "../session.js";
+import { readAccount } from "../standing.js";
+
+interface Payment {
+  payee: bigint;
+  amount: Amount & { units: bigint };
+  invoice: string;
+}
+
+interface Plan extends Payment {
+  operation: Operation;
+  fee: bigint;
+  /** Another account that has been paid under this invoice number. */
+  namesake?: bigint;
+}
+
+function readPayee(text: string): bigint {
+  if (!/[a-z]$/i.test(text)) {
+    throw new Error("enter the account number with its last letter, such as 1234Y. The letter catches typing errors");
+  }
+  return parseAccount(text);
+}
+
+async function planInvoice({ client, account }: Session, payment: Payment): Promise<Plan> {
+  const { payee, amount, invoice } = payment;
+  const { used, fee, rulesEdition } = await client.references(account, [invoice, qualified(invoice, payee)]);
+  const paid = used.find(({ to }) => to === payee);
+  if (paid) {
+    const sum = client.catalog.formatAmount(paid.asset, paid.amount);
+    throw new Error(`you have paid this invoice already: ${sum} to ${formatAccount(payee)}`);
+  }
+  const namesake = used[0]?.to;
+  const reference = namesake === undefined ? invoice : qualified(invoice, payee);
+  const operation = (rulesEdition >= 2 ? transferUnlessSimilar : transfer)(payee, amount, { reference });
+  return { ...payment, operation, fee, namesake };
+}
+
+async function planPayment(session: Session, payment: Payment): Promise<Plan> {
+  const { client, account, available } = session;
+  const { payee, amount, invoice } = payment;
+  if (payee === account) {
+    throw new Error(`${formatAccount(payee)} is your own account`);
+  }
+  if (!(await readAccount(client, payee))) {
+    throw new Error(`there is no account ${formatAccount(payee)}`);
+  }
+  const plan = invoice
+    ? await planInvoice(session, payment)
+    : { ...payment, operation: transfer(payee, amount), fee: 0n };
+  if (amount.units > available(amount.asset)) {
+    throw new Error(`you have only ${client.catalog.formatAmount(amount.asset, available(amount.asset))} available`);
+  }
+  return plan;
+}
+
+/** A request's link fills the form in: #/pay/ACCOUNT/AMOUNT/ASSET/INVOICE. */
+export function Pay({ route: [account = "", text, symbol, reference = ""] }: { route: string[] }) {
+  const chain = useChain();
+  const session = useSession();
+  const [to, setTo] = useState(account);
+  const [invoice, setInvoice] = useState(reference);
+  const amount = useAmount(
+    session.state.balances.map(({ asset }) => asset),
+    { text, symbol },
+  );
+  const [plan, setPlan] = useState<Plan>();
+  if (plan) {
+    const sum = chain.amount(plan.amount.asset, plan.amount.units);
+    return (
+      <Confirm
+        title={`Pay ${sum} to ${formatAccount(plan.payee)}`}
+        operations={[plan.operation]}
+        label={`Pay ${sum}`}
+        onBack={() => setPlan(undefined)}
+      >
+        <Facts
+          of={{
+            Invoice: plan.invoice && <bdi>{plan.invoice}</bdi>,
+            Fee: plan.fee ? chain.amount(0, plan.fee) : "None",
+          }}
+        />
+        {plan.namesake !== undefined && (
+          <Notice tone="warn" title={`You paid ${formatAccount(plan.namesake)} under this invoice number.`}>
+            Go on only if this is another company’s invoice.
+          </Notice>
+        )}
+        <p class="quiet">Check the account number with the payee. You cannot take a payment back.</p>
+      </Confirm>
+    );
+  }
+  const review = async () =>
+    setPlan(
+      await planPayment(session, { payee: readPayee(to.trim()), amount: amount.read(), invoice: readInvoice(invoice) }),
+    );
+  return (
+    <Screen title="Pay" back={href()}>
+      <Form label="Review" onSubmit={review}>
+        <Field label="To account" value={to} onInput={setTo} hint="With its last letter, such as 1234Y." />
+        {amount.field(`${chain.amount(amount.asset, session.available(amount.asset))} available`)}
+        <Field
+          label="Invoice number"
+          value={invoice}
+          onInput={setInvoice}
+          hint="Optional, and public. It keeps an invoice from being paid twice, from any phone."
+        />
+      </Form>
+    </Screen>
+  );
+}

@@ -1,0 +1,79 @@
+import { formatAddress, type Operation } from "@tidewell/quayside";
+import { useState } from "preact/hooks";
+import { useChain } from "../../../src/chain.js";
+import { moment } from "../../../src/format.js";
+import { Card, Facts, Hash } from "../../../src/parts/layout.js";
+import { Nothing } from "../../../src/parts/states.js";
+import { href } from "../../../src/route.js";
+import { failureOf } from "../act.js";
+import { withdrawalOf } from "../fast.js";
+import { Confirm } from "../parts/confirm.js";
+import { Form, Screen } from "../parts/form.js";
+import { Icon } from "../parts/icon.js";
+import { Progress, StageBadge, useVerdict } from "../parts/progress.js";
+import { useSession } from "../session.js";
+import type { Action } from "../store.js";
+import { Payout } from "./payout.js";
+import { destinationOf } from "./withdraw.js";
+
+function Shown({ action }: { action: Action }) {
+  const chain = useChain();
+  const { client, account } = useSession();
+  const { tone, why } = useVerdict(action);
+  const [anyway, setAnyway] = useState<Operation>();
+  const [op] = action.operations;
+  const invoice = op?.kind === "transfer" && op.reference && <bdi>{op.reference}</bdi>;
+  if (anyway) {
+    return (
+      <Confirm title={action.title} operations={[anyway]} label="Pay it as well" onBack={() => setAnyway(undefined)}>
+        <Facts of={{ Invoice: invoice }} />
+        <p>Go on only if this is not the invoice that you paid before.</p>
+      </Confirm>
+    );
+  }
+  const payout = withdrawalOf(action);
+  const to = destinationOf(action);
+  const trades = action.posted?.operations.flatMap((posted) => posted.trades) ?? [];
+  return (
+    <Screen title="Receipt" back={href()}>
+      <section class="card centred" aria-label="Summary">
+        <span class={`seal ${tone}`}>
+          <Icon name={tone === "good" ? "check" : tone === "bad" ? "cross" : "clock"} />
+        </span>
+        <h2 class="summary">{action.title}</h2>
+        <span role="status">
+          <StageBadge action={action} />
+        </span>
+        {payout && !why && <Payout action={action} payout={payout} />}
+        <Progress action={action} />
+        {op?.kind === "transfer" && failureOf(action) === "similar_reference" && (
+          <Form
+            label="It is another invoice"
+            kind="secondary"
+            onSubmit={async () => setAnyway({ ...op, after: (await client.references(account, [])).nextNumber })}
+          />
+        )}
+      </section>
+      <Card title="Details">
+        <Facts
+          of={{
+            Invoice: invoice,
+            To: to && <Hash of={formatAddress(to)} whole />,
+            "Traded at once": trades.length > 0 && trades.map((trade) => <div>{chain.deal(trade)}</div>),
+            Withdrawal: payout && `Number ${payout.number}`,
+            Signed: moment(action.madeMs),
+            Transaction: <Hash of={action.transactionId} whole />,
+          }}
+        />
+      </Card>
+      <a class="button" href={href()}>
+        Done
+      </a>
+    </Screen>
+  );
+}
+
+export function Receipt({ id }: { id: string }) {
+  const action = useSession().actions.find((one) => one.id === id);
+  return action ? <Shown action={action} /> : <Nothing title="This phone has no such receipt" />;
+}

@@ -1,0 +1,128 @@
+/** The app of a phone that has keys: its session, the work that goes on behind every screen, and the warnings. */
+import type { Client } from "@tidewell/quayside";
+import { useEffect, useRef } from "preact/hooks";
+import { useChain } from "../../src/chain.js";
+import { sentence } from "../../src/format.js";
+import { Notice } from "../../src/parts/states.js";
+import { usePoll } from "../../src/poll.js";
+import { useRoute } from "../../src/route.js";
+import { act } from "./act.js";
+import { follow, once } from "./follow.js";
+import { page, TABS } from "./pages.js";
+import { Connecting, Frame, Tabs } from "./parts/frame.js";
+import { NoAccess, NoAccount } from "./screens/outside.js";
+import { reloadIfRestored, type Session, SessionContext } from "./session.js";
+import { keepKeys, liveKey, readStanding, type Standing } from "./standing.js";
+import { changeDevice, type Stored } from "./store.js";
+
+const FOLLOW_MS = 1000;
+
+interface Props {
+  client: Client;
+  stored: Required<Stored>;
+  refresh: () => Promise<void>;
+}
+
+function sessionOf({ client, stored, refresh }: Props, { state, status }: Standing): Session | undefined {
+  const { phone, spare } = stored.device;
+  const key = state?.keys.some(({ publicKey }) => publicKey === phone.publicKey) ? phone : spare;
+  const entry = state && liveKey(state, key?.publicKey);
+  if (!state || !key || !entry) {
+    return undefined;
+  }
+  return {
+    ...stored,
+    client,
+    account: state.account,
+    state,
+    status,
+    entry,
+    available: (asset) => state.balances.find((balance) => balance.asset === asset)?.available ?? 0n,
+    act: async (intent, options) => {
+      await act(client, key, entry.index, intent, options);
+      await refresh().catch(() => undefined); // it is saved, so this call must not fail
+    },
+  };
+}
+
+function Warnings({ status, offline, restored }: { status: Standing["status"]; offline: boolean; restored?: boolean }) {
+  return (
+    <>
+      {status.diverged && (
+        <div class="alarm" role="alert">
+          <strong>The ledger has accepted false records.</strong>
+          Do not deposit, and do not rely on payments or withdrawals here.
+        </div>
+      )}
+      {offline ? (
+        <Notice tone="bad" title="No connection.">
+          This is the last that the app heard. It keeps trying, and sends nothing twice.
+        </Notice>
+      ) : (
+        status.freshness?.stale && (
+          <Notice tone="warn" title="This may be out of date.">
+            {sentence(status.freshness.reason)}
+          </Notice>
+        )
+      )}
+      {restored && (
+        <Notice tone="warn" title="The exchange was restored from a backup.">
+          Its latest payments, trades and withdrawals were lost, even final ones. Your balance and activity show what
+          stands now. Check what you paid and were paid lately: the app pays nothing again by itself.
+          <button class="button" onClick={() => void changeDevice(() => ({ restored: false }))}>
+            I understand
+          </button>
+        </Notice>
+      )}
+    </>
+  );
+}
+
+export function Shell(props: Props) {
+  const { client, stored } = props;
+  const { device } = stored;
+  const { blockMs } = useChain();
+  const route = useRoute();
+  const { data: standing, error } = usePoll(
+    () => readStanding(client),
+    [],
+    () => blockMs,
+  );
+  useEffect(() => reloadIfRestored(error), [error]);
+  const session = standing && sessionOf(props, standing);
+
+  // A step that fails is tried again at the next tick.
+  const work = useRef<() => void>(undefined);
+  work.current = () => {
+    if (device.signingId === client.chain.signingId) {
+      follow(client, stored, standing?.status.agreedBatch ?? 0n).catch(reloadIfRestored);
+    }
+    if (session && !session.state.freshness?.stale) {
+      once("keys", () => keepKeys(session)).catch(reloadIfRestored);
+    }
+  };
+  useEffect(() => work.current?.(), [stored.actions]);
+  useEffect(() => {
+    const timer = setInterval(() => work.current?.(), FOLLOW_MS);
+    return () => clearInterval(timer);
+  }, []);
+
+  // A verifier that is behind may not have come to this account or key yet.
+  if (!standing || (!session && standing.status.freshness?.stale)) {
+    return <Connecting error={error} behind={standing !== undefined} actions={stored.actions} />;
+  }
+  return (
+    <SessionContext.Provider value={session}>
+      <Frame account={session?.account} tabs={session && <Tabs tabs={TABS} section={route[0] ?? ""} />}>
+        <Warnings status={standing.status} offline={error !== undefined} restored={device.restored} />
+        {session ? (
+          page(route)
+        ) : standing.state || !device.spare ? (
+          <NoAccess device={device} state={standing.state} />
+        ) : (
+          <NoAccount device={device} />
+        )}
+      </Frame>
+    </SessionContext.Provider>
+  );
+}

@@ -1,0 +1,179 @@
+/** All that the app keeps, in the browser's IndexedDB. Every tab sees the same, and hears of each change. */
+import type { Operation, verifier } from "@tidewell/quayside";
+import { type DBSchema, type IDBPDatabase, openDB } from "idb";
+import type { HeldKey } from "./keys.js";
+import { settings } from "./settings.js";
+
+export interface Device {
+  phone: HeldKey;
+  sparePublic: string;
+  /** Held only until the chain has the phone's own key, which takes a fee. */
+  spare?: HeldKey;
+  /** Takes the spare's place once the chain has it. */
+  nextSpare?: { publicKey: string; purse: HeldKey };
+  /** Ledger addresses: first this phone's, and then earlier ones. See `Spare.purse`. */
+  purses: [HeldKey, ...HeldKey[]];
+  /** Public keys that must not work. They are revoked again if a restore brings them back. */
+  unwanted: string[];
+  /** A price for the phone’s key that is above the usual one, and that the user has accepted. */
+  agreedKeyFee?: bigint;
+  account?: bigint;
+  /** The newest signing id seen. */
+  signingId?: string;
+  /** The ledger was restored, and the user has not yet dismissed the news. */
+  restored?: boolean;
+}
+
+/**
+ * `sending`: signed, and no sequencer has said that it has it. `dropped`: the chain shows that it can never run.
+ * `undone`: a restore lost it. `unknown`: its nonce is used, and no verifier remembers by what.
+ */
+export type Stage = "sending" | "accepted" | "posted" | "final" | "dropped" | "undone" | "unknown";
+
+/** A fast withdrawal pays a purse, whose key sells it and sends the price on. */
+export interface Fast {
+  to: string;
+  maxFee: bigint;
+  /** Until when, by the phone's clock, it is offered for sale. */
+  offerUntil: number;
+  price?: bigint;
+  send?: { sequence: bigint; amount: bigint; bytes: Uint8Array };
+  delivered?: boolean;
+}
+
+export interface Intent {
+  /** One id is signed once, however often it is asked for. */
+  id: string;
+  title: string;
+  operations: Operation[];
+  fast?: Fast;
+}
+
+/** A transaction that this phone has signed. It is saved before it leaves. */
+export interface Action extends Intent {
+  revision: number;
+  /** By the phone's clock. */
+  madeMs: number;
+  /** The history in which `stage` holds. */
+  signingId: string;
+  publicKey: string;
+  key: bigint;
+  sequence: bigint;
+  /** 0 for none. */
+  lastBlock: bigint;
+  transactionId: string;
+  bytes: Uint8Array;
+  stage: Stage;
+  /** A sequencer's words, if it refused the last attempt. */
+  refusal?: string;
+  posted?: verifier.Transaction;
+  /** The ledger has paid its withdrawal. */
+  paid?: boolean;
+}
+
+export interface PaymentRequest {
+  reference: string;
+  account: bigint;
+  asset: number;
+  units: bigint;
+  /** By the ledger's clock. */
+  madeMs: number;
+}
+
+export interface Stored {
+  device?: Device;
+  /** Newest first, as are the requests. */
+  actions: Action[];
+  requests: PaymentRequest[];
+}
+
+interface Schema extends DBSchema {
+  device: { key: string; value: Device };
+  actions: { key: string; value: Action };
+  requests: { key: string; value: PaymentRequest };
+}
+
+const TABLES = ["device", "actions", "requests"] as const;
+type Table = (typeof TABLES)[number];
+
+const NAME = `quayside ${settings.chainId}`;
+const DEVICE = "this";
+const changes = new BroadcastChannel(NAME);
+let opened: Promise<IDBPDatabase<Schema>> | undefined;
+
+function database() {
+  opened ??= openDB<Schema>(NAME, 1, {
+    upgrade: (db) => TABLES.forEach((name) => db.createObjectStore(name)),
+    terminated: () => (opened = undefined),
+  });
+  return opened;
+}
+
+export async function load(): Promise<Stored> {
+  const read = (await database()).transaction(TABLES);
+  const [device, actions, requests] = await Promise.all([
+    read.objectStore("device").get(DEVICE),
+    read.objectStore("actions").getAll(),
+    read.objectStore("requests").getAll(),
+  ]);
+  const newestFirst = (a: { madeMs: number }, b: { madeMs: number }) => b.madeMs - a.madeMs;
+  return { device, actions: actions.sort(newestFirst), requests: requests.sort(newestFirst) };
+}
+
+/** Calls listener after each change by any tab, until the result is called. */
+export function onChange(listener: () => void): () => void {
+  const heard = new BroadcastChannel(NAME);
+  heard.onmessage = listener;
+  return () => heard.close();
+}
+
+/** Replaces or removes a record in one step, and returns once that is on disk. */
+export async function change<T extends Table>(
+  table: T,
+  key: string,
+  edit: (old: Schema[T]["value"] | undefined) => Schema[T]["value"] | undefined,
+): Promise<void> {
+  const write = (await database()).transaction(table, "readwrite", { durability: "strict" });
+  const value = edit(await write.store.get(key));
+  await Promise.all([value ? write.store.put(value, key) : write.store.delete(key), write.done]);
+  changes.postMessage(null);
+}
+
+/** Saves a new phone's keys. It never replaces those that another tab has made. */
+export async function createDevice(device: Device): Promise<void> {
+  await change("device", DEVICE, (old) => {
+    if (old) {
+      throw new Error("another tab has set up this phone already, so this spare key was not used");
+    }
+    return device;
+  });
+  void navigator.storage.persist();
+}
+
+export function changeDevice(edit: (device: Device) => Partial<Device>): Promise<void> {
+  return change("device", DEVICE, (old) => old && { ...old, ...edit(old) });
+}
+
+/** Changes an action, unless another tab has since: that one may know more. */
+export function advance(action: Action, news: Partial<Action>): Promise<void> {
+  return change("actions", action.id, (old) =>
+    old?.revision === action.revision ? { ...old, ...news, revision: old.revision + 1 } : old,
+  );
+}
+
+/** Forgets the keys and all else. */
+export async function erase(): Promise<void> {
+  const write = (await database()).transaction(TABLES, "readwrite", { durability: "strict" });
+  await Promise.all([...TABLES.map((name) => write.objectStore(name).clear()), write.done]);
+  changes.postMessage(null);
+}
+
+const TURN_PATIENCE_MS = 30_000;
+
+/** Runs work while no other tab is choosing a nonce. */
+export async function inTurn(work: () => Promise<void>): Promise<void> {
+  const signal = AbortSignal.timeout(TURN_PATIENCE_MS);
+  await navigator.locks.request(NAME, { signal }, work).catch((error: unknown) => {
+    throw error === signal.reason ? new Error("another tab of this app is busy. Close it, and try again") : error;
+  });
+}

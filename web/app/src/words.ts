@@ -1,0 +1,35 @@
+/** Errors and outcomes in a carrier's words. */
+import { DeadlineError } from "@tidewell/quayside";
+import { sentence, spaced } from "../../src/format.js";
+
+export function plainly(error: unknown): string {
+  if (error instanceof DeadlineError) {
+    return "The exchange did not answer. Check your connection.";
+  }
+  return sentence((error instanceof Error ? error.message : String(error)).replace(/^\[\w+\] /, "").trim());
+}
+
+const OUTCOMES = new Map(
+  Object.entries({
+    insufficient_funds: "There was not enough money available.",
+    insufficient_fee: "There was not enough money for the fee.",
+    duplicate_reference: "This invoice had been paid already, so it was not paid again.",
+    reference_conflict: "You had used this invoice number for another payee or amount, so nothing was paid.",
+    similar_reference:
+      "You had paid this account the same amount under a very similar invoice number, so nothing was paid.",
+    expired: "It reached the ledger too late, and had no effect.",
+    no_such_account: "There is no such account.",
+    key_revoked: "This phone’s key had been revoked.",
+    state_full: "The exchange had no room for it. Try again later.",
+    unfilled: "Nobody was trading at that price, so nothing was bought or sold.",
+    no_such_order: "The order had been filled or cancelled already.",
+    market_halted: "Trading in this market is halted.",
+    market_closed: "This market has closed.",
+    reopening: "Trading was reopening after a pause. Try again shortly.",
+    cut_short: "Only a part could be traded at once. That part stands, and the rest was dropped.",
+    more: "There were too many orders to remove at once, so some remain.",
+  }),
+);
+
+export const outcomeInWords = (outcome: string) =>
+  OUTCOMES.get(outcome) ?? `The exchange answered “${spaced(outcome)}”.`;
