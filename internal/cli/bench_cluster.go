@@ -14,7 +14,7 @@ type benchClusterCmd struct {
 	Seed *uint64 `help:"Seed of the keys and traffic. Without it, one is drawn."`
 
 	Faults     bool              `help:"Kill and restart a sequencer leader, a ledger node and a verifier, in turn, under the load."`
-	FalseRoots int               `help:"Back this many false roots under the load, and run on until they are decided."`
+	FalseRoots int               `help:"Assert this many false roots under the load, and run on until they are decided."`
 	FastRate   float64           `help:"Also make this many fast withdrawals a second, through one provider."`
 	Ledger     int               `default:"7" help:"Ledger nodes."`
 	Verifiers  int               `default:"3" help:"Verifiers."`

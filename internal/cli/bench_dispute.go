@@ -20,7 +20,7 @@ type benchDisputeCmd struct {
 	Lie      liar.Lie     `group:"The attack" default:"mixed" help:"What they get wrong; see 'quayside liar --help'."`
 	Style    []cast.Style `group:"The attack" help:"How they play, dealt out in turn. By default, a mix."`
 	Arrival  cast.Arrival `group:"The attack" default:"first" help:"When they come: first, challenge, waves or last-block."`
-	Batches  int          `group:"The attack" default:"1" help:"Batches in a row that they back."`
+	Batches  int          `group:"The attack" default:"1" help:"Batches in a row that they assert roots for."`
 	Chained  bool         `group:"The attack" help:"Build each false root on the one before."`
 	Together bool         `group:"The attack" help:"Bring no root until the last of the batches is sealed."`
 	Spread   bool         `group:"The attack" help:"Give each liar one of the batches."`
@@ -28,11 +28,11 @@ type benchDisputeCmd struct {
 
 	Late           uint64 `group:"The verifier" help:"Start it only this many blocks into the window."`
 	Censors        int    `group:"The verifier" help:"Validators that leave its moves out."`
-	Restart        bool   `group:"The verifier" help:"Kill it in the middle of its duels, and start it again."`
+	Restart        bool   `group:"The verifier" help:"Kill it in the middle of its bisection games, and start it again."`
 	Wipe           bool   `group:"The verifier" help:"With --restart: empty its disk too."`
-	Standby        bool   `group:"The verifier" help:"Give a second machine its key, and kill the first for good in the middle of its duels."`
+	Standby        bool   `group:"The verifier" help:"Give a second machine its key, and kill the first for good in the middle of its bisection games."`
 	VerifierCPUs   string `group:"The verifier" name:"verifier-cpus" placeholder:"LIST" help:"Hold it to these CPUs, such as 0-7. Linux only."`
-	StarveCPUs     string `group:"The verifier" name:"starve-cpus" placeholder:"LIST" help:"With --restart and --verifier-cpus: leave it only these from its restart until its duels are over."`
+	StarveCPUs     string `group:"The verifier" name:"starve-cpus" placeholder:"LIST" help:"With --restart and --verifier-cpus: leave it only these from its restart until its bisection games are over."`
 	VerifierBinary string `group:"The verifier" type:"existingfile" help:"Run it from another build of quayside, to compare the two."`
 	VerifierCores  int    `group:"The verifier" help:"Limit it to this many cores."`
 	Settle         bool   `group:"The verifier" help:"Afterwards kill the sequencers, wait until all is final and paid, and release its stake."`

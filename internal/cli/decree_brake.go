@@ -18,7 +18,7 @@ import (
 type decreeCapsCmd struct {
 	draftFlags
 	At   uint64            `placeholder:"BLOCK" help:"The block in which it takes effect. By default, three windows from now."`
-	Caps string            `placeholder:"NAME" help:"Take the caps and floor of this name, such as 400k. docs/operators/sizing.md lists them."`
+	Caps string            `placeholder:"NAME" help:"Take the caps and safe limit of this name, such as 400k. docs/operators/sizing.md lists them."`
 	Set  map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Change a limit in force, such as limits.floor.work=1200000. With neither flag, the chain gets the largest named caps that its own cover, or else 110k."`
 }
 

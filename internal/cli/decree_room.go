@@ -16,7 +16,7 @@ import (
 type decreeRoomCmd struct {
 	draftFlags
 	At     uint64            `placeholder:"BLOCK" help:"The block in which it takes effect. By default, three windows from now."`
-	Set    map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Raise a room or change a fee, such as room.new_keys=4000000 or fees.open_account=500. Fees are in the smallest unit."`
+	Set    map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Raise a state limit or change a fee, such as room.new_keys=4000000 or fees.open_account=500. Fees are in the smallest unit."`
 	Memory uint64            `placeholder:"GB" help:"The memory that every verifier has. Room whose worst state needs more is refused. By default, what the chain has stated so far."`
 }
 

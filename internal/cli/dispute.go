@@ -13,7 +13,7 @@ import (
 
 type disputeCmd struct {
 	List disputeListCmd `cmd:"" help:"List the batches that had a false root."`
-	Show disputeShowCmd `cmd:"" help:"Tell one batch's dispute: the rivals, a duel, and who lost what."`
+	Show disputeShowCmd `cmd:"" help:"Show one batch's dispute: the rivals, a bisection game (duel), and who lost what."`
 }
 
 type disputeListCmd struct {
@@ -51,7 +51,7 @@ func (d disputeListCmd) Run(ctx context.Context, out *Output) error {
 type disputeShowCmd struct {
 	clusterFlags
 	Batch  *uint64 `arg:"" optional:"" help:"By default, the latest that had a false root."`
-	Stake  *uint64 `help:"Tell a duel of this stake."`
+	Stake  *uint64 `help:"Show a bisection game of this stake."`
 	Stakes uint16  `default:"10" help:"How many stakes to list."`
 }
 

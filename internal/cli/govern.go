@@ -88,11 +88,11 @@ type decreeCmd struct {
 	Validator decreeValidatorCmd `cmd:"" help:"Draft a decree that adds, removes or replaces one validator."`
 	Upgrade   decreeUpgradeCmd   `cmd:"" help:"Draft a decree that schedules this release's rules."`
 	Game      decreeGameCmd      `cmd:"" help:"Draft a decree that moves the chain to the open game, or changes its bond or clock."`
-	Caps      decreeCapsCmd      `cmd:"" help:"Draft a decree that sets a block's caps, and the floor that a brake holds it to."`
-	Room      decreeRoomCmd      `cmd:"" help:"Draft a decree that raises the room for keys, orders or withdrawals, or changes fees."`
-	Debts     decreeDebtsCmd     `cmd:"" help:"List the stakes that owe for braking."`
-	Forgive   decreeForgiveCmd   `cmd:"" help:"Draft a decree that clears what a stake owes for braking."`
-	Bar       decreeBarCmd       `cmd:"" help:"Draft a decree that stops a stake from braking, once it owes half a bond."`
+	Caps      decreeCapsCmd      `cmd:"" help:"Draft a decree that sets a block's caps, and the safe limit (floor) that a throttle holds it to."`
+	Room      decreeRoomCmd      `cmd:"" help:"Draft a decree that raises the state limits on keys, orders or withdrawals, or changes fees."`
+	Debts     decreeDebtsCmd     `cmd:"" help:"List the stakes that owe for throttling."`
+	Forgive   decreeForgiveCmd   `cmd:"" help:"Draft a decree that clears what a stake owes for throttling."`
+	Bar       decreeBarCmd       `cmd:"" help:"Draft a decree that stops a stake from throttling, once it owes half a bond."`
 	Reserve   decreeReserveCmd   `cmd:"" help:"Set your own idle money aside, so that a decree can set a smaller bond."`
 	Cancel    decreeCancelCmd    `cmd:"" help:"Draft a decree that cancels the scheduled upgrade or change of the game."`
 	Vote      decreeVoteCmd      `cmd:"" help:"Add one validator's vote to a draft. It needs no network, but a newcomer's node must be in step."`

@@ -41,7 +41,7 @@ type initCmd struct {
 	foundingFlags
 
 	BlockTime time.Duration     `default:"2s" help:"Time between ledger blocks."`
-	Caps      string            `placeholder:"NAME" help:"The caps and floor of this name, such as 110k. By default, 400k, or with a long window 110k. docs/operators/sizing.md lists them."`
+	Caps      string            `placeholder:"NAME" help:"The caps and safe limit of this name, such as 110k. By default, 400k, or with a long window 110k. docs/operators/sizing.md lists them."`
 	Set       map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Set a parameter of the genesis, such as game.clock=200."`
 	Bonds     int               `default:"2" help:"Each challenger's money, in bonds. It stakes one, and another if that is put out."`
 	InUse     string            `placeholder:"AMOUNT" help:"How much of the first asset everyone may have together; the bond is 1/20,480 of it, or under a long window 1/2,048. The treasury's excess is reserved. By default, the whole supply."`
@@ -49,7 +49,7 @@ type initCmd struct {
 	// It lets the test tools run; that was not measured. It is off because anyone can derive the development
 	// keys. Turn it on only for a chain with no real money. No journal entry is about it; the nearest is journal/operating.md.
 	Devnet       bool   `help:"Mark the chain as a devnet, on which development keys and liars work."`
-	LoadAccounts int    `placeholder:"N" help:"Found a devnet with the N accounts, assets and markets that quayside load drives."`
+	LoadAccounts int    `placeholder:"N" help:"Create a devnet with the N accounts, assets and markets that quayside load drives."`
 	Seed         uint64 `default:"1" help:"The seed of those accounts."`
 }
 

@@ -15,7 +15,7 @@ import (
 type leaveCmd struct {
 	keyFlags
 	tipFlag
-	From     string   `type:"path" help:"The key file whose ledger address pays the fees and, if nobody backs the roots, lends a bond. By default, your own."`
+	From     string   `type:"path" help:"The key file whose ledger address pays the fees and, if nobody asserts the roots, lends a bond. By default, your own."`
 	To       *string  `help:"The ledger address to pay. By default, the key's own."`
 	Dir      string   `type:"path" help:"Where to keep the chain's state. By default, a folder here that is named for the chain."`
 	Snapshot []string `placeholder:"ADDRESS" help:"Further verifiers to take a final state from, in place of a replay from genesis. They need not be trusted."`

@@ -27,7 +27,7 @@ type liarCmd struct {
 	Style   []cast.Style `help:"How they play, dealt out in turn. By default, prompt."`
 	Arrival cast.Arrival `default:"first" help:"When they come."`
 	Batch   uint64       `help:"The first batch to lie about. By default, the first fresh one that the lie fits."`
-	Batches int          `default:"1" help:"Batches in a row to back."`
+	Batches int          `default:"1" help:"Batches in a row to assert roots for."`
 	Chained bool         `help:"Build each false root on the one before. Lies about money always do."`
 	Spread  bool         `help:"Give each liar just one of the batches."`
 	Seed    *uint64      `help:"Seed of the lies. Without it, one is drawn."`

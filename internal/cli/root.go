@@ -27,7 +27,7 @@ type root struct {
 	Statement  statementCmd  `cmd:"" group:"Use" help:"Export an account's statement as CSV."`
 	Proof      proofCmd      `cmd:"" group:"Use" help:"Get or check a proof of an account's balances."`
 	Roots      rootsCmd      `cmd:"" group:"Use" help:"Show batches and the state of their roots."`
-	Dispute    disputeCmd    `cmd:"" group:"Use" help:"List the disputes, or tell the story of one."`
+	Dispute    disputeCmd    `cmd:"" group:"Use" help:"List the disputes, or show one move by move."`
 
 	Devnet    devnetCmd    `cmd:"" group:"Run" help:"Run a whole cluster on this machine."`
 	Watch     watchCmd     `cmd:"" group:"Run" help:"Check every root yourself, and with a key fight the false ones."`
@@ -40,20 +40,20 @@ type root struct {
 	Provide   provideCmd   `cmd:"" group:"Run" help:"Buy withdrawals for a fee, so that their payees need not wait."`
 	Verifier  verifierCmd  `cmd:"" group:"Run" help:"Run a verifier."`
 
-	Init         initCmd         `cmd:"" group:"Operate" help:"Found a chain, and write each machine's folder."`
+	Init         initCmd         `cmd:"" group:"Operate" help:"Create a chain, and write each machine's folder."`
 	Configure    configureCmd    `cmd:"" group:"Operate" help:"Move a node to another host, or renew the certificates."`
 	Status       statusCmd       `cmd:"" group:"Operate" help:"Show the whole cluster, and what is stuck and why."`
 	Asset        assetCmd        `cmd:"" group:"Operate" help:"List an asset, issue it or redeem it."`
 	Market       marketCmd       `cmd:"" group:"Operate" help:"List a market, halt, reopen or close it, or set its fees."`
 	Backup       backupCmd       `cmd:"" group:"Operate" help:"Back up the ledger while it runs."`
 	CheckBackup  checkBackupCmd  `cmd:"" group:"Operate" help:"Look for damaged files and missing chunks in a backup of the ledger."`
-	CheckArchive checkArchiveCmd `cmd:"" group:"Operate" help:"Read all of a ledger node's or a verifier's archive, and mend it."`
+	CheckArchive checkArchiveCmd `cmd:"" group:"Operate" help:"Read all of a ledger node's or a verifier's archive, and repair it."`
 	Act          actCmd          `cmd:"" group:"Operate" help:"Let a stopped ledger go on: after a restore, a lost block or a lost key."`
 	Rotate       rotateCmd       `cmd:"" group:"Operate" help:"Replace the key with which the sequencers post."`
 	Decree       decreeCmd       `cmd:"" group:"Operate" help:"Have the validators change the rules, the game, the caps or the posting key."`
 	Version      versionCmd      `cmd:"" group:"Operate" help:"Print the release, and the hash of its guest image."`
 
-	Liar  liarCmd  `cmd:"" group:"Measure" help:"Back false roots on a devnet, and defend them."`
+	Liar  liarCmd  `cmd:"" group:"Measure" help:"Assert false roots on a devnet, and defend them."`
 	Load  loadCmd  `cmd:"" group:"Measure" help:"Load a running cluster on a fixed schedule, and check every answer."`
 	Chaos chaosCmd `cmd:"" group:"Measure" help:"Strike a loaded cluster with seeded faults, and audit what its clients saw."`
 	Crowd crowdCmd `cmd:"" hidden:"" help:"Be the clients of a storm, for chaos."`
