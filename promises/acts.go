@@ -18,15 +18,15 @@ import (
 type Act struct {
 	Cut  Num `json:"cut"`
 	Skip Num `json:"skip,omitzero"` // the next account's number, after one that loses blocks
+	// Before is the ledger's height before anything that was lost had been signed. It is below the cut if validators
+	// went back and then made blocks before they halted.
+	Before Num `json:"before,omitzero"`
 
 	file         string
 	began, ended time.Time // its signing
 }
 
-var (
-	actCut     = regexp.MustCompile(`"cut":\s*\{\s*"height":\s*(\d+)`)
-	mustFinish = regexp.MustCompile(`--finish (\d+)`)
-)
+var mustFinish = regexp.MustCompile(`--finish (\d+)`)
 
 // lastNumber is from the pattern's last match, or 0.
 func lastNumber(pattern *regexp.Regexp, text string) (n Num) {
@@ -43,11 +43,11 @@ func (r *Run) tryAct(signers []*Node, flags ...string) (act Act, refusal *Comman
 	for _, n := range signers {
 		done := r.command(append([]string{"act", file, "--home", n.Home, "--yes"}, flags...)...)
 		if done.Exit != 0 {
-			return act, done
+			return Act{}, done
 		}
+		act = result[Act](done)
 	}
-	text := readFile(file)
-	return Act{Cut: lastNumber(actCut, text), file: text, began: began, ended: time.Now()}, nil
+	return Act{Cut: act.Cut, file: readFile(file), began: began, ended: time.Now()}, nil
 }
 
 func (r *Run) act(promise string, signers []*Node, flags ...string) Act {

@@ -4,9 +4,9 @@ package main
 
 import "slices"
 
-// dropLost takes out what clients were told of blocks that were then lost, and returns who signed there, with the cut.
-func (j *Judge) dropLost() (signers map[Num]Num) {
-	signers = map[Num]Num{}
+// dropLost takes out what clients were told of blocks that were then lost, and returns who signed there, with the act.
+func (j *Judge) dropLost() (signers map[Num]Act) {
+	signers = map[Num]Act{}
 	for _, restore := range j.events {
 		if restore.Restore != nil {
 			j.restores = append(j.restores, restore)
@@ -18,18 +18,20 @@ func (j *Judge) dropLost() (signers map[Num]Num) {
 			return false
 		}
 		for _, sent := range zeroIfNil(e.Submit).Sent {
-			signers[sent.Key] = j.restores[at].Restore.Cut
+			signers[sent.Key] = *j.restores[at].Restore
 		}
 		return e.Submit != nil || e.Mark != nil || e.Next != nil || e.Provisional != nil || e.Read != nil || e.Ledger != nil || e.Market != nil || e.Relayed != nil
 	})
 	return signers
 }
 
-// judgeRestores finds nothing after a cut from keys that signed only in lost blocks.
-func (j *Judge) judgeRestores(lostSigners map[Num]Num) {
+// judgeRestores finds nothing from keys that signed only in lost blocks: after a cut, or in the blocks before a halt.
+func (j *Judge) judgeRestores(lostSigners map[Num]Act) {
 	for _, tx := range j.posted {
-		cut, lost := lostSigners[tx.Key]
-		j.insist("RESTORE-1", !lost || tx.Route != sequenced || tx.Height <= cut, "number %d, of key %d, was signed before a restore to block %d, and is posted in %d", tx.Number, tx.Key, cut, tx.Height)
+		act, lost := lostSigners[tx.Key]
+		lost = lost && tx.Route == sequenced
+		j.insist("RESTORE-1", !lost || tx.Height <= act.Cut, "number %d, of key %d, was signed before a restore to block %d, and is posted in %d", tx.Number, tx.Key, act.Cut, tx.Height)
+		j.insist("RESTORE-1", !lost || tx.Height <= act.Before || tx.Height > act.Cut, "number %d, of key %d, was signed in lost blocks, and is posted in %d, before the halt at %d", tx.Number, tx.Key, tx.Height, act.Cut)
 	}
 }
 

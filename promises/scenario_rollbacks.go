@@ -32,8 +32,10 @@ func (r *Run) trade(meanwhile func()) Num {
 
 // lose records that an act has taken back all that its function did, and starts the ledger under the new signing id.
 func (r *Run) lose(do func() Act) {
+	before := r.ledger("GetCursors", "").Height
 	at := r.rec.now()
 	act := do()
+	act.Before = before
 	r.rec.add(Event{At: at, Restore: &act})
 	r.rec.add(Event{Voided: &Voided{Cut: act.Cut, Until: act.Cut}})
 	r.goOnAfterLoss(act)

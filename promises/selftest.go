@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
@@ -155,6 +156,7 @@ func calmDamages(events []Event) []damage {
 		{"NODE-2", "posting pauses", inject(Event{At: end, End: end + 9*time.Second, Span: &Span{Kind: "minority"}})},
 		{"STALL-1", "posting pauses while a disk is frozen", inject(Event{At: end, End: end + 9*time.Second, Span: &Span{Kind: "minority", Promise: "STALL-1"}})},
 		{"RESTORE-1", "what was signed in lost blocks is posted", inject(Event{At: posted.At, End: posted.End, Restore: &Act{}})},
+		{"RESTORE-1", "it is posted before the ledger halts", inject(Event{At: posted.At, End: posted.End, Restore: &Act{Cut: math.MaxUint32}})},
 		{"NODE-4", "a flood is served too slowly", inject(Event{At: time.Second, End: end, Span: &Span{Kind: "flood", Capacity: 1 << 20}})},
 		{"NODE-6", "a node crashes", inject(Event{State: &State{Now: "exit"}})},
 		{"NODE-6", "a node blames a disk that is not full", inject(Event{State: &State{Now: "exit", Detail: "the disk is full"}})},
