@@ -41,7 +41,7 @@ We saw that five times. We guessed that it caused the refusals, but in the run w
 
 ## The days
 
-[Performance](../docs/evaluators/performance.md#a-day-under-attack) has the figures: 400,000 a second at 5ba2f81 with seed 22852, and 40,000 at a988c4f with seed 38.
+[Performance](figures-0.2.0.md#a-day-under-attack) has the figures: 400,000 a second at 5ba2f81 with seed 22852, and 40,000 at a988c4f with seed 38.
 
 - The day on one machine was at dac1213, with seed 841300932, and tests ran on the other 16 cores. Its audit judged 48 million requests. The longest wait to be `posted` was 2.88 s. The verifier was killed six times;
   its slowest move took 16 blocks, and its fullest clock 19. Later commits changed only docs, tests and the words of `pay` and `transfer`.
