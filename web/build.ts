@@ -25,6 +25,7 @@ async function bundle(outdir: string, ...entryPoints: string[]): Promise<void> {
     assetNames: "[name]",
     loader: { ".html": "copy", ".svg": "copy", ".json": "copy", ".woff2": "file" },
     bundle: true,
+    splitting: true,
     minify: true,
     format: "esm",
     target: "es2022",

@@ -12,9 +12,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"html/template"
+	"io/fs"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -82,9 +84,17 @@ func New(n *network.Network, o Options) (*Site, error) {
 	if err != nil {
 		return nil, err
 	}
+	// main.js imports these. Naming them in the page saves a round trip.
+	chunks, err := fs.Glob(static, "static/chunk-*.js")
+	if err != nil {
+		return nil, err
+	}
+	for i, chunk := range chunks {
+		chunks[i] = path.Base(chunk)
+	}
 	var index bytes.Buffer
 	page := template.Must(template.New(Index).Parse(indexTemplate))
-	if err := page.Execute(&index, map[string]string{"Policy": policy, "Settings": string(told)}); err != nil {
+	if err := page.Execute(&index, map[string]any{"Policy": policy, "Settings": string(told), "Chunks": chunks}); err != nil {
 		return nil, err
 	}
 	site := &Site{Files: map[string][]byte{Index: index.Bytes()}, policy: policy}

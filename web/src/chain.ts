@@ -9,6 +9,7 @@ const SHARED_MS = 5000;
 /** The parts of the genesis file that GetChain does not spell out. */
 interface Genesis {
   devnet?: boolean;
+  created: string;
   game: { parts: number; splits: number };
 }
 

@@ -11,7 +11,7 @@ import { type Action, advance, change, type Intent, inTurn, load } from "./store
 
 /** How long a payment may take to reach the ledger. Orders get the chain's `inbox_blocks`. */
 export const LIFE_MS = 600_000;
-/** For this long, an equal payment or withdrawal is taken for a mistake. */
+/** For this long, an equal payment, order or withdrawal is taken for a mistake. */
 const TWIN_MS = 3_600_000;
 
 /** The same money was sent a moment ago, and the user has not said that this is another. */
@@ -32,6 +32,10 @@ const mayHaveRun = (action: Action) => action.stage !== "dropped" && action.stag
 function likeness([op]: Operation[]): string | undefined {
   if (op?.kind === "transfer" && op.reference === undefined) {
     return `pay ${op.amount} of ${op.asset} to ${op.account}`;
+  }
+  if (op?.kind === "place_order") {
+    // A market order's worst price moves with the book.
+    return `${op.side} ${op.lots} in ${op.market} at ${op.timeInForce === "ioc" ? "market" : op.price}`;
   }
   return op?.kind === "withdraw" ? `withdraw ${op.amount} of ${op.asset}` : undefined;
 }

@@ -1,6 +1,7 @@
 import type { ComponentChildren } from "preact";
 import { Nothing } from "../../src/parts/states.js";
 import type { Tab } from "./parts/frame.js";
+import { lazy } from "./parts/lazy.js";
 import { Account, ReplaceSpare } from "./screens/account.js";
 import { Home, Sent } from "./screens/home.js";
 import { Pay } from "./screens/pay.js";
@@ -8,8 +9,13 @@ import { Receipt } from "./screens/receipt.js";
 import { Request, Requests } from "./screens/request.js";
 import { Withdraw } from "./screens/withdraw.js";
 
+const Trade = lazy(async () => (await import("./trade/index.js")).Trade);
+const Statement = lazy(async () => (await import("./statement/index.js")).Statement);
+
 export const TABS: Tab[] = [
   { label: "Home", icon: "home", pages: ["", "action", "sent", "pay", "request", "withdraw"] },
+  { label: "Trade", icon: "trade", pages: ["trade"] },
+  { label: "Activity", icon: "statement", pages: ["statement"] },
   { label: "Account", icon: "account", pages: ["account", "spare"] },
 ];
 
@@ -22,6 +28,8 @@ export function page([name = "", ...route]: string[]): ComponentChildren {
     pay: <Pay key={route.join("/")} route={route} />,
     request: first ? <Request key={first} reference={first} /> : <Requests />,
     withdraw: <Withdraw />,
+    trade: <Trade route={route} />,
+    statement: <Statement route={route} />,
     account: <Account />,
     spare: <ReplaceSpare />,
   };

@@ -18,7 +18,7 @@ const SHOWN = 3;
 /** The lines of the statement in which the latest money received is looked for. */
 const LINES = 50;
 
-function Actions({ actions }: { actions: Action[] }) {
+export function Actions({ actions }: { actions: Action[] }) {
   return (
     <ul class="rows">
       {actions.map((action) => (

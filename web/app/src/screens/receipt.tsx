@@ -13,6 +13,7 @@ import { Icon } from "../parts/icon.js";
 import { Progress, StageBadge, useVerdict } from "../parts/progress.js";
 import { useSession } from "../session.js";
 import type { Action } from "../store.js";
+import { tradingPage, tradingResult } from "../trade/result.js";
 import { Payout } from "./payout.js";
 import { destinationOf } from "./withdraw.js";
 
@@ -33,9 +34,10 @@ function Shown({ action }: { action: Action }) {
   }
   const payout = withdrawalOf(action);
   const to = destinationOf(action);
-  const trades = action.posted?.operations.flatMap((posted) => posted.trades) ?? [];
+  const result = tradingResult(chain, action);
+  const onward = tradingPage(chain, action) ?? href();
   return (
-    <Screen title="Receipt" back={href()}>
+    <Screen title="Receipt" back={onward}>
       <section class="card centred" aria-label="Summary">
         <span class={`seal ${tone}`}>
           <Icon name={tone === "good" ? "check" : tone === "bad" ? "cross" : "clock"} />
@@ -44,6 +46,7 @@ function Shown({ action }: { action: Action }) {
         <span role="status">
           <StageBadge action={action} />
         </span>
+        {result && <p>{result}</p>}
         {payout && !why && <Payout action={action} payout={payout} />}
         <Progress action={action} />
         {op?.kind === "transfer" && failureOf(action) === "similar_reference" && (
@@ -59,14 +62,13 @@ function Shown({ action }: { action: Action }) {
           of={{
             Invoice: invoice,
             To: to && <Hash of={formatAddress(to)} whole />,
-            "Traded at once": trades.length > 0 && trades.map((trade) => <div>{chain.deal(trade)}</div>),
             Withdrawal: payout && `Number ${payout.number}`,
             Signed: moment(action.madeMs),
             Transaction: <Hash of={action.transactionId} whole />,
           }}
         />
       </Card>
-      <a class="button" href={href()}>
+      <a class="button" href={onward}>
         Done
       </a>
     </Screen>

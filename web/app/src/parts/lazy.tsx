@@ -1,0 +1,30 @@
+import type { FunctionComponent } from "preact";
+import { useEffect, useState } from "preact/hooks";
+import { Loaded, Nothing } from "../../../src/parts/states.js";
+
+type Section = FunctionComponent<{ route: string[] }>;
+
+/** A section whose code is fetched when it is first shown. */
+export function lazy(load: () => Promise<Section>): Section {
+  let Found: Section | undefined;
+  return function Lazy({ route }) {
+    const [settled, setSettled] = useState(false);
+    useEffect(() => {
+      void Promise.allSettled([load().then((section) => (Found = section))]).then(() => setSettled(true));
+    }, []);
+    if (Found) {
+      return <Found route={route} />;
+    }
+    // A browser remembers a failed import until the page is loaded again.
+    return settled ? (
+      <>
+        <Nothing title="This screen could not be loaded">Check your connection.</Nothing>
+        <button class="button" onClick={() => location.reload()}>
+          Try again
+        </button>
+      </>
+    ) : (
+      <Loaded from={{}}>{() => null}</Loaded>
+    );
+  };
+}
