@@ -130,6 +130,5 @@ func (c appSpareKeyCmd) Run(out *Output) error {
 	if err := keyfile.Write(c.File, key); err != nil {
 		return err
 	}
-	address := client.AddressOf(key)
-	return out.Result(map[string]any{"file": c.File, "public_key": address}, "Wrote %s, whose public key is %s.", c.File, address)
+	return printKey(out, key)
 }

@@ -1,15 +1,18 @@
-import { test } from "node:test";
+import { describe, test } from "node:test";
+import { keyJobs } from "./app/keys.js";
+import { paymentJobs } from "./app/payments.js";
+import { restoreJob } from "./app/restore.js";
 import { openApp } from "./app/stage.js";
+import { tradingJobs } from "./app/trading.js";
+import { withdrawalJobs } from "./app/withdrawals.js";
 
 const app = await openApp();
 
-test("a carrier signs up, and pays", async () => {
-  const phone = await app.newPhone();
-  await phone.signUp();
-  await phone.tap("Pay");
-  await phone.fill("To account", "0A");
-  await phone.fill("Amount", "12.50");
-  await phone.tap("Review");
-  await phone.tap("Pay 12.50 USD");
-  await phone.reach("Posted");
+// Each job has phones and accounts of its own, and mostly waits for blocks.
+void describe("a carrier's jobs", { concurrency: 4 }, () => {
+  test("trading and statements", { concurrency: 1 }, (t) => tradingJobs(t, app));
+  withdrawalJobs(app);
+  paymentJobs(app);
+  keyJobs(app);
 });
+restoreJob(app);

@@ -101,7 +101,9 @@ function phoneOf(page: Page, origin: string) {
   const reach = (state: "Accepted" | "Posted" | "Final") =>
     page.getByRole("listitem", { name: `${state}: yes` }).waitFor();
 
-  return { page, open, card, control, tap, fill, see, look, makeKeys, keepSpare, number, signUp, reach };
+  const close = () => page.context().close();
+
+  return { page, close, open, card, control, tap, fill, see, look, makeKeys, keepSpare, number, signUp, reach };
 }
 
 export type Phone = ReturnType<typeof phoneOf>;

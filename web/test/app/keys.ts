@@ -1,0 +1,122 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFile, writeFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { basename, extname, join } from "node:path";
+import { test } from "node:test";
+import { parseAccount } from "@tidewell/quayside";
+import { eventually, run } from "../../../sdk/typescript/test/devnet.js";
+import { pay } from "./payments.js";
+import type { App, Phone } from "./stage.js";
+
+/** Whether each key that the phone has stored can be read out, by its name. */
+function storedKeys({ page }: Phone): Promise<Record<string, boolean>> {
+  return page.evaluate(`(async () => {
+    const result = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
+    const db = await result(indexedDB.open((await indexedDB.databases())[0].name));
+    const [{ phone, spare, purses }] = await result(db.transaction("device").objectStore("device").getAll());
+    const held = Object.entries({ phone, spare, purse: purses[0] }).filter(([, key]) => key);
+    return Object.fromEntries(held.map(([name, key]) => [name, key.secret.extractable]));
+  })()`);
+}
+
+export async function takeOver(phone: Phone, spare: string, number = ""): Promise<void> {
+  await phone.open();
+  await phone.tap("I have a spare key");
+  await phone.fill("Spare key", spare);
+  await phone.fill("Account number", number);
+  await phone.tap("Find my account");
+}
+
+const TYPES = new Map(Object.entries({ ".js": "text/javascript", ".css": "text/css", ".svg": "image/svg+xml" }));
+
+export function keyJobs({ devnet, client, origin, newPhone }: App): void {
+  const liveKeys = async (account: bigint) =>
+    (await client.account(account)).keys.map(({ revoked }) => !revoked).join();
+
+  test("an operator opens an account for a sign-up code, with the app on a plain static host", async (t) => {
+    await devnet.quayside("app", "export", "site", "--contact", '<b>"Ann" & co</b>');
+    const host = createServer(({ url = "" }, response) => {
+      response.setHeader("Content-Type", TYPES.get(extname(url)) ?? "text/html");
+      readFile(join(devnet.folder, "site", basename(url) || "index.html")).then(
+        (file) => response.end(file),
+        () => response.writeHead(404).end(),
+      );
+    });
+    await once(host.listen(0, "127.0.0.1"), "listening");
+    t.after(() => host.close().closeAllConnections());
+    const phone = await newPhone({}, `http://127.0.0.1:${(host.address() as AddressInfo).port}`);
+    await phone.open();
+    await phone.see("Create an account");
+    await phone.look("welcome");
+    await phone.tap("Create an account");
+    await phone.look("spare");
+    const spare = await phone.keepSpare("Finish");
+    await phone.see('<b>"Ann" & co</b>');
+    await phone.look("sign-up-code");
+    const code = await phone.card("Sign-up code").locator("code").innerText();
+    await writeFile(join(devnet.folder, "new.csv"), `public key\n${code}\n`);
+    await devnet.quayside("key", "new", "office.key");
+    await fetch(`${origin}/faucet`, {
+      method: "POST",
+      body: (await devnet.quayside("key", "show", "office.key")).trim(),
+    });
+    await devnet.quayside("onboard", "--key", "office.key", "new.csv");
+    await phone.see("0.00 USD");
+    assert.deepEqual(await storedKeys(phone), { phone: false, spare: false, purse: false });
+
+    const number = await phone.number();
+    await devnet.quayside("transfer", "--key", "office.key", "--to", number, "20", "USD");
+    await eventually(async () => !("spare" in (await storedKeys(phone))));
+    assert.equal(await liveKeys(parseAccount(number)), "true,true");
+
+    const typing = run(join(devnet.folder, "quayside"), ["app", "spare-key", "spare.key"], { cwd: devnet.folder });
+    typing.child.stdin?.end(spare.toLowerCase());
+    assert.ok((await typing).stdout.includes(code), "the command line reads the same key from the paper");
+    await phone.close();
+  });
+
+  test("a new phone takes over with the spare key, and the spare key can be replaced", async () => {
+    const [old, next, third] = await Promise.all([newPhone(), newPhone({ colorScheme: "dark" }), newPhone()]);
+    const { spare, account, number } = await old.signUp();
+    await takeOver(next, (spare.startsWith("2") ? "3" : "2") + spare.slice(1));
+    await next.see("has a typing error");
+    await next.fill("Spare key", spare.toLowerCase().replaceAll(" ", "-").replaceAll("0", "o"));
+    await next.tap("Find my account");
+    await next.see(number);
+    await next.look("take-over");
+    await next.tap("Use this phone");
+    await old.see("This phone is signed out", "has been revoked");
+    assert.equal(await liveKeys(account), "true,false,true");
+    await old.close();
+
+    await next.tap("Account");
+    await next.see(/^This phone[\da-f]/);
+    await next.look("account");
+    await next.tap("Replace the spare key");
+    const newer = await next.keepSpare("Replace the spare key");
+    await eventually(async () => (await liveKeys(account)) === "false,false,true,true");
+    await takeOver(third, spare);
+    await third.see(`does not work for account ${number}`);
+    await third.page.reload();
+    await takeOver(third, newer, number);
+    await third.tap("Use this phone");
+    await next.see("This phone is signed out");
+    await pay(third, "0A", "1.00");
+    await third.reach("Posted");
+    await Promise.all([next.close(), third.close()]);
+  });
+
+  test("a page that is not secure says so, and makes no keys", async () => {
+    const phone = await newPhone({}, "http://app.test");
+    await phone.page.route("**", async (route) => {
+      const response = await route.fetch({ url: origin + new URL(route.request().url()).pathname });
+      await route.fulfill({ response });
+    });
+    await phone.open();
+    await phone.see("This address is not secure");
+    assert.equal(await phone.page.getByRole("button").count(), 0);
+    await phone.close();
+  });
+}

@@ -1,0 +1,110 @@
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+import { formatAddress, generatePem, importKey } from "@tidewell/quayside";
+import { eventually } from "../../../sdk/typescript/test/devnet.js";
+import { takeOver } from "./keys.js";
+import { debits } from "./payments.js";
+import type { App, Phone } from "./stage.js";
+
+const LEDGER_SUBMIT = "**/quayside.v1.LedgerService/Submit";
+
+const newAddress = async () => formatAddress((await importKey(await generatePem())).publicKey);
+
+async function review(phone: Phone, speed: "Standard" | "Fast", amount: string, to: string): Promise<void> {
+  await phone.open("withdraw");
+  await phone.tap(speed);
+  await phone.fill("Amount", amount);
+  await phone.fill("Ledger address", to);
+  await phone.tap("Review");
+}
+
+async function ledgerBalance({ devnet }: App, address: string): Promise<bigint> {
+  const answer = await fetch(`http://${devnet.addresses.ledger[0] ?? ""}/quayside.v1.LedgerService/GetAccount`, {
+    method: "POST",
+    headers: { "Content-Type": "application/json" },
+    body: JSON.stringify({ address: Buffer.from(address, "hex").toString("base64") }),
+  });
+  return BigInt(((await answer.json()) as { balances?: string[] }).balances?.[0] ?? 0);
+}
+
+export function withdrawalJobs(app: App): void {
+  const { devnet, client } = app;
+  const flags = `--verifier ${devnet.addresses.verifiers[0] ?? ""} --listen 127.0.0.1:0`.split(" ");
+  devnet.background("provide", "--key", join(devnet.network, "provider.key"), "--limit", "100000 USD", ...flags);
+  const providerIsUp = () =>
+    eventually(() => client.quoteWithdrawal({ asset: 0, units: 50_000 }).catch(() => undefined));
+
+  test("a standard withdrawal, and a fast one that nobody buys, arrive in full once they are final", async () => {
+    const phone = await app.newPhone();
+    const [{ account }, first, second] = await Promise.all([phone.signUp(), newAddress(), newAddress()]);
+    await review(phone, "Standard", "300", first.toLowerCase());
+    await phone.see("has no checksum");
+    await phone.look("withdraw");
+    await review(phone, "Standard", "300", first);
+    await phone.tap("Withdraw 300.00 USD");
+    await phone.see("Not arrived yet", "Not yet final");
+    const standard = phone.page.url();
+
+    await providerIsUp();
+    await review(phone, "Fast", "500", second);
+    await phone.see("Fee for speed");
+    // An empty answer has no quotes.
+    await phone.page.route("**/QuoteWithdrawal", async (route) => {
+      const headers = (await route.fetch()).headers();
+      await route.fulfill({ headers: { ...headers, "content-length": "0", "content-encoding": "identity" }, body: "" });
+    });
+    await phone.tap("Withdraw 500.00 USD");
+    await phone.see("Nobody paid it early");
+    const unsold = phone.page.url();
+    await phone.page.unrouteAll({ behavior: "ignoreErrors" });
+
+    for (const [link, to, units] of [
+      [standard, first, 30_000n],
+      [unsold, second, 50_000n - client.chain.ledgerFee],
+    ] as const) {
+      await phone.page.goto(link);
+      await phone.see(`${client.catalog.formatAmount(0, units)} has been paid`);
+      await phone.reach("Final");
+      assert.equal(await eventually(() => ledgerBalance(app, to)), units);
+    }
+    assert.deepEqual(await debits(client, account, "withdrawal"), [30_000n, 50_000n]);
+    await phone.close();
+  });
+
+  test("a fast withdrawal arrives once, through a reload and through the loss of the phone", async () => {
+    const phone = await app.newPhone();
+    const [{ account, spare }, first, second] = await Promise.all([phone.signUp(), newAddress(), newAddress()]);
+    async function withdrawUntilSold(amount: string, to: string): Promise<bigint> {
+      await phone.page.route(LEDGER_SUBMIT, (route) => route.abort());
+      await review(phone, "Fast", amount, to);
+      const promised = await phone.page.locator("dd b").innerText();
+      await phone.look("withdraw-fast");
+      await phone.tap(`Withdraw ${amount} USD`);
+      await phone.see("Receipt");
+      await phone.page.reload();
+      await phone.see("is being sent on");
+      return client.catalog.parseAmount(promised).units;
+    }
+    await providerIsUp();
+    const promised = await withdrawUntilSold("400.00", first);
+    await phone.page.reload();
+    await phone.page.unrouteAll({ behavior: "ignoreErrors" });
+    await phone.see("Arrived.");
+    await phone.look("withdrawn");
+    assert.equal(await eventually(() => ledgerBalance(app, first)), promised);
+
+    const stranded = await withdrawUntilSold("600.00", first);
+    await phone.close();
+    const next = await app.newPhone();
+    await takeOver(next, spare);
+    await next.tap("Use this phone");
+    await next.see("A withdrawal is waiting for you");
+    await next.fill("Ledger address", second);
+    await next.tap(/^Send /);
+    assert.equal(await eventually(() => ledgerBalance(app, second)), stranded);
+    assert.equal(await ledgerBalance(app, first), promised);
+    assert.deepEqual(await debits(client, account, "withdrawal"), [40_000n, 60_000n]);
+    await next.close();
+  });
+}
