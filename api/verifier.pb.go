@@ -6450,6 +6450,8 @@ type ListTradesRequest struct {
 	AllMarkets bool `protobuf:"varint,6,opt,name=all_markets,json=allMarkets,proto3" json:"all_markets,omitempty"`
 	// Only trades after the one with this id, and from this time on, in milliseconds since 1970.
 	// With either, the page has the first `limit` trades that match. Otherwise it has the last.
+	// A restore gives lost trades' ids to others. So `after` may end in `@` and the signing id under which it was told, as `next` does
+	// on a restored chain. It fails with `failed_precondition` if there was a restore since. By default, that is the chain's id.
 	After      string `protobuf:"bytes,7,opt,name=after,proto3" json:"after,omitempty"`
 	FromTimeMs *int64 `protobuf:"varint,8,opt,name=from_time_ms,json=fromTimeMs,proto3,oneof" json:"from_time_ms,omitempty"`
 	// Only trades before the one with this id, and before this time unless it is 0.
@@ -9280,7 +9282,10 @@ type WatchTransactionsRequest struct {
 	// The first transaction number. By default, the node's position.
 	From *uint64 `protobuf:"varint,1,opt,name=from,proto3,oneof" json:"from,omitempty"`
 	// Only transactions that this account signed, or that changed its balances or its orders.
-	Account       *uint64 `protobuf:"varint,2,opt,name=account,proto3,oneof" json:"account,omitempty"`
+	Account *uint64 `protobuf:"varint,2,opt,name=account,proto3,oneof" json:"account,omitempty"`
+	// The signing id, in hex, under which `from` was told. A restore gives the numbers of lost transactions to others,
+	// so the feed fails with `failed_precondition` if one has come since. By default, the chain's id. Every feed with a `from` has this.
+	SigningId     string `protobuf:"bytes,3,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9329,14 +9334,23 @@ func (x *WatchTransactionsRequest) GetAccount() uint64 {
 	return 0
 }
 
+func (x *WatchTransactionsRequest) GetSigningId() string {
+	if x != nil {
+		return x.SigningId
+	}
+	return ""
+}
+
 type WatchTransactionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The feed has now covered every transaction below this number. Resume from it.
 	Next uint64 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
 	// The feed has covered this block and all before it.
-	Height        uint64         `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	Freshness     *Freshness     `protobuf:"bytes,3,opt,name=freshness,proto3" json:"freshness,omitempty"`
-	Transactions  []*Transaction `protobuf:"bytes,4,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	Height       uint64         `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Freshness    *Freshness     `protobuf:"bytes,3,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	Transactions []*Transaction `protobuf:"bytes,4,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// Save it with `next`, and name it when you resume.
+	SigningId     string `protobuf:"bytes,5,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9399,11 +9413,19 @@ func (x *WatchTransactionsResponse) GetTransactions() []*Transaction {
 	return nil
 }
 
+func (x *WatchTransactionsResponse) GetSigningId() string {
+	if x != nil {
+		return x.SigningId
+	}
+	return ""
+}
+
 type WatchOutcomesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  *uint64                `protobuf:"varint,1,opt,name=from,proto3,oneof" json:"from,omitempty"`
 	// Fills in `ids`.
-	Ids           bool `protobuf:"varint,2,opt,name=ids,proto3" json:"ids,omitempty"`
+	Ids           bool   `protobuf:"varint,2,opt,name=ids,proto3" json:"ids,omitempty"`
+	SigningId     string `protobuf:"bytes,3,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9452,6 +9474,13 @@ func (x *WatchOutcomesRequest) GetIds() bool {
 	return false
 }
 
+func (x *WatchOutcomesRequest) GetSigningId() string {
+	if x != nil {
+		return x.SigningId
+	}
+	return ""
+}
+
 // A run of one block's transactions, numbered from `first` up to `next`.
 // `routes` to `operation_counts` have one entry for each.
 type WatchOutcomesResponse struct {
@@ -9477,6 +9506,7 @@ type WatchOutcomesResponse struct {
 	Ids []byte `protobuf:"bytes,12,opt,name=ids,proto3" json:"ids,omitempty"`
 	// Trades that these transactions made.
 	Trades        uint32 `protobuf:"varint,13,opt,name=trades,proto3" json:"trades,omitempty"`
+	SigningId     string `protobuf:"bytes,14,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9602,12 +9632,20 @@ func (x *WatchOutcomesResponse) GetTrades() uint32 {
 	return 0
 }
 
+func (x *WatchOutcomesResponse) GetSigningId() string {
+	if x != nil {
+		return x.SigningId
+	}
+	return ""
+}
+
 type WatchTradesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  *uint64                `protobuf:"varint,1,opt,name=from,proto3,oneof" json:"from,omitempty"`
 	// Only this market's, and only this account's.
 	Market        *uint32 `protobuf:"varint,2,opt,name=market,proto3,oneof" json:"market,omitempty"`
 	Account       *uint64 `protobuf:"varint,3,opt,name=account,proto3,oneof" json:"account,omitempty"`
+	SigningId     string  `protobuf:"bytes,4,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9663,12 +9701,20 @@ func (x *WatchTradesRequest) GetAccount() uint64 {
 	return 0
 }
 
+func (x *WatchTradesRequest) GetSigningId() string {
+	if x != nil {
+		return x.SigningId
+	}
+	return ""
+}
+
 type WatchTradesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Next          uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
 	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	Freshness     *Freshness             `protobuf:"bytes,3,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	Trades        []*Trade               `protobuf:"bytes,4,rep,name=trades,proto3" json:"trades,omitempty"`
+	SigningId     string                 `protobuf:"bytes,5,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9731,6 +9777,13 @@ func (x *WatchTradesResponse) GetTrades() []*Trade {
 	return nil
 }
 
+func (x *WatchTradesResponse) GetSigningId() string {
+	if x != nil {
+		return x.SigningId
+	}
+	return ""
+}
+
 type WatchOrdersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first transaction number. By default, the node's position.
@@ -9738,6 +9791,7 @@ type WatchOrdersRequest struct {
 	Account uint64  `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
 	// The block that your copy is of. The feed tells of no earlier one.
 	Height        uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	SigningId     string `protobuf:"bytes,4,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9793,6 +9847,13 @@ func (x *WatchOrdersRequest) GetHeight() uint64 {
 	return 0
 }
 
+func (x *WatchOrdersRequest) GetSigningId() string {
+	if x != nil {
+		return x.SigningId
+	}
+	return ""
+}
+
 type WatchOrdersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The feed has now covered every transaction below this number. Resume from it.
@@ -9803,7 +9864,8 @@ type WatchOrdersResponse struct {
 	Events    []*OrderEvent `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
 	// The feed has yet to say which orders have `ended`. Apply the events, but
 	// take your copy for the open orders only after a message without this.
-	CatchingUp    bool `protobuf:"varint,5,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	CatchingUp    bool   `protobuf:"varint,5,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	SigningId     string `protobuf:"bytes,6,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9873,6 +9935,13 @@ func (x *WatchOrdersResponse) GetCatchingUp() bool {
 	return false
 }
 
+func (x *WatchOrdersResponse) GetSigningId() string {
+	if x != nil {
+		return x.SigningId
+	}
+	return ""
+}
+
 type WatchBookRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	From   *uint64                `protobuf:"varint,1,opt,name=from,proto3,oneof" json:"from,omitempty"`
@@ -9881,7 +9950,8 @@ type WatchBookRequest struct {
 	// does not name a book. The feed tells of no earlier block.
 	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	// You handle `reset`. Otherwise the feed ends with `failed_precondition` in its place.
-	AllowReset    bool `protobuf:"varint,4,opt,name=allow_reset,json=allowReset,proto3" json:"allow_reset,omitempty"`
+	AllowReset    bool   `protobuf:"varint,4,opt,name=allow_reset,json=allowReset,proto3" json:"allow_reset,omitempty"`
+	SigningId     string `protobuf:"bytes,5,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9944,6 +10014,13 @@ func (x *WatchBookRequest) GetAllowReset() bool {
 	return false
 }
 
+func (x *WatchBookRequest) GetSigningId() string {
+	if x != nil {
+		return x.SigningId
+	}
+	return ""
+}
+
 type WatchBookResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Next      uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
@@ -9952,7 +10029,8 @@ type WatchBookResponse struct {
 	// The levels that changed since the last message, once each. They give the book at `next` and `height`.
 	Changes []*LevelChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Over 200,000 levels have changed. Empty your copy: `changes` has the whole book.
-	Reset_        bool `protobuf:"varint,5,opt,name=reset,proto3" json:"reset,omitempty"`
+	Reset_        bool   `protobuf:"varint,5,opt,name=reset,proto3" json:"reset,omitempty"`
+	SigningId     string `protobuf:"bytes,6,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -10022,6 +10100,13 @@ func (x *WatchBookResponse) GetReset_() bool {
 	return false
 }
 
+func (x *WatchBookResponse) GetSigningId() string {
+	if x != nil {
+		return x.SigningId
+	}
+	return ""
+}
+
 type LevelChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Side  OrderSide              `protobuf:"varint,1,opt,name=side,proto3,enum=quayside.v1.OrderSide" json:"side,omitempty"`
@@ -10087,6 +10172,7 @@ type WatchPaymentsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          *uint64                `protobuf:"varint,1,opt,name=from,proto3,oneof" json:"from,omitempty"`
 	Account       uint64                 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	SigningId     string                 `protobuf:"bytes,3,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -10135,6 +10221,13 @@ func (x *WatchPaymentsRequest) GetAccount() uint64 {
 	return 0
 }
 
+func (x *WatchPaymentsRequest) GetSigningId() string {
+	if x != nil {
+		return x.SigningId
+	}
+	return ""
+}
+
 type WatchPaymentsResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Next      uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
@@ -10142,6 +10235,7 @@ type WatchPaymentsResponse struct {
 	Freshness *Freshness             `protobuf:"bytes,3,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	// Transfers, deposits, withdrawals and fees, other than trading fees.
 	Lines         []*StatementLine `protobuf:"bytes,4,rep,name=lines,proto3" json:"lines,omitempty"`
+	SigningId     string           `protobuf:"bytes,5,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -10202,6 +10296,13 @@ func (x *WatchPaymentsResponse) GetLines() []*StatementLine {
 		return x.Lines
 	}
 	return nil
+}
+
+func (x *WatchPaymentsResponse) GetSigningId() string {
+	if x != nil {
+		return x.SigningId
+	}
+	return ""
 }
 
 type WatchBlocksRequest struct {
@@ -11635,22 +11736,28 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x16\n" +
 	"\x06escrow\x18\x02 \x01(\x04R\x06escrow\x12\x1c\n" +
 	"\tdeposited\x18\x03 \x01(\x04R\tdeposited\x12\x19\n" +
-	"\bpaid_out\x18\x04 \x01(\x04R\apaidOut\"g\n" +
+	"\bpaid_out\x18\x04 \x01(\x04R\apaidOut\"\x86\x01\n" +
 	"\x18WatchTransactionsRequest\x12\x17\n" +
 	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x1d\n" +
-	"\aaccount\x18\x02 \x01(\x04H\x01R\aaccount\x88\x01\x01B\a\n" +
+	"\aaccount\x18\x02 \x01(\x04H\x01R\aaccount\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\x03 \x01(\tR\tsigningIdB\a\n" +
 	"\x05_fromB\n" +
 	"\n" +
-	"\b_account\"\xbb\x01\n" +
+	"\b_account\"\xda\x01\n" +
 	"\x19WatchTransactionsResponse\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x124\n" +
 	"\tfreshness\x18\x03 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12<\n" +
-	"\ftransactions\x18\x04 \x03(\v2\x18.quayside.v1.TransactionR\ftransactions\"J\n" +
+	"\ftransactions\x18\x04 \x03(\v2\x18.quayside.v1.TransactionR\ftransactions\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\x05 \x01(\tR\tsigningId\"i\n" +
 	"\x14WatchOutcomesRequest\x12\x17\n" +
 	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x10\n" +
-	"\x03ids\x18\x02 \x01(\bR\x03idsB\a\n" +
-	"\x05_from\"\x89\x03\n" +
+	"\x03ids\x18\x02 \x01(\bR\x03ids\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\x03 \x01(\tR\tsigningIdB\a\n" +
+	"\x05_from\"\xa8\x03\n" +
 	"\x15WatchOutcomesResponse\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x124\n" +
@@ -11665,58 +11772,76 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	" \x03(\rR\x0foperationCounts\x12\x1a\n" +
 	"\boutcomes\x18\v \x01(\fR\boutcomes\x12\x10\n" +
 	"\x03ids\x18\f \x01(\fR\x03ids\x12\x16\n" +
-	"\x06trades\x18\r \x01(\rR\x06trades\"\x89\x01\n" +
+	"\x06trades\x18\r \x01(\rR\x06trades\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\x0e \x01(\tR\tsigningId\"\xa8\x01\n" +
 	"\x12WatchTradesRequest\x12\x17\n" +
 	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x1b\n" +
 	"\x06market\x18\x02 \x01(\rH\x01R\x06market\x88\x01\x01\x12\x1d\n" +
-	"\aaccount\x18\x03 \x01(\x04H\x02R\aaccount\x88\x01\x01B\a\n" +
+	"\aaccount\x18\x03 \x01(\x04H\x02R\aaccount\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\x04 \x01(\tR\tsigningIdB\a\n" +
 	"\x05_fromB\t\n" +
 	"\a_marketB\n" +
 	"\n" +
-	"\b_account\"\xa3\x01\n" +
+	"\b_account\"\xc2\x01\n" +
 	"\x13WatchTradesResponse\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x124\n" +
 	"\tfreshness\x18\x03 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12*\n" +
-	"\x06trades\x18\x04 \x03(\v2\x12.quayside.v1.TradeR\x06trades\"h\n" +
+	"\x06trades\x18\x04 \x03(\v2\x12.quayside.v1.TradeR\x06trades\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\x05 \x01(\tR\tsigningId\"\x87\x01\n" +
 	"\x12WatchOrdersRequest\x12\x17\n" +
 	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\x16\n" +
-	"\x06height\x18\x03 \x01(\x04R\x06heightB\a\n" +
-	"\x05_from\"\xc9\x01\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\x04 \x01(\tR\tsigningIdB\a\n" +
+	"\x05_from\"\xe8\x01\n" +
 	"\x13WatchOrdersResponse\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x124\n" +
 	"\tfreshness\x18\x03 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12/\n" +
 	"\x06events\x18\x04 \x03(\v2\x17.quayside.v1.OrderEventR\x06events\x12\x1f\n" +
 	"\vcatching_up\x18\x05 \x01(\bR\n" +
-	"catchingUp\"\x85\x01\n" +
+	"catchingUp\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\x06 \x01(\tR\tsigningId\"\xa4\x01\n" +
 	"\x10WatchBookRequest\x12\x17\n" +
 	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x16\n" +
 	"\x06market\x18\x02 \x01(\rR\x06market\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x1f\n" +
 	"\vallow_reset\x18\x04 \x01(\bR\n" +
-	"allowResetB\a\n" +
-	"\x05_from\"\xbf\x01\n" +
+	"allowReset\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\x05 \x01(\tR\tsigningIdB\a\n" +
+	"\x05_from\"\xde\x01\n" +
 	"\x11WatchBookResponse\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x124\n" +
 	"\tfreshness\x18\x03 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x122\n" +
 	"\achanges\x18\x04 \x03(\v2\x18.quayside.v1.LevelChangeR\achanges\x12\x14\n" +
-	"\x05reset\x18\x05 \x01(\bR\x05reset\"c\n" +
+	"\x05reset\x18\x05 \x01(\bR\x05reset\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\x06 \x01(\tR\tsigningId\"c\n" +
 	"\vLevelChange\x12*\n" +
 	"\x04side\x18\x01 \x01(\x0e2\x16.quayside.v1.OrderSideR\x04side\x12\x14\n" +
 	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x12\n" +
-	"\x04lots\x18\x03 \x01(\x04R\x04lots\"R\n" +
+	"\x04lots\x18\x03 \x01(\x04R\x04lots\"q\n" +
 	"\x14WatchPaymentsRequest\x12\x17\n" +
 	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x18\n" +
-	"\aaccount\x18\x02 \x01(\x04R\aaccountB\a\n" +
-	"\x05_from\"\xab\x01\n" +
+	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\x03 \x01(\tR\tsigningIdB\a\n" +
+	"\x05_from\"\xca\x01\n" +
 	"\x15WatchPaymentsResponse\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x124\n" +
 	"\tfreshness\x18\x03 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x120\n" +
-	"\x05lines\x18\x04 \x03(\v2\x1a.quayside.v1.StatementLineR\x05lines\"\xc3\x01\n" +
+	"\x05lines\x18\x04 \x03(\v2\x1a.quayside.v1.StatementLineR\x05lines\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\x05 \x01(\tR\tsigningId\"\xc3\x01\n" +
 	"\x12WatchBlocksRequest\x12&\n" +
 	"\fafter_height\x18\x01 \x01(\x04H\x00R\vafterHeight\x88\x01\x01\x12!\n" +
 	"\funtil_height\x18\x02 \x01(\x04R\vuntilHeight\x12\x1d\n" +

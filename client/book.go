@@ -38,7 +38,7 @@ func (c *Client) FollowBook(ctx context.Context, market uint16) iter.Seq2[*Book,
 			return
 		}
 		book := &Book{Bids: levels(first.Bids), Asks: levels(first.Asks)}
-		for update, err := range c.watchBook(ctx, first.Position, market, true) {
+		for update, err := range c.SinceRead().watchBook(ctx, first.Position, market, true) {
 			if err != nil {
 				yield(nil, err)
 				return

@@ -32,7 +32,7 @@ type Cancelled struct {
 
 // removedBetween returns the events of an account's revoked orders between two of its transactions. They only inform, so it returns what it could read.
 func (c *Client) removedBetween(ctx context.Context, first, next *api.Transaction) (events []*api.OrderEvent) {
-	for update, err := range c.WatchOrders(ctx, first.Number+1, first.Account) {
+	for update, err := range c.SinceRead().WatchOrders(ctx, first.Number+1, first.Account) {
 		for _, e := range update.GetEvents() {
 			if e.Kind == "cancelled" && e.Reason == "revoked" && e.Transaction < next.Number {
 				events = append(events, e)

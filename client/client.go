@@ -76,6 +76,8 @@ type Client struct {
 	// By default it is the chain's inbox_blocks, a minute. Set it before the client is used.
 	OrderBlocks uint64
 
+	Feeds
+
 	genesis    *Genesis
 	known      catalogCache
 	chain      frame.ChainID
@@ -121,6 +123,7 @@ func Open(path string) (*Client, error) {
 func New(n *Network) (*Client, error) {
 	c := &Client{genesis: n.Genesis, chain: n.Genesis.ID(), http: call.NewUserClient(n.Roots)}
 	c.relays, c.relayTLS = n.Relays, &tls.Config{RootCAs: n.Roots, MinVersion: tls.VersionTLS12}
+	c.Feeds = c.Under("")
 	c.known.keep(n.Genesis.Catalog())
 	var err error
 	if c.ledger, err = light.New(n.Genesis, c.http, n.Ledger); err != nil {

@@ -69,6 +69,8 @@ type fakeVerifier struct {
 	apiconnect.UnimplementedVerifierServiceHandler
 	height uint64
 	stale  bool
+	// history, if set, is the only signing id under which a feed starts.
+	history string
 }
 
 func (f fakeVerifier) GetTransaction(_ context.Context, r *api.GetTransactionRequest) (*api.GetTransactionResponse, error) {
@@ -86,6 +88,9 @@ func (fakeVerifier) FindReferences(context.Context, *api.FindReferencesRequest) 
 }
 
 func (f fakeVerifier) WatchTrades(ctx context.Context, r *api.WatchTradesRequest, stream *connect.ServerStream[api.WatchTradesResponse]) error {
+	if f.history != "" && r.SigningId != f.history {
+		return connect.NewError(connect.CodeFailedPrecondition, errors.New("it is of another history"))
+	}
 	for next := r.GetFrom(); ; {
 		m := &api.WatchTradesResponse{Freshness: &api.Freshness{Stale: f.stale}}
 		if next < f.height {
@@ -116,6 +121,7 @@ func among(t *testing.T, nodes ...http.Handler) *Client {
 		addresses = append(addresses, server.URL)
 	}
 	c := &Client{genesis: goods, http: call.NewClient()}
+	c.Feeds = c.Under("")
 	c.life, c.close = context.WithCancelCause(t.Context())
 	c.sequencers.fill("sequencer", c.http, addresses, maxAnswerBytes, apiconnect.NewSequencerServiceClient)
 	c.verifiers.fill("verifier", c.http, addresses, maxAnswerBytes, apiconnect.NewVerifierServiceClient)

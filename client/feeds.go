@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"time"
 
@@ -17,41 +19,55 @@ type Filter struct {
 	Market  *uint32 // for trades only
 }
 
+// Feeds opens the feeds of what is posted, at the transaction numbers of one history. A restore of the ledger gives
+// the numbers of lost transactions to others, so a feed fails with [ErrRestored] if one has come since.
+// A [Client]'s own Feeds take the numbers of a chain that was never restored, and 0.
+type Feeds struct {
+	client    *Client
+	signingID string
+}
+
+// Under returns the feeds for a number that was saved together with a message's SigningId.
+func (c *Client) Under(signingID string) Feeds { return Feeds{c, signingID} }
+
+// SinceRead returns the feeds for a number that one of this client's own reads has named.
+func (c *Client) SinceRead() Feeds { return c.Under(c.SeenSigningID().String()) }
+
 // WatchTransactions follows posted transactions from the one numbered from.
 //
 // Like every posted feed it moves to another verifier when one fails, falls silent
 // or goes stale, with no gap and no repeat. A message comes at least once a second,
-// and its Next is where to resume, in this process or another. The feed ends with an
-// error only when ctx does, the request is wrong, or no verifier keeps history that old.
-func (c *Client) WatchTransactions(ctx context.Context, from uint64, filter Filter) iter.Seq2[*api.WatchTransactionsResponse, error] {
-	return posted(ctx, c, from, 0, verifier.WatchTransactions, func(from *uint64, _ uint64) *api.WatchTransactionsRequest {
-		return &api.WatchTransactionsRequest{From: from, Account: filter.Account}
+// and its Next and SigningId are where to resume: see [Client.Under]. The feed ends with an error
+// only when ctx does, the request is wrong, the ledger is restored, or no verifier keeps history that old.
+func (f Feeds) WatchTransactions(ctx context.Context, from uint64, filter Filter) iter.Seq2[*api.WatchTransactionsResponse, error] {
+	return posted(ctx, f, from, 0, verifier.WatchTransactions, func(from *uint64, _ uint64, signingID string) *api.WatchTransactionsRequest {
+		return &api.WatchTransactionsRequest{From: from, SigningId: signingID, Account: filter.Account}
 	})
 }
 
-// WatchTrades follows posted trades: see [Client.WatchTransactions].
-func (c *Client) WatchTrades(ctx context.Context, from uint64, filter Filter) iter.Seq2[*api.WatchTradesResponse, error] {
-	return posted(ctx, c, from, 0, verifier.WatchTrades, func(from *uint64, _ uint64) *api.WatchTradesRequest {
-		return &api.WatchTradesRequest{From: from, Account: filter.Account, Market: filter.Market}
+// WatchTrades follows posted trades: see [Feeds.WatchTransactions].
+func (f Feeds) WatchTrades(ctx context.Context, from uint64, filter Filter) iter.Seq2[*api.WatchTradesResponse, error] {
+	return posted(ctx, f, from, 0, verifier.WatchTrades, func(from *uint64, _ uint64, signingID string) *api.WatchTradesRequest {
+		return &api.WatchTradesRequest{From: from, SigningId: signingID, Account: filter.Account, Market: filter.Market}
 	})
 }
 
-// WatchOutcomes follows the ids and outcomes of all posted transactions, in columns: see [Client.WatchTransactions].
-func (c *Client) WatchOutcomes(ctx context.Context, from uint64) iter.Seq2[*api.WatchOutcomesResponse, error] {
-	return posted(ctx, c, from, 0, verifier.WatchOutcomes, func(from *uint64, _ uint64) *api.WatchOutcomesRequest {
-		return &api.WatchOutcomesRequest{From: from, Ids: true}
+// WatchOutcomes follows the ids and outcomes of all posted transactions, in columns: see [Feeds.WatchTransactions].
+func (f Feeds) WatchOutcomes(ctx context.Context, from uint64) iter.Seq2[*api.WatchOutcomesResponse, error] {
+	return posted(ctx, f, from, 0, verifier.WatchOutcomes, func(from *uint64, _ uint64, signingID string) *api.WatchOutcomesRequest {
+		return &api.WatchOutcomesRequest{From: from, SigningId: signingID, Ids: true}
 	})
 }
 
-// WatchBook follows the changes to a market's price levels: see [Client.WatchTransactions].
+// WatchBook follows the changes to a market's price levels: see [Feeds.WatchTransactions].
 // [Client.FollowBook] applies them for you.
-func (c *Client) WatchBook(ctx context.Context, from uint64, market uint16) iter.Seq2[*api.WatchBookResponse, error] {
-	return c.watchBook(ctx, &api.Position{Transactions: from}, market, false)
+func (f Feeds) WatchBook(ctx context.Context, from uint64, market uint16) iter.Seq2[*api.WatchBookResponse, error] {
+	return f.watchBook(ctx, &api.Position{Transactions: from}, market, false)
 }
 
-func (c *Client) watchBook(ctx context.Context, at *api.Position, market uint16, allowReset bool) iter.Seq2[*api.WatchBookResponse, error] {
-	return posted(ctx, c, at.Transactions, at.Height, verifier.WatchBook, func(from *uint64, height uint64) *api.WatchBookRequest {
-		return &api.WatchBookRequest{From: from, Height: height, Market: uint32(market), AllowReset: allowReset}
+func (f Feeds) watchBook(ctx context.Context, at *api.Position, market uint16, allowReset bool) iter.Seq2[*api.WatchBookResponse, error] {
+	return posted(ctx, f, at.Transactions, at.Height, verifier.WatchBook, func(from *uint64, height uint64, signingID string) *api.WatchBookRequest {
+		return &api.WatchBookRequest{From: from, SigningId: signingID, Height: height, Market: uint32(market), AllowReset: allowReset}
 	})
 }
 
@@ -91,24 +107,26 @@ type feedMessage[T any] interface {
 	*T
 	GetNext() uint64
 	GetHeight() uint64
+	GetSigningId() string
 	GetFreshness() *api.Freshness
 }
 
 var errStuck = errors.New("its feed is stale and has stopped moving")
 
-func posted[Request, T any, Message feedMessage[T]](ctx context.Context, c *Client, from, fromHeight uint64,
-	open func(verifier, context.Context, Request) (*connect.ServerStreamForClient[T], error), request func(from *uint64, height uint64) Request,
+func posted[Request, T any, Message feedMessage[T]](ctx context.Context, f Feeds, from, fromHeight uint64,
+	open func(verifier, context.Context, Request) (*connect.ServerStreamForClient[T], error), request func(from *uint64, height uint64, signingID string) Request,
 ) iter.Seq2[*T, error] {
 	return func(yield func(*T, error) bool) {
-		next, height := from, fromHeight
+		c, next, height, signingID := f.client, from, fromHeight, cmp.Or(f.signingID, f.client.chain.String())
 		err := c.verifiers.try(ctx, func(node verifier) error {
 			moved := time.Now()
-			return receive(ctx, node, open, request(new(next), height), func(received *T) (bool, error) {
+			return receive(ctx, node, open, request(new(next), height, signingID), func(received *T) (bool, error) {
 				m := Message(received)
 				advanced := m.GetNext() > next || m.GetHeight() > height
 				// A node that is behind the last one has nothing to add yet.
 				if advanced || m.GetHeight() == height {
 					next, height = max(next, m.GetNext()), max(height, m.GetHeight())
+					signingID = cmp.Or(m.GetSigningId(), signingID)
 					if c.saw(height); next > from { // which is the caller's, and may not be posted yet
 						raise(&c.fed, next)
 					}
@@ -124,6 +142,9 @@ func posted[Request, T any, Message feedMessage[T]](ctx context.Context, c *Clie
 				return true, nil
 			})
 		})
+		if connect.CodeOf(err) == connect.CodeFailedPrecondition && signingID != c.SeenSigningID().String() {
+			err = fmt.Errorf("%w: %w", ErrRestored, err)
+		}
 		if err != nil {
 			yield(nil, err)
 		}

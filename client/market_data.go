@@ -98,9 +98,9 @@ func (c *Client) StatementIn(ctx context.Context, account uint64, span Span) ite
 	return c.statement(ctx, account, new(uint64(0)), span)
 }
 
-// WatchPayments follows an account's transfers, deposits, withdrawals and fees: see [Client.WatchTransactions].
-func (c *Client) WatchPayments(ctx context.Context, from, account uint64) iter.Seq2[*api.WatchPaymentsResponse, error] {
-	return posted(ctx, c, from, 0, verifier.WatchPayments, func(from *uint64, _ uint64) *api.WatchPaymentsRequest {
-		return &api.WatchPaymentsRequest{From: from, Account: account}
+// WatchPayments follows an account's transfers, deposits, withdrawals and fees: see [Feeds.WatchTransactions].
+func (f Feeds) WatchPayments(ctx context.Context, from, account uint64) iter.Seq2[*api.WatchPaymentsResponse, error] {
+	return posted(ctx, f, from, 0, verifier.WatchPayments, func(from *uint64, _ uint64, signingID string) *api.WatchPaymentsRequest {
+		return &api.WatchPaymentsRequest{From: from, SigningId: signingID, Account: account}
 	})
 }

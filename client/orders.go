@@ -67,15 +67,15 @@ func sideOf(side api.OrderSide) Side {
 	return Buy
 }
 
-// WatchOrders follows every change of an account's orders: see [Client.WatchTransactions].
+// WatchOrders follows every change of an account's orders: see [Feeds.WatchTransactions].
 // [Client.FollowOrders] applies them for you.
-func (c *Client) WatchOrders(ctx context.Context, from, account uint64) iter.Seq2[*api.WatchOrdersResponse, error] {
-	return c.watchOrders(ctx, &api.Position{Transactions: from}, account)
+func (f Feeds) WatchOrders(ctx context.Context, from, account uint64) iter.Seq2[*api.WatchOrdersResponse, error] {
+	return f.watchOrders(ctx, &api.Position{Transactions: from}, account)
 }
 
-func (c *Client) watchOrders(ctx context.Context, at *api.Position, account uint64) iter.Seq2[*api.WatchOrdersResponse, error] {
-	return posted(ctx, c, at.Transactions, at.Height, verifier.WatchOrders, func(from *uint64, height uint64) *api.WatchOrdersRequest {
-		return &api.WatchOrdersRequest{From: from, Height: height, Account: account}
+func (f Feeds) watchOrders(ctx context.Context, at *api.Position, account uint64) iter.Seq2[*api.WatchOrdersResponse, error] {
+	return posted(ctx, f, at.Transactions, at.Height, verifier.WatchOrders, func(from *uint64, height uint64, signingID string) *api.WatchOrdersRequest {
+		return &api.WatchOrdersRequest{From: from, SigningId: signingID, Height: height, Account: account}
 	})
 }
 
@@ -93,7 +93,7 @@ func (c *Client) FollowOrders(ctx context.Context, account uint64) iter.Seq2[*Op
 			open.Orders[OrderName{uint16(o.Market), o.Id}] = OpenOrder{Side: sideOf(o.Side), Price: o.Price, Lots: o.Lots, Filled: o.Filled}
 		}
 		var held []*api.OrderEvent // until the feed has said which orders have ended
-		for update, err := range c.watchOrders(ctx, first.Position, account) {
+		for update, err := range c.SinceRead().watchOrders(ctx, first.Position, account) {
 			if err != nil {
 				yield(nil, err)
 				return

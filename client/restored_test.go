@@ -177,3 +177,18 @@ func TestAFirstReadOfTheLedgerIsNotUsedUntilItsHistoryIsKnown(t *testing.T) {
 	_, err := clientOf(t, node, node, node).LedgerAccount(ctx, Address{})
 	require.Error(t, err)
 }
+
+func TestAFeedNamesTheHistoryOfItsNumber(t *testing.T) { // LV5
+	node := newRestorable(t, restoredID(2))
+	node.verifier.history = restoredID(2).String()
+	c := clientOf(t, node, node)
+	first := func(feeds Feeds) error {
+		for _, err := range feeds.WatchTrades(t.Context(), 7, Filter{}) {
+			return err
+		}
+		return nil
+	}
+	require.ErrorIs(t, first(c.Feeds), ErrRestored)
+	require.ErrorIs(t, first(c.Under(restoredID(1).String())), ErrRestored)
+	require.NoError(t, first(c.SinceRead()))
+}

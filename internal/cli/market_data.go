@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -151,7 +150,7 @@ func (o orderShowCmd) Run(ctx context.Context, out *Output) error {
 
 type paymentsCmd struct {
 	accountFlags
-	From *uint64 `help:"Follow from the transaction with this number. By default, from now."`
+	feedFlags
 }
 
 func (paymentsCmd) Help() string {
@@ -168,8 +167,8 @@ func (p paymentsCmd) Run(unhurried context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		next := *cmp.Or(p.From, &now.Position.Transactions)
-		return followFeed(unhurried, out, c.WatchPayments(unhurried, next, account), next, func(update *api.WatchPaymentsResponse) (lines []string) {
+		at := p.start(c, now.Position)
+		return followFeed(unhurried, out, c.Under(at.signingID).WatchPayments(unhurried, at.next, account), at, func(update *api.WatchPaymentsResponse) (lines []string) {
 			for _, line := range update.Lines {
 				lines = append(lines, describeLine(c, line))
 			}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -143,7 +142,7 @@ func reportOrder(out *Output, c *client.Client, tx *api.Transaction, failed erro
 
 type orderWatchCmd struct {
 	accountFlags
-	From *uint64 `help:"Start from the transaction with this number. By default, from now."`
+	feedFlags
 }
 
 func (orderWatchCmd) Help() string {
@@ -160,8 +159,8 @@ func (o orderWatchCmd) Run(unhurried context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		next := *cmp.Or(o.From, &now.Position.Transactions)
-		return followFeed(unhurried, out, c.WatchOrders(unhurried, next, account), next, func(update *api.WatchOrdersResponse) (lines []string) {
+		at := o.start(c, now.Position)
+		return followFeed(unhurried, out, c.Under(at.signingID).WatchOrders(unhurried, at.next, account), at, func(update *api.WatchOrdersResponse) (lines []string) {
 			for _, e := range update.Events {
 				lines = append(lines, fmt.Sprintf("  block %d, %s, %s", e.Height, c.MarketName(uint16(e.Market)), describeEvent(c, e)))
 			}

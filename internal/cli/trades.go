@@ -1,13 +1,10 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
-	"strings"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
@@ -18,9 +15,9 @@ type tradesCmd struct {
 	Market  string  `arg:"" optional:"" help:"The market's name. With --account, by default all."`
 	Account *uint64 `type:"account" help:"Only this account's."`
 	Follow  bool    `help:"Print trades as they are posted, until Ctrl-C. With --json, one object a line."`
-	From    *uint64 `help:"Follow from the transaction with this number."`
 	Limit   uint32  `default:"20" help:"How many to list: the first with --since or --after, and otherwise the last."`
 	After   string  `placeholder:"ID" help:"Only those after the trade with this id."`
+	feedFlags
 	spanFlags
 }
 
@@ -54,8 +51,8 @@ func (t tradesCmd) Run(unhurried context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		next := *cmp.Or(t.From, &now.Transactions)
-		return followFeed(unhurried, out, c.WatchTrades(unhurried, next, q.Filter), next,
+		at := t.start(c, now)
+		return followFeed(unhurried, out, c.Under(at.signingID).WatchTrades(unhurried, at.next, q.Filter), at,
 			func(update *api.WatchTradesResponse) []string { return describeTrades(c, update.Trades) })
 	})
 }
@@ -91,29 +88,12 @@ func (t tradesCmd) list(ctx context.Context, out *Output, c *client.Client, q cl
 	}
 	if first && list.More {
 		list.Next = list.Trades[len(list.Trades)-1].Id
+		if signingID := c.SeenSigningID(); signingID != c.Genesis().ID() {
+			list.Next += "@" + signingID.String()
+		}
 		lines = append(lines, fmt.Sprintf("Go on with --after %s.", list.Next))
 	}
 	return out.Result(list, "%s", orNothing(slices.Insert(lines, 0, fmt.Sprintf("%s, as of block %d:", heading, list.Position.Height))))
-}
-
-// followFeed prints the messages that have anything in them, from a feed that starts at transaction next.
-func followFeed[Message interface{ GetNext() uint64 }](ctx context.Context, out *Output, feed iter.Seq2[Message, error], next uint64, describe func(Message) []string) error {
-	for update, err := range feed {
-		if ctx.Err() != nil {
-			out.Progress("Go on from here with --from %d.", next)
-			break
-		}
-		if err == nil {
-			if lines := describe(update); len(lines) > 0 {
-				err = out.Result(update, "%s", strings.Join(lines, "\n"))
-			}
-		}
-		if err != nil {
-			return fmt.Errorf("%w; the feed stopped before transaction %d", err, next)
-		}
-		next = update.GetNext()
-	}
-	return nil
 }
 
 func describeTrades(c *client.Client, trades []*api.Trade) (lines []string) {

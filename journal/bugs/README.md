@@ -17,7 +17,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [K11](K11-user-behind-a-forgers-proxy.md) | an overloaded cluster served under 90% of its capacity, and a forger slows those on its connection | partly fixed |
 | [K7](K7-state-that-can-be-filled.md) | state could be filled, and then nobody could replace a key | partly fixed |
 | [K8](K8-thin-links.md) | on thin links, full blocks cost honest proposers their turns | partly fixed |
-| [LV5](LV5-a-number-names-no-history.md) | a feed that is resumed by number misses a restore | open |
 | [OP24](OP24-a-whole-restore-left-roots-undefended.md) | the guide's whole restore let a false root become final | partly fixed |
 | [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | partly fixed |
 | [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | partly fixed |
@@ -36,6 +35,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | --- | --- | --- |
 | [VE60](VE60-a-full-disk-dropped-unarchived-history.md) | a full disk dropped history that the archive lacked | fixed, within a stated limit |
 | [RESTORE-1](RESTORE-1-readers-spoke-too-late.md) | a rolled-back ledger ran for 39 blocks beside readers that knew better | fixed |
+| [LV5](LV5-a-number-names-no-history.md) | a feed that was resumed by number missed a restore | fixed |
 | [AR1](AR1-light-load-filled-the-disk.md) | light load took 8.6 times the stated disk | fixed |
 | [GM73](GM73-a-returning-verifier-caught-up-before-it-moved.md) | a returning verifier caught up before it moved, and a false root became final | fixed |
 | [GM74](GM74-a-weeks-slow-moves-passed-its-clock.md) | a week's slow moves passed its clock | fixed, within a stated limit |

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -52,6 +53,8 @@ func (o *observer) roam(ctx context.Context, follow feed) {
 	})
 }
 
+func (o *observer) history() string { return *cmp.Or(o.signingID.Load(), new("")) }
+
 // receive records each message of a stream, under the request that would resume there, and passes it to took.
 func receive[Request proto.Message, M any](ctx context.Context, o *observer, address string,
 	watch func(context.Context, Request) (*connect.ServerStreamForClient[M], error), request func() Request, took func(*M) error,
@@ -63,6 +66,9 @@ func receive[Request proto.Message, M any](ctx context.Context, o *observer, add
 	defer stream.Close()
 	for err == nil && stream.Receive() {
 		o.Add(Call{Node: address, Began: o.Now(), Request: request(), Response: any(stream.Msg()).(proto.Message)})
+		if m, ok := any(stream.Msg()).(interface{ GetSigningId() string }); ok {
+			o.signingID.CompareAndSwap(nil, new(m.GetSigningId()))
+		}
 		err = took(stream.Msg())
 	}
 	return errors.Join(err, stream.Err())
@@ -73,7 +79,7 @@ func (o *observer) transactions(account *uint64) feed {
 		count := 0
 		return receive(ctx, o, address, o.verifier(address).WatchTransactions,
 			func() *api.WatchTransactionsRequest {
-				return &api.WatchTransactionsRequest{From: new(*next), Account: account}
+				return &api.WatchTransactionsRequest{From: new(*next), SigningId: o.history(), Account: account}
 			},
 			func(m *api.WatchTransactionsResponse) error {
 				txs := m.GetTransactions()
@@ -92,7 +98,7 @@ func (o *observer) trades(market *uint32, account *uint64) feed {
 	return func(ctx context.Context, address string, next *uint64) error {
 		return receive(ctx, o, address, o.verifier(address).WatchTrades,
 			func() *api.WatchTradesRequest {
-				return &api.WatchTradesRequest{From: new(*next), Market: market, Account: account}
+				return &api.WatchTradesRequest{From: new(*next), SigningId: o.history(), Market: market, Account: account}
 			},
 			func(m *api.WatchTradesResponse) error { *next = m.GetNext(); return nil })
 	}
@@ -101,7 +107,9 @@ func (o *observer) trades(market *uint32, account *uint64) feed {
 func (o *observer) book(market uint32) feed {
 	return func(ctx context.Context, address string, next *uint64) error {
 		return receive(ctx, o, address, o.verifier(address).WatchBook,
-			func() *api.WatchBookRequest { return &api.WatchBookRequest{From: new(*next), Market: market} },
+			func() *api.WatchBookRequest {
+				return &api.WatchBookRequest{From: new(*next), SigningId: o.history(), Market: market}
+			},
 			func(m *api.WatchBookResponse) error { *next = m.GetNext(); return nil })
 	}
 }

@@ -60,6 +60,7 @@ type observer struct {
 	position    atomic.Pointer[api.Position]
 	withdrawals atomic.Uint64
 	signer      atomic.Pointer[api.KeySequence] // of a recent transaction
+	signingID   atomic.Pointer[string]          // of the first message of any feed
 }
 
 // Observe reads and follows every node until ctx ends, and records it all.

@@ -92,7 +92,7 @@ func (v *verifiers) readFeed(ctx context.Context, node int, from uint64) (next u
 	defer hangUp()
 	silence := time.AfterFunc(feedSilence, hangUp)
 	defer silence.Stop()
-	stream, err := v.clients[node].WatchOutcomes(call, &api.WatchOutcomesRequest{From: &from, Ids: true})
+	stream, err := v.clients[node].WatchOutcomes(call, &api.WatchOutcomesRequest{From: &from, SigningId: v.signingID.String(), Ids: true})
 	if err != nil {
 		return from
 	}

@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"context"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,11 +13,11 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/lab/liar"
 	"github.com/tidewell/quayside/internal/lab/liar/cast"
 	"github.com/tidewell/quayside/internal/lab/workload"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // restore has the ledger go on from its last block under a new signing id.
@@ -133,25 +134,41 @@ func TestAFeedEndsAtARestoreThatItsVerifierOutlives(t *testing.T) {
 	requireCode(t, "unavailable", feed.Err())
 }
 
-func TestAFeedIsNotResumedAtANumberThatARestoreDropped(t *testing.T) {
+func TestAFeedIsNotResumedAtANumberThatARestoreDropped(t *testing.T) { // LV5
 	t.Parallel()
-	const symptom = "it went on in another history"
-	knownbug.Expect(t, knownbug.Bug{ID: "LV5", Symptom: symptom}, func(t *testing.T) {
-		w := newWorld(t, setup{})
-		image := filepath.Join(t.TempDir(), "data")
-		w.ledger.Stop(0)
-		check(t, os.CopyFS(image, os.DirFS(w.ledger.Data(0))))
-		w.ledger.Restart(0)
-		before := w.watcher().start()
-		saved := before.reach(w.trade(1)).Transactions
-		before.stop()
+	w := newWorld(t, setup{})
+	image := filepath.Join(t.TempDir(), "data")
+	w.ledger.Stop(0)
+	check(t, os.CopyFS(image, os.DirFS(w.ledger.Data(0))))
+	w.ledger.Restart(0)
+	p := w.watcher().start()
+	resume := func(from uint64, signingID string) (*api.WatchPaymentsResponse, error) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		feed := must(p.WatchPayments(ctx, &api.WatchPaymentsRequest{From: &from, SigningId: signingID}))
+		feed.Receive()
+		return feed.Msg(), feed.Err()
+	}
+	saved := must(resume(p.reach(w.trade(1)).Transactions, ""))
+	p.stop()
 
-		w.ledger.Wipe(0)
-		check(t, os.CopyFS(w.ledger.Data(0), os.DirFS(image)))
-		w.restore()
-		after := w.watcher().start()
-		feed := must(after.WatchPayments(t.Context(), &api.WatchPaymentsRequest{From: &saved}))
-		defer feed.Close()
-		require.False(t, feed.Receive(), symptom)
-	})
+	w.ledger.Wipe(0)
+	check(t, os.CopyFS(w.ledger.Data(0), os.DirFS(image)))
+	w.restore()
+	p = w.watcher().start()
+	current := must(resume(0, "")).SigningId
+	require.Equal(t, current, must(resume(saved.Next, current)).SigningId)
+	for signingID, code := range map[string]string{
+		"": "failed_precondition", saved.SigningId: "failed_precondition", "junk": "invalid_argument",
+		w.ledger.Genesis.ID().Restored(1<<47, merkle.Hash{}).String(): "unavailable",
+	} {
+		_, err := resume(saved.Next, signingID)
+		requireCode(t, code, err)
+		_, err = p.ListTrades(t.Context(), &api.ListTradesRequest{After: "0-0@" + signingID})
+		requireCode(t, code, err)
+	}
+	p.reach(w.trade(1))
+	first := must(p.ListTrades(t.Context(), &api.ListTradesRequest{FromTimeMs: new(int64(1)), Limit: 1}))
+	require.True(t, first.More)
+	require.NotEmpty(t, must(p.ListTrades(t.Context(), &api.ListTradesRequest{After: first.Next})).Trades)
 }

@@ -48,7 +48,9 @@ class Maker:
         """This is the feed to keep books by: it has each change of an order once, whichever nodes fail."""
         listed = await self.client.orders(self.signer.account)
         self.open = q.OpenOrders(self.signer.account, listed.orders)
-        async for update in self.client.watch_orders(self.signer.account, start=listed.position.transactions):
+        async for update in self.client.watch_orders(
+            self.signer.account, start=listed.position.transactions, signing_id=self.client.signing_id
+        ):
             self.open.apply(update.events)
             for event in update.events:
                 if event.kind == "filled" and event.market == self.market:

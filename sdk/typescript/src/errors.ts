@@ -27,10 +27,12 @@ export class RestoredError extends Error {
   constructor(
     readonly signingId: string,
     before: string,
+    message?: string,
   ) {
     super(
-      `the ledger was restored, and has lost its last blocks: its signing id is now ${signingId}, so what was signed under ` +
-        `${before} and is not posted never will be. Connect anew, and check what is still there before you send anything again`,
+      message ??
+        `the ledger was restored, and has lost its last blocks: its signing id is now ${signingId}, so what was signed under ` +
+          `${before} and is not posted never will be. Connect anew, and check what is still there before you send anything again`,
     );
   }
 }

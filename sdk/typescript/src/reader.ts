@@ -4,7 +4,7 @@ import { type Book, changed } from "./book.js";
 import { type Amount, Catalog } from "./catalog.js";
 import { type CallOptions, Life, sleep, toError } from "./deadline.js";
 import { referenceOf, whole } from "./encoding.js";
-import { ClosedError, InputError, isDropped, NoQuoteError } from "./errors.js";
+import { ClosedError, InputError, isDropped, NoQuoteError, RestoredError } from "./errors.js";
 import {
   type Freshness,
   FreshnessSchema,
@@ -49,6 +49,11 @@ export interface ReaderOptions extends CallOptions {
 export interface FeedOptions {
   /** The first transaction number, such as an earlier message's `next`. By default, the present. */
   from?: Whole;
+  /**
+   * That message's `signingId`, or the reader's for a number that it has read. A restore gives the numbers of lost
+   * transactions to others, so the feed fails with a `RestoredError` if one has come since. By default, the chain's id.
+   */
+  signingId?: string;
   /** Ends the feed. So does leaving its loop, or closing the client. */
   signal?: AbortSignal;
 }
@@ -67,8 +72,16 @@ interface Answer {
 interface FeedMessage {
   next: bigint;
   height: bigint;
+  signingId: string;
   freshness?: Freshness;
 }
+
+type OpenFeed<T> = (
+  node: Verifier,
+  start: { from: bigint; signingId: string },
+  attempt: Attempt,
+  height: bigint,
+) => AsyncIterable<T>;
 
 /** What a reader needs once it has connected. */
 export interface Session {
@@ -182,7 +195,12 @@ export class Reader {
 
   /** The place after a block that one of this reader's answers has named, from which a live feed can resume. */
   cursorAt(height: Whole): Cursor {
-    return { height: whole("height", height), signingId: this.#signing.seen ?? this.chain.signingId };
+    return { height: whole("height", height), signingId: this.signingId };
+  }
+
+  /** The signing id of the history that this reader's answers are of. */
+  get signingId(): string {
+    return this.#signing.seen ?? this.chain.signingId;
   }
 
   /** The highest ledger block that an answer has named. */
@@ -503,36 +521,36 @@ export class Reader {
 
   /** Follows posted transactions, all or one account's, with no gap or repeat. */
   watchTransactions(options: FeedOptions & { account?: Whole } = {}) {
-    checkFeed(options, "from", "account");
+    checkFeed(options, "from", "signingId", "account");
     const account = optional("account", options.account);
-    return this.#feed(options, (node, from, call) => node.watchTransactions({ from, account }, call));
+    return this.#feed(options, (node, start, call) => node.watchTransactions({ ...start, account }, call));
   }
 
   /** Follows every posted transaction's outcomes, in columns. */
   watchOutcomes(options: FeedOptions & { ids?: boolean } = {}) {
-    checkFeed(options, "from", "ids");
-    return this.#feed(options, (node, from, call) => node.watchOutcomes({ from, ids: options.ids }, call));
+    checkFeed(options, "from", "signingId", "ids");
+    return this.#feed(options, (node, start, call) => node.watchOutcomes({ ...start, ids: options.ids }, call));
   }
 
   /** Follows posted trades, with no gap or repeat. */
   watchTrades(options: FeedOptions & { market?: string | number; account?: Whole } = {}) {
-    checkFeed(options, "from", "market", "account");
+    checkFeed(options, "from", "signingId", "market", "account");
     const request = { market: this.#marketId(options.market), account: optional("account", options.account) };
-    return this.#feed(options, (node, from, call) => node.watchTrades({ ...request, from }, call));
+    return this.#feed(options, (node, start, call) => node.watchTrades({ ...request, ...start }, call));
   }
 
   /** Follows an account's transfers, deposits, withdrawals and fees, with no gap or repeat. */
   watchPayments(account: Whole, options: FeedOptions = {}) {
-    checkFeed(options, "from");
+    checkFeed(options, "from", "signingId");
     const request = { account: whole("account", account) };
-    return this.#feed(options, (node, from, call) => node.watchPayments({ ...request, from }, call));
+    return this.#feed(options, (node, start, call) => node.watchPayments({ ...request, ...start }, call));
   }
 
   /** Follows every change of an account's orders, with no gap or repeat. `OpenOrders` applies them. */
   watchOrders(account: Whole, options: FeedOptions = {}) {
-    checkFeed(options, "from");
+    checkFeed(options, "from", "signingId");
     const request = { account: whole("account", account) };
-    return this.#feed(options, (node, from, call, height) => node.watchOrders({ ...request, from, height }, call));
+    return this.#feed(options, (node, start, call, height) => node.watchOrders({ ...request, ...start, height }, call));
   }
 
   /** Yields a market's whole book: now, after each change, and at least once a second. */
@@ -552,8 +570,8 @@ export class Reader {
     yield book;
     const feed = this.#resume(
       signal,
-      first,
-      (node, from, call, height) => node.watchBook({ from, height, market, allowReset: true }, call),
+      { from: first, signingId: this.signingId },
+      (node, at, call, height) => node.watchBook({ ...at, height, market, allowReset: true }, call),
       start.position?.height,
     );
     for await (const { changes, next, freshness, reset } of feed) {
@@ -654,33 +672,44 @@ export class Reader {
     return answer;
   }
 
-  #feed<T extends FeedMessage>(
-    options: FeedOptions,
-    open: (node: Verifier, from: bigint, attempt: Attempt, height: bigint) => AsyncIterable<T>,
-  ): AsyncGenerator<T, void> {
+  #feed<T extends FeedMessage>(options: FeedOptions, open: OpenFeed<T>): AsyncGenerator<T, void> {
     const from = optional("from", options.from);
-    return this.until(options.signal, (signal) => this.#resume(signal, from, open));
+    const signingId = options.signingId ?? this.chain.chainId;
+    return this.until(options.signal, (signal) => this.#resume(signal, { from, signingId }, open));
   }
 
   async *#resume<T extends FeedMessage>(
     signal: AbortSignal,
-    from: bigint | undefined,
-    open: (node: Verifier, from: bigint, attempt: Attempt, height: bigint) => AsyncIterable<T>,
+    start: { from?: bigint; signingId: string },
+    open: OpenFeed<T>,
     height = 0n,
   ): AsyncGenerator<T, void> {
     // The start is fixed first, so that a node that fails before its first message leaves no gap.
-    const first = from ?? (await this.escrow({ signal, timeoutMs: Infinity })).position?.transactions ?? 0n;
+    const first = start.from ?? (await this.escrow({ signal, timeoutMs: Infinity })).position?.transactions ?? 0n;
     let next = first;
+    let signingId = start.from === undefined ? this.signingId : start.signingId;
     const stale = (message: T) => message.freshness?.stale === true;
-    const messages = this.#verifiers.follow(signal, (node, call) => open(node, next, call, height), stale);
-    for await (const message of messages) {
-      next = message.next = max(next, message.next);
-      height = message.height = max(height, message.height);
-      this.#verifiedHeight = max(this.#verifiedHeight, height);
-      // The caller's own start may lie in the future, and must not hold up reads.
-      this.saw({ height, transactions: next > first ? next : 0n });
-      await this.#keepUp(message, { signal, timeoutMs: Infinity });
-      yield message;
+    const messages = this.#verifiers.follow(
+      signal,
+      (node, call) => open(node, { from: next, signingId }, call, height),
+      stale,
+    );
+    try {
+      for await (const message of messages) {
+        signingId = message.signingId ||= signingId;
+        next = message.next = max(next, message.next);
+        height = message.height = max(height, message.height);
+        this.#verifiedHeight = max(this.#verifiedHeight, height);
+        // The caller's own start may lie in the future, and must not hold up reads.
+        this.saw({ height, transactions: next > first ? next : 0n });
+        await this.#keepUp(message, { signal, timeoutMs: Infinity });
+        yield message;
+      }
+    } catch (error) {
+      const refused = error instanceof ConnectError && error.code === Code.FailedPrecondition;
+      throw refused && signingId !== this.signingId
+        ? new RestoredError(this.signingId, signingId, error.rawMessage)
+        : error;
     }
   }
 }

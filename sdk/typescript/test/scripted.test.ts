@@ -162,6 +162,24 @@ test("a running client reports a restore, and signs nothing under the new id", a
   assert.deepEqual([...new Set(signedFor)], [vectors.chain]);
 });
 
+test("a feed's number names its history, and a bare one is of the chain's first", async (t) => {
+  const signingId = restoredId(1);
+  const { client } = await scripted(t, {
+    signingId: () => signingId,
+    verifier: {
+      async *watchTrades(request) {
+        await sleep(1);
+        if (request.signingId !== signingId) {
+          throw new ConnectError("it is of another history", Code.FailedPrecondition);
+        }
+        yield { next: 8n, signingId };
+      },
+    },
+  });
+  await assert.rejects(client.watchTrades({ from: 7 }).next(), { name: "RestoredError", signingId });
+  assert.equal((await client.watchTrades({ from: 7, signingId: client.signingId }).next()).value?.next, 8n);
+});
+
 test("a verifier that has missed a restore does not stop a new client", async (t) => {
   let asked = 0;
   const signingId = (url: string) => (asked++ === 0 && url.endsWith("GetChain") ? vectors.chain : restoredId(1));

@@ -39,7 +39,11 @@ async function page(reader: Reader, { from, before }: Range, signal: AbortSignal
     return { rows, first, oldest };
   }
   const bounded = AbortSignal.any([signal, AbortSignal.timeout(PAGE_TIMEOUT_MS)]);
-  for await (const { transactions, next } of reader.watchTransactions({ from: first, signal: bounded })) {
+  for await (const { transactions, next } of reader.watchTransactions({
+    from: first,
+    signingId: reader.signingId,
+    signal: bounded,
+  })) {
     rows.push(...transactions.filter((tx) => tx.number < last));
     if (next >= last) {
       return { rows: rows.reverse(), first, oldest };

@@ -38,7 +38,7 @@ func (s *Service) WatchBlocks(ctx context.Context, r *api.WatchBlocksRequest, st
 		}
 		defer leave()
 	}
-	return seated(ctx, s, stream, nil, func(stream sender[api.WatchBlocksResponse], _ uint64) error {
+	return seated(ctx, s, stream, start{}, func(stream sender[api.WatchBlocksResponse], _ uint64) error {
 		f := &blockFeed{service: s, stream: stream, until: cmp.Or(r.UntilHeight, math.MaxUint64), due: time.Now().Add(heartbeat)}
 		var err error
 		step := f.sendNext

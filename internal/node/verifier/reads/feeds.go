@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -33,6 +35,10 @@ func (w watchedStream[T]) Send(message *T) error {
 	if id, current := w.service.Lookout.SigningID(); !current || id != w.signingID {
 		return refuse(connect.CodeUnavailable, "the ledger was restored while this feed was open; compare the signing id of the next")
 	}
+	fields := any(message).(proto.Message).ProtoReflect()
+	if field := fields.Descriptor().Fields().ByName("signing_id"); field != nil {
+		fields.Set(field, protoreflect.ValueOfString(w.signingID.String()))
+	}
 	began := time.Now()
 	err := w.sender.Send(message)
 	if err != nil && time.Since(began) >= budget.ReaderPatience {
@@ -41,8 +47,31 @@ func (w watchedStream[T]) Send(message *T) error {
 	return err
 }
 
+// start is where a reader resumes: a transaction's number, if any, and the signing id under which it was told.
+type start struct {
+	number    *uint64
+	signingID string
+}
+
+// check refuses a number of another history. Even one below the restore's cut may be: a history can fork
+// before it is cut, and a second restore can drop the first one's era.
+func (from start) check(chain, current frame.ChainID) error {
+	named := chain
+	if from.signingID != "" && (named.UnmarshalText([]byte(from.signingID)) != nil || !named.Of(chain)) {
+		return refuse(connect.CodeInvalidArgument, "signing_id %.48q is no signing id of chain %s", from.signingID, chain)
+	}
+	switch {
+	case named == current, from.number == nil, *from.number == 0:
+		return nil
+	case named.Follows(current, chain):
+		return shortOfRestore()
+	}
+	return refuse(connect.CodeFailedPrecondition, "the place to go on from may be older than a restore of the ledger, which lost transactions and gave "+
+		"their numbers to others. Check what you have kept against a statement. For a place from since then, name the signing id %s", current)
+}
+
 // seated runs a feed in one of the node's seats, from a transaction number or else from the node's position.
-func seated[T any](ctx context.Context, s *Service, stream sender[T], from *uint64, run func(stream sender[T], from uint64) error) error {
+func seated[T any](ctx context.Context, s *Service, stream sender[T], from start, run func(stream sender[T], from uint64) error) error {
 	leave, err := s.feeds.Take(ctx)
 	if err != nil {
 		return err
@@ -55,7 +84,10 @@ func seated[T any](ctx context.Context, s *Service, stream sender[T], from *uint
 		return err
 	}
 	signingID, _ := s.Lookout.SigningID()
-	return run(watchedStream[T]{stream, s, signingID}, *cmp.Or(from, new(view.End().Transactions)))
+	if err := from.check(s.ID, signingID); err != nil {
+		return err
+	}
+	return run(watchedStream[T]{stream, s, signingID}, *cmp.Or(from.number, new(view.End().Transactions)))
 }
 
 // feed streams the messages that step makes, each from where the last one ended.
@@ -64,7 +96,7 @@ func feed[T any, M interface {
 	*T
 	GetNext() uint64
 	GetHeight() uint64
-}](ctx context.Context, s *Service, stream sender[T], from *uint64,
+}](ctx context.Context, s *Service, stream sender[T], from start,
 	step func(view history.View, from uint64) (M, error), finish func(M, *api.Freshness),
 ) error {
 	return seated(ctx, s, stream, from, func(stream sender[T], next uint64) error {
@@ -92,7 +124,7 @@ func feed[T any, M interface {
 
 // WatchTransactions implements the API.
 func (s *Service) WatchTransactions(ctx context.Context, r *api.WatchTransactionsRequest, stream *connect.ServerStream[api.WatchTransactionsResponse]) error {
-	return feed(ctx, s, stream, r.From,
+	return feed(ctx, s, stream, start{r.From, r.SigningId},
 		func(v history.View, from uint64) (*api.WatchTransactionsResponse, error) {
 			return v.Transactions(from, r.Account)
 		},
@@ -101,7 +133,7 @@ func (s *Service) WatchTransactions(ctx context.Context, r *api.WatchTransaction
 
 // WatchOutcomes implements the API.
 func (s *Service) WatchOutcomes(ctx context.Context, r *api.WatchOutcomesRequest, stream *connect.ServerStream[api.WatchOutcomesResponse]) error {
-	return feed(ctx, s, stream, r.From,
+	return feed(ctx, s, stream, start{r.From, r.SigningId},
 		func(v history.View, from uint64) (*api.WatchOutcomesResponse, error) { return v.Outcomes(from, r.Ids) },
 		func(m *api.WatchOutcomesResponse, f *api.Freshness) { m.Freshness = f })
 }
@@ -114,7 +146,7 @@ func (s *Service) WatchTrades(ctx context.Context, r *api.WatchTradesRequest, st
 		}
 	}
 	var covered uint64
-	return feed(ctx, s, stream, r.From,
+	return feed(ctx, s, stream, start{r.From, r.SigningId},
 		func(v history.View, from uint64) (out *api.WatchTradesResponse, err error) {
 			if r.Market != nil && r.Account == nil && isLive(v, covered) {
 				out, err = s.sharedTrades(v, from, uint16(*r.Market))
@@ -149,7 +181,7 @@ func (s *Service) sharedTrades(v history.View, from uint64, market uint16) (*api
 
 // WatchPayments implements the API.
 func (s *Service) WatchPayments(ctx context.Context, r *api.WatchPaymentsRequest, stream *connect.ServerStream[api.WatchPaymentsResponse]) error {
-	return feed(ctx, s, stream, r.From,
+	return feed(ctx, s, stream, start{r.From, r.SigningId},
 		func(v history.View, from uint64) (*api.WatchPaymentsResponse, error) {
 			return v.Payments(from, r.Account)
 		},
@@ -163,7 +195,7 @@ func (s *Service) feedFreshness(height uint64) *api.Freshness {
 
 // WatchOrders implements the API.
 func (s *Service) WatchOrders(ctx context.Context, r *api.WatchOrdersRequest, stream *connect.ServerStream[api.WatchOrdersResponse]) error {
-	return seated(ctx, s, stream, r.From, func(stream sender[api.WatchOrdersResponse], from uint64) error {
+	return seated(ctx, s, stream, start{r.From, r.SigningId}, func(stream sender[api.WatchOrdersResponse], from uint64) error {
 		at := history.Position{Height: r.Height, Transactions: from}
 		return s.pursue(ctx, at, &orderFeed{service: s, stream: stream, account: r.Account, sent: at})
 	})
@@ -174,7 +206,7 @@ func (s *Service) WatchBook(ctx context.Context, r *api.WatchBookRequest, stream
 	if err := s.checkMarket(r.Market, nil); err != nil {
 		return err
 	}
-	return seated(ctx, s, stream, r.From, func(stream sender[api.WatchBookResponse], from uint64) error {
+	return seated(ctx, s, stream, start{r.From, r.SigningId}, func(stream sender[api.WatchBookResponse], from uint64) error {
 		at := history.Position{Height: r.Height, Transactions: from}
 		return s.pursue(ctx, at, &bookFeed{service: s, stream: stream, mayReset: r.AllowReset, changes: newBookChanges(uint16(r.Market)), sent: at})
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -21,6 +22,10 @@ func (s *Service) ListTrades(ctx context.Context, r *api.ListTradesRequest) (*ap
 	view, err := s.awaitHistory(ctx, r.AtLeast)
 	if err == nil && r.Account != nil {
 		err = s.checkAccount(*r.Account)
+	}
+	signingID, _ := s.Lookout.SigningID()
+	if _, named, _ := strings.Cut(r.After, "@"); err == nil && r.After != "" {
+		err = start{new(q.From.Transaction + 1), named}.check(s.ID, signingID)
 	}
 	if err != nil {
 		return nil, err
@@ -42,6 +47,9 @@ func (s *Service) ListTrades(ctx context.Context, r *api.ListTradesRequest) (*ap
 		if reached != nil {
 			out.More, out.Next = true, reached.String()
 		}
+		if reached != nil && q.First && signingID != s.ID {
+			out.Next += "@" + signingID.String()
+		}
 		out.Position, out.Freshness = s.stamp(view.End())
 		out.Partial = short && (q.First || !out.More && len(out.Trades) < q.Limit)
 		if short && !out.Partial && !out.More { // the page is full, and the next cannot be told
@@ -54,7 +62,8 @@ func (s *Service) ListTrades(ctx context.Context, r *api.ListTradesRequest) (*ap
 func (s *Service) tradeQuery(r *api.ListTradesRequest) (q history.TradeQuery, err error) {
 	q.Account, q.To.Transaction, q.First = r.Account, math.MaxInt64, r.After != "" || r.FromTimeMs != nil
 	for id, text := range map[*history.TradeID]string{&q.From: r.After, &q.To: r.Before} {
-		parsed, ok := history.ParseTradeID(text)
+		bare, _, _ := strings.Cut(text, "@")
+		parsed, ok := history.ParseTradeID(bare)
 		if ok {
 			*id = parsed
 		} else if text != "" {

@@ -137,7 +137,7 @@ class Client(Reader):
 
     def cursor_at(self, height: int) -> Cursor:
         """The place after a block that one of this client's answers has named, from which a live feed can go on."""
-        return Cursor(whole("height", height), self._verifiers.ring.history.id or self.chain.signing_id)
+        return Cursor(whole("height", height), self.signing_id)
 
     async def watch_provisional(
         self, *, accounts: Sequence[int] = (), markets: Sequence[str | int] = ()

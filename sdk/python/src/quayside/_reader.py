@@ -38,6 +38,11 @@ class Reader:
         self._read = verifiers.read
 
     @property
+    def signing_id(self) -> str:
+        """That of the history which this client's answers are of."""
+        return self._verifiers.signing_id
+
+    @property
     def height(self) -> int:
         """The highest ledger block that any answer has named."""
         return self._verifiers.height
@@ -321,37 +326,50 @@ class Reader:
         return await self._verifiers.read_game("GetDispute", request, v.GetDisputeResponse, timeout)
 
     def watch_transactions(
-        self, *, account: int | None = None, start: int | None = None
+        self, *, account: int | None = None, start: int | None = None, signing_id: str = ""
     ) -> AsyncGenerator[v.WatchTransactionsResponse, None]:
-        """Follows posted transactions, all or one account's, from number `start` or from the present."""
+        """Follows posted transactions, all or one account's, from number `start` or from the present.
+
+        `signing_id` is the one under which `start` was told: by default, the chain's id.
+        Like every posted feed, it raises `RestoredError` if the ledger has been restored since.
+        """
         request = v.WatchTransactionsRequest(account=optional("account", account))
-        return self._verifiers.feed("WatchTransactions", request, v.WatchTransactionsResponse, start)
+        return self._verifiers.feed("WatchTransactions", request, v.WatchTransactionsResponse, start, signing_id)
 
     def watch_outcomes(
-        self, *, ids: bool = False, start: int | None = None
+        self, *, ids: bool = False, start: int | None = None, signing_id: str = ""
     ) -> AsyncGenerator[v.WatchOutcomesResponse, None]:
         """Follows every posted transaction's outcomes, in columns."""
-        return self._verifiers.feed("WatchOutcomes", v.WatchOutcomesRequest(ids=ids), v.WatchOutcomesResponse, start)
+        return self._verifiers.feed(
+            "WatchOutcomes", v.WatchOutcomesRequest(ids=ids), v.WatchOutcomesResponse, start, signing_id
+        )
 
     def watch_trades(
-        self, market: str | int | None = None, *, account: int | None = None, start: int | None = None
+        self,
+        market: str | int | None = None,
+        *,
+        account: int | None = None,
+        start: int | None = None,
+        signing_id: str = "",
     ) -> AsyncGenerator[v.WatchTradesResponse, None]:
         """Follows posted trades."""
         number = None if market is None else self.catalog.market(market).id
         request = v.WatchTradesRequest(market=number, account=optional("account", account))
-        return self._verifiers.feed("WatchTrades", request, v.WatchTradesResponse, start)
+        return self._verifiers.feed("WatchTrades", request, v.WatchTradesResponse, start, signing_id)
 
     def watch_payments(
-        self, account: int, *, start: int | None = None
+        self, account: int, *, start: int | None = None, signing_id: str = ""
     ) -> AsyncGenerator[v.WatchPaymentsResponse, None]:
         """Follows an account's transfers, deposits, withdrawals and fees."""
         request = v.WatchPaymentsRequest(account=whole("account", account))
-        return self._verifiers.feed("WatchPayments", request, v.WatchPaymentsResponse, start)
+        return self._verifiers.feed("WatchPayments", request, v.WatchPaymentsResponse, start, signing_id)
 
-    def watch_orders(self, account: int, *, start: int | None = None) -> AsyncGenerator[v.WatchOrdersResponse, None]:
+    def watch_orders(
+        self, account: int, *, start: int | None = None, signing_id: str = ""
+    ) -> AsyncGenerator[v.WatchOrdersResponse, None]:
         """Follows every change of an account's orders, which `OpenOrders` applies."""
         request = v.WatchOrdersRequest(account=whole("account", account))
-        return self._verifiers.feed("WatchOrders", request, v.WatchOrdersResponse, start)
+        return self._verifiers.feed("WatchOrders", request, v.WatchOrdersResponse, start, signing_id)
 
     async def watch_book(self, market: str | int) -> AsyncGenerator[BookUpdate, None]:
         """Yields a market's whole book: now, after each change, and at least once a second."""
@@ -362,7 +380,9 @@ class Reader:
             book, at = Book().changed(first.bids, first.asks), first.position
             yield BookUpdate(book, at.transactions, first.freshness)
             request = v.WatchBookRequest(market=self.catalog.market(market).id, allow_reset=True)
-            feed = self._verifiers.feed("WatchBook", request, v.WatchBookResponse, at.transactions, at.height)
+            feed = self._verifiers.feed(
+                "WatchBook", request, v.WatchBookResponse, at.transactions, self.signing_id, at.height
+            )
             async with aclosing(feed):
                 async for message in feed:
                     bids = [change for change in message.changes if change.side == v.ORDER_SIDE_BUY]

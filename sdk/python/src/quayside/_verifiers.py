@@ -10,7 +10,7 @@ from ._node import Node
 from ._numbers import whole
 from ._parts import M
 from ._ring import Ring, deadline_of, is_final
-from .errors import ClosedError, DroppedError, NodeError, OtherChainError
+from .errors import ClosedError, DroppedError, NodeError, OtherChainError, RestoredError
 from .v1 import verifier_pb2 as v
 
 
@@ -31,6 +31,10 @@ class Verifiers:
         """Unlike `height`, it owes nothing to sequencers or relays."""
         self._transactions = 0
         self._game_height = 0
+
+    @property
+    def signing_id(self) -> str:
+        return self.ring.history.id or self.chain.signing_id
 
     def deadline(self, timeout: float | None) -> float:
         return deadline_of(timeout, self.timeout)
@@ -93,7 +97,7 @@ class Verifiers:
         return await self.ring.call(deadline, attempt)
 
     async def feed(
-        self, method: str, request: Any, kind: type[M], start: int | None, height: int = 0
+        self, method: str, request: Any, kind: type[M], start: int | None, signing_id: str, height: int = 0
     ) -> AsyncGenerator[M, None]:
         """Follows a feed of what is posted from node to node, until the client closes."""
 
@@ -107,13 +111,27 @@ class Verifiers:
             # The start is fixed first, so that a node that fails before its first message leaves no gap.
             first = (await self.news(inf)).position.transactions if start is None else whole("start", start)
             reached = first
-            async with aclosing(self.ring.follow(resume, lambda message: message.freshness.stale)) as messages:
+            request.signing_id = self.signing_id if start is None else signing_id or self.chain.chain_id
+            async with aclosing(self._follow(resume, request)) as messages:
                 async for message in messages:
+                    request.signing_id = message.signing_id = message.signing_id or request.signing_id
                     reached = message.next = max(reached, message.next)
                     height = message.height = max(height, message.height)
                     # The caller's own start may lie in the future, and must not hold up reads.
                     await self._keep_up(height, reached if reached > first else 0, message.freshness, inf)
                     yield message
+
+    async def _follow(
+        self, resume: Callable[[Node], AsyncGenerator[Any, None]], request: Any
+    ) -> AsyncGenerator[Any, None]:
+        try:
+            async with aclosing(self.ring.follow(resume, lambda message: message.freshness.stale)) as messages:
+                async for message in messages:
+                    yield message
+        except NodeError as error:
+            if error.code == "failed_precondition" and request.signing_id != self.signing_id:
+                raise RestoredError(self.signing_id, request.signing_id, str(error)) from None
+            raise
 
     async def _keep_up(self, height: int, transactions: int, freshness: v.Freshness, deadline: float) -> None:
         async def fetch_catalog(node: Node, _: int) -> None:

@@ -164,6 +164,10 @@ class Client(_Wrapper[_client.Client]):
         _run(self._inner.__aexit__(raised))
 
     @property
+    def signing_id(self) -> str:
+        return self._inner.signing_id
+
+    @property
     def height(self) -> int:
         return self._inner.height
 

@@ -31,10 +31,11 @@ class OldRulesError(InputError):
 class RestoredError(QuaysideError):
     """The ledger was restored from a backup. What this client has read may be undone, so connect another."""
 
-    def __init__(self, signing_id: str, before: str) -> None:
+    def __init__(self, signing_id: str, before: str, message: str = "") -> None:
         super().__init__(
-            f"the ledger was restored, and has lost its last blocks: its signing id is now {signing_id}, so what was "
-            f"signed under {before} and is not posted never will be. Connect anew, and check what is still there "
+            message
+            or f"the ledger was restored, and has lost its last blocks: its signing id is now {signing_id}, so what "
+            f"was signed under {before} and is not posted never will be. Connect anew, and check what is still there "
             "before you send anything again"
         )
         self.signing_id = signing_id

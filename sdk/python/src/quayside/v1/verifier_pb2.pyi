@@ -1720,33 +1720,39 @@ class Escrow(_message.Message):
     def __init__(self, asset: _Optional[int] = ..., escrow: _Optional[int] = ..., deposited: _Optional[int] = ..., paid_out: _Optional[int] = ...) -> None: ...
 
 class WatchTransactionsRequest(_message.Message):
-    __slots__ = ("account",)
+    __slots__ = ("account", "signing_id")
     FROM_FIELD_NUMBER: _ClassVar[int]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
+    SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
     account: int
-    def __init__(self, account: _Optional[int] = ..., **kwargs) -> None: ...
+    signing_id: str
+    def __init__(self, account: _Optional[int] = ..., signing_id: _Optional[str] = ..., **kwargs) -> None: ...
 
 class WatchTransactionsResponse(_message.Message):
-    __slots__ = ("next", "height", "freshness", "transactions")
+    __slots__ = ("next", "height", "freshness", "transactions", "signing_id")
     NEXT_FIELD_NUMBER: _ClassVar[int]
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     FRESHNESS_FIELD_NUMBER: _ClassVar[int]
     TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
+    SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
     next: int
     height: int
     freshness: Freshness
     transactions: _containers.RepeatedCompositeFieldContainer[Transaction]
-    def __init__(self, next: _Optional[int] = ..., height: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., transactions: _Optional[_Iterable[_Union[Transaction, _Mapping]]] = ...) -> None: ...
+    signing_id: str
+    def __init__(self, next: _Optional[int] = ..., height: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., transactions: _Optional[_Iterable[_Union[Transaction, _Mapping]]] = ..., signing_id: _Optional[str] = ...) -> None: ...
 
 class WatchOutcomesRequest(_message.Message):
-    __slots__ = ("ids",)
+    __slots__ = ("ids", "signing_id")
     FROM_FIELD_NUMBER: _ClassVar[int]
     IDS_FIELD_NUMBER: _ClassVar[int]
+    SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
     ids: bool
-    def __init__(self, ids: _Optional[bool] = ..., **kwargs) -> None: ...
+    signing_id: str
+    def __init__(self, ids: _Optional[bool] = ..., signing_id: _Optional[str] = ..., **kwargs) -> None: ...
 
 class WatchOutcomesResponse(_message.Message):
-    __slots__ = ("next", "height", "freshness", "first", "posted_height", "routes", "effects", "keys", "sequences", "operation_counts", "outcomes", "ids", "trades")
+    __slots__ = ("next", "height", "freshness", "first", "posted_height", "routes", "effects", "keys", "sequences", "operation_counts", "outcomes", "ids", "trades", "signing_id")
     NEXT_FIELD_NUMBER: _ClassVar[int]
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     FRESHNESS_FIELD_NUMBER: _ClassVar[int]
@@ -1760,6 +1766,7 @@ class WatchOutcomesResponse(_message.Message):
     OUTCOMES_FIELD_NUMBER: _ClassVar[int]
     IDS_FIELD_NUMBER: _ClassVar[int]
     TRADES_FIELD_NUMBER: _ClassVar[int]
+    SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
     next: int
     height: int
     freshness: Freshness
@@ -1773,76 +1780,89 @@ class WatchOutcomesResponse(_message.Message):
     outcomes: bytes
     ids: bytes
     trades: int
-    def __init__(self, next: _Optional[int] = ..., height: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., first: _Optional[int] = ..., posted_height: _Optional[int] = ..., routes: _Optional[bytes] = ..., effects: _Optional[bytes] = ..., keys: _Optional[_Iterable[int]] = ..., sequences: _Optional[_Iterable[int]] = ..., operation_counts: _Optional[_Iterable[int]] = ..., outcomes: _Optional[bytes] = ..., ids: _Optional[bytes] = ..., trades: _Optional[int] = ...) -> None: ...
+    signing_id: str
+    def __init__(self, next: _Optional[int] = ..., height: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., first: _Optional[int] = ..., posted_height: _Optional[int] = ..., routes: _Optional[bytes] = ..., effects: _Optional[bytes] = ..., keys: _Optional[_Iterable[int]] = ..., sequences: _Optional[_Iterable[int]] = ..., operation_counts: _Optional[_Iterable[int]] = ..., outcomes: _Optional[bytes] = ..., ids: _Optional[bytes] = ..., trades: _Optional[int] = ..., signing_id: _Optional[str] = ...) -> None: ...
 
 class WatchTradesRequest(_message.Message):
-    __slots__ = ("market", "account")
+    __slots__ = ("market", "account", "signing_id")
     FROM_FIELD_NUMBER: _ClassVar[int]
     MARKET_FIELD_NUMBER: _ClassVar[int]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
+    SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
     market: int
     account: int
-    def __init__(self, market: _Optional[int] = ..., account: _Optional[int] = ..., **kwargs) -> None: ...
+    signing_id: str
+    def __init__(self, market: _Optional[int] = ..., account: _Optional[int] = ..., signing_id: _Optional[str] = ..., **kwargs) -> None: ...
 
 class WatchTradesResponse(_message.Message):
-    __slots__ = ("next", "height", "freshness", "trades")
+    __slots__ = ("next", "height", "freshness", "trades", "signing_id")
     NEXT_FIELD_NUMBER: _ClassVar[int]
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     FRESHNESS_FIELD_NUMBER: _ClassVar[int]
     TRADES_FIELD_NUMBER: _ClassVar[int]
+    SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
     next: int
     height: int
     freshness: Freshness
     trades: _containers.RepeatedCompositeFieldContainer[Trade]
-    def __init__(self, next: _Optional[int] = ..., height: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., trades: _Optional[_Iterable[_Union[Trade, _Mapping]]] = ...) -> None: ...
+    signing_id: str
+    def __init__(self, next: _Optional[int] = ..., height: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., trades: _Optional[_Iterable[_Union[Trade, _Mapping]]] = ..., signing_id: _Optional[str] = ...) -> None: ...
 
 class WatchOrdersRequest(_message.Message):
-    __slots__ = ("account", "height")
+    __slots__ = ("account", "height", "signing_id")
     FROM_FIELD_NUMBER: _ClassVar[int]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
     account: int
     height: int
-    def __init__(self, account: _Optional[int] = ..., height: _Optional[int] = ..., **kwargs) -> None: ...
+    signing_id: str
+    def __init__(self, account: _Optional[int] = ..., height: _Optional[int] = ..., signing_id: _Optional[str] = ..., **kwargs) -> None: ...
 
 class WatchOrdersResponse(_message.Message):
-    __slots__ = ("next", "height", "freshness", "events", "catching_up")
+    __slots__ = ("next", "height", "freshness", "events", "catching_up", "signing_id")
     NEXT_FIELD_NUMBER: _ClassVar[int]
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     FRESHNESS_FIELD_NUMBER: _ClassVar[int]
     EVENTS_FIELD_NUMBER: _ClassVar[int]
     CATCHING_UP_FIELD_NUMBER: _ClassVar[int]
+    SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
     next: int
     height: int
     freshness: Freshness
     events: _containers.RepeatedCompositeFieldContainer[OrderEvent]
     catching_up: bool
-    def __init__(self, next: _Optional[int] = ..., height: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., events: _Optional[_Iterable[_Union[OrderEvent, _Mapping]]] = ..., catching_up: _Optional[bool] = ...) -> None: ...
+    signing_id: str
+    def __init__(self, next: _Optional[int] = ..., height: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., events: _Optional[_Iterable[_Union[OrderEvent, _Mapping]]] = ..., catching_up: _Optional[bool] = ..., signing_id: _Optional[str] = ...) -> None: ...
 
 class WatchBookRequest(_message.Message):
-    __slots__ = ("market", "height", "allow_reset")
+    __slots__ = ("market", "height", "allow_reset", "signing_id")
     FROM_FIELD_NUMBER: _ClassVar[int]
     MARKET_FIELD_NUMBER: _ClassVar[int]
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     ALLOW_RESET_FIELD_NUMBER: _ClassVar[int]
+    SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
     market: int
     height: int
     allow_reset: bool
-    def __init__(self, market: _Optional[int] = ..., height: _Optional[int] = ..., allow_reset: _Optional[bool] = ..., **kwargs) -> None: ...
+    signing_id: str
+    def __init__(self, market: _Optional[int] = ..., height: _Optional[int] = ..., allow_reset: _Optional[bool] = ..., signing_id: _Optional[str] = ..., **kwargs) -> None: ...
 
 class WatchBookResponse(_message.Message):
-    __slots__ = ("next", "height", "freshness", "changes", "reset")
+    __slots__ = ("next", "height", "freshness", "changes", "reset", "signing_id")
     NEXT_FIELD_NUMBER: _ClassVar[int]
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     FRESHNESS_FIELD_NUMBER: _ClassVar[int]
     CHANGES_FIELD_NUMBER: _ClassVar[int]
     RESET_FIELD_NUMBER: _ClassVar[int]
+    SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
     next: int
     height: int
     freshness: Freshness
     changes: _containers.RepeatedCompositeFieldContainer[LevelChange]
     reset: bool
-    def __init__(self, next: _Optional[int] = ..., height: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., changes: _Optional[_Iterable[_Union[LevelChange, _Mapping]]] = ..., reset: _Optional[bool] = ...) -> None: ...
+    signing_id: str
+    def __init__(self, next: _Optional[int] = ..., height: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., changes: _Optional[_Iterable[_Union[LevelChange, _Mapping]]] = ..., reset: _Optional[bool] = ..., signing_id: _Optional[str] = ...) -> None: ...
 
 class LevelChange(_message.Message):
     __slots__ = ("side", "price", "lots")
@@ -1855,23 +1875,27 @@ class LevelChange(_message.Message):
     def __init__(self, side: _Optional[_Union[OrderSide, str]] = ..., price: _Optional[int] = ..., lots: _Optional[int] = ...) -> None: ...
 
 class WatchPaymentsRequest(_message.Message):
-    __slots__ = ("account",)
+    __slots__ = ("account", "signing_id")
     FROM_FIELD_NUMBER: _ClassVar[int]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
+    SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
     account: int
-    def __init__(self, account: _Optional[int] = ..., **kwargs) -> None: ...
+    signing_id: str
+    def __init__(self, account: _Optional[int] = ..., signing_id: _Optional[str] = ..., **kwargs) -> None: ...
 
 class WatchPaymentsResponse(_message.Message):
-    __slots__ = ("next", "height", "freshness", "lines")
+    __slots__ = ("next", "height", "freshness", "lines", "signing_id")
     NEXT_FIELD_NUMBER: _ClassVar[int]
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     FRESHNESS_FIELD_NUMBER: _ClassVar[int]
     LINES_FIELD_NUMBER: _ClassVar[int]
+    SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
     next: int
     height: int
     freshness: Freshness
     lines: _containers.RepeatedCompositeFieldContainer[StatementLine]
-    def __init__(self, next: _Optional[int] = ..., height: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., lines: _Optional[_Iterable[_Union[StatementLine, _Mapping]]] = ...) -> None: ...
+    signing_id: str
+    def __init__(self, next: _Optional[int] = ..., height: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., lines: _Optional[_Iterable[_Union[StatementLine, _Mapping]]] = ..., signing_id: _Optional[str] = ...) -> None: ...
 
 class WatchBlocksRequest(_message.Message):
     __slots__ = ("after_height", "until_height", "account", "market")
