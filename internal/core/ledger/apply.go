@@ -182,6 +182,7 @@ func (s *State) endBlock(p *plan, e *Effects) {
 	s.postponeDecrees()
 	s.reopen(p, e)
 	s.endHold(e)
+	s.endIdleness(e)
 	s.scheduleSkip()
 	s.sweepDeeds()
 	s.rememberBasis()

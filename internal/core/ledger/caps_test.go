@@ -129,7 +129,7 @@ func TestBrakingIsADebtOfAtMostHalfABond(t *testing.T) {
 
 func (w *world) finalizeWith(key ed25519.PrivateKey) {
 	batch := w.seal()
-	w.submit(w.stake(key, 0, toyHash(1)))
+	w.submit(w.backing(key, 0, toyHash(1)))
 	w.runUntil(func() bool { return w.Final().Batch == batch.Number })
 }
 

@@ -67,6 +67,22 @@ func (s *State) reopen(p *plan, e *Effects) {
 	}
 }
 
+// idleBlocks are five and a half hours of 2 s blocks.
+const idleBlocks = 10_000
+
+// endIdleness gives an idle chain a batch, with a frame that holds no order up. Snapshots, pruning and
+// archives all go by the last final batch, so the blocks since would otherwise pile up for ever.
+func (s *State) endIdleness(e *Effects) {
+	idle := s.height >= s.finalBatch.Height+idleBlocks && len(s.sealed) == 0 && s.open.Count == 0 && len(s.inbox.waiting) == 0
+	if !idle || s.Edition() < holdingEdition || s.pausedAt(s.height+2*s.game.Params().Window) { // a decree could have to wait for it
+		return
+	}
+	var item frame.UpgradeItem
+	item.Decode(s.ownFrame())
+	item.TradesFrom = 0
+	s.queueOwn(s.height+1, item.Append(nil), e)
+}
+
 // ownFrameWaits reports whether a frame of the ledger's has yet to be placed.
 func (s *State) ownFrameWaits() bool { return s.inbox.lastOwn > s.inbox.placed }
 

@@ -107,3 +107,19 @@ func TestNoChunkOvertakesTheLedgersFrameInALongInbox(t *testing.T) {
 	}
 	require.Equal(t, []frame.Kind{frame.Upgrade, frame.Sequenced}, kinds[slices.Index(kinds, frame.Upgrade):])
 }
+
+func TestAnIdleChainsLastFinalBatchStaysRecent(t *testing.T) {
+	w := newWorld(t)
+	w.runThrough(idleBlocks)
+	require.Zero(t, w.Sealed())
+	e := w.block()
+	require.Len(t, e.Frames, 1)
+	require.Zero(t, ownFrameOf(t, e.Frames[0]).TradesFrom, "no owner was kept from its quotes")
+
+	w.runUntil(func() bool { return w.Sealed() == 1 })
+	w.backAll(carol, merkle.Hash{5})
+	w.runUntil(func() bool { return w.Final().Batch == 1 })
+	w.block()
+	require.Greater(t, w.Final().SealedAt, uint64(idleBlocks))
+	require.EqualValues(t, 1, w.Posted())
+}

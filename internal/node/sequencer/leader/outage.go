@@ -32,7 +32,8 @@ func (o *outage) stranded(now time.Time) bool { return now.Sub(o.lastOpen).Abs()
 func calmInbox(items []ledger.InboxItem) (last uint64) {
 	calm := true
 	for _, item := range items {
-		if item.Kind == frame.Upgrade {
+		var own frame.UpgradeItem
+		if item.Kind == frame.Upgrade && own.Decode(item.Bytes) && (own.Bare || own.TradesFrom != 0) { // an idle chain's holds nothing up
 			return items[len(items)-1].Number
 		}
 		if tx, err := frame.ParseTx(item.Bytes); item.Kind == frame.Forced && err == nil {
