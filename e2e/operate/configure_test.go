@@ -2,6 +2,8 @@ package operate
 
 import (
 	"maps"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,4 +49,20 @@ func TestALostSequencersKeyStopsNoOtherChange(t *testing.T) {
 	s.shell("%s key show cluster/sequencer0/node.key | tr A-F a-f >lost; rm cluster/sequencer0/node.key", s.binary)
 	s.run("configure", "cluster", "--add-gateways", hosts(t, 1))
 	s.shell("grep -f lost cluster/gateway0/node.toml && grep -f lost cluster/sequencer0/node.toml")
+}
+
+func TestTheLastChallengerCannotBeRemoved(t *testing.T) {
+	t.Parallel()
+	s := laidOut(t)
+	n, err := network.Load(s.path("cluster"))
+	require.NoError(t, err)
+	all := slices.Sorted(maps.Keys(maps.Collect(deploy.Listed(n, deploy.Challenger))))
+	const why = "no node would challenge a false root"
+	s.refuses(why, "configure", "cluster", "--remove", strings.Join(all, ","), "--add-challengers", hosts(t, 1))
+	s.run("configure", "cluster", "--remove", strings.Join(all[1:], ","))
+	s.refuses(why, "configure", "cluster", "--remove", all[0])
+
+	s.run("configure", "cluster", "--add-verifiers", hosts(t, 1))
+	s.run("configure", "cluster", "--remove", all[0])
+	s.refuses(why, "configure", "cluster", "--remove", "verifier3")
 }

@@ -42,7 +42,7 @@ func Configure(dir string, n *network.Network, c Changes) ([]*Node, error) {
 	if _, err := os.Stat(filepath.Join(dir, scrapeFile)); err != nil {
 		return nil, fmt.Errorf("%s is not a folder that init wrote: %w", dir, err)
 	}
-	if err := CheckPorts(slices.Concat(slices.Collect(maps.Values(c.Moves)), c.Add.Ledger, c.Add.Sequencers, c.Add.Verifiers, c.Add.Gateways, c.Add.Relays)...); err != nil {
+	if err := CheckPorts(slices.Concat(slices.Collect(maps.Values(c.Moves)), c.Add.Ledger, c.Add.Sequencers, c.Add.Verifiers, c.Add.Challengers, c.Add.Gateways, c.Add.Relays)...); err != nil {
 		return nil, err
 	}
 	secure := len(n.Ledger) > 0 && strings.HasPrefix(n.Ledger[0], httpsPrefix)
@@ -159,12 +159,34 @@ func (c Changes) retire(dir string, n *network.Network) error {
 			return fmt.Errorf("%s is still a validator, as far as the ledger nodes that answer can show; first enact `quayside decree validator --remove`", name)
 		}
 	}
+	if err := c.checkDefended(dir, n); err != nil {
+		return err
+	}
 	for _, name := range c.Remove {
 		if err := disk.Rename(filepath.Join(dir, name), filepath.Join(dir, retiredPrefix+name)); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 	}
 	return nil
+}
+
+// checkDefended refuses to remove all the nodes that have a key to stake with. One that is only being added has no bond yet.
+func (c Changes) checkDefended(dir string, n *network.Network) error {
+	var leaving []string
+	for _, role := range []Role{Verifier, Challenger} {
+		for name := range Listed(n, role) {
+			if _, err := os.Stat(filepath.Join(dir, name, home.KeyFile)); err != nil && role == Verifier {
+				continue
+			} else if !slices.Contains(c.Remove, name) {
+				return nil
+			}
+			leaving = append(leaving, name)
+		}
+	}
+	if len(leaving) == 0 {
+		return nil
+	}
+	return fmt.Errorf("without %s no node would challenge a false root; first add another with --add-challengers, send it a bond and start it", strings.Join(leaving, " and "))
 }
 
 // open reads the key that other nodes must know a node by, and pins the eras in its home.

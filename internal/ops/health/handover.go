@@ -12,11 +12,11 @@ import (
 // Under a long window a new verifier has little allowance in the periods that opened before it came, and one lost
 // clock puts it out of all. So the one that it replaces must go on until those periods are decided.
 
-// sturdiest returns the challenger that can be cut off for the longest, of those that pass a test. It is nil unless the window is long.
+// sturdiest returns the challenger that can be cut off for the longest, of those that pass a test. Under a short window all are equal.
 func (s Survey) sturdiest(test func(*Answer) bool) (best *Answer) {
 	for _, a := range s.Nodes {
 		c := a.Verifier.GetChallenger()
-		able := a.working() && c.GetFullAllowanceBlocks() > 0 && (c.Staked > 0 || c.CanStake)
+		able := a.working() && (c.GetStaked() > 0 || c.GetCanStake())
 		if able && test(a) && (best == nil || c.AllowanceBlocks > best.Verifier.Challenger.AllowanceBlocks) {
 			best = a
 		}
@@ -24,7 +24,7 @@ func (s Survey) sturdiest(test func(*Answer) bool) (best *Answer) {
 	return best
 }
 
-// CanSpare says why the chain would bear less of an outage without the named nodes, if it would. One that is down counts for nothing.
+// CanSpare says why the chain would have no defender, or bear less of an outage, without the named nodes, if it would. One that is down counts for nothing.
 func (s Survey) CanSpare(names ...string) error {
 	leaving := s.sturdiest(func(a *Answer) bool { return slices.Contains(names, a.Name) })
 	staying := s.sturdiest(func(a *Answer) bool { return !slices.Contains(names, a.Name) })

@@ -33,3 +33,16 @@ func TestAVerifierIsNeededUntilItsSuccessorHasAsMuchAllowance(t *testing.T) {
 	require.NoError(t, s.CanSpare("verifier0"))
 	require.Empty(t, s.handOver())
 }
+
+func TestTheLastChallengerWithABondIsNeededUnderAShortWindow(t *testing.T) {
+	challenger := func(name string, c *api.Challenger) *Answer {
+		return &Answer{Name: name, Role: deploy.Verifier, Verifier: &api.GetVerifierStatusResponse{Challenger: c}}
+	}
+	newcomer := new(api.Challenger)
+	s := Survey{Genesis: genesis.Default(), Nodes: []*Answer{challenger("verifier0", &api.Challenger{Staked: 1}), challenger("verifier1", newcomer), challenger("verifier2", nil)}}
+	require.ErrorContains(t, s.CanSpare("verifier0"), "no other verifier")
+	require.NoError(t, s.CanSpare("verifier1", "verifier2"))
+	newcomer.CanStake = true
+	require.NoError(t, s.CanSpare("verifier0"))
+	require.Empty(t, s.handOver())
+}
