@@ -157,12 +157,12 @@ func (c *Core) apply(signed ledgerclient.Block) Action {
 	b := &Block{Block: signed, State: c.ledger, PostedBefore: c.ledger.Posted()}
 	var err error
 	if b.Effects, err = signed.Apply(c.ledger); err == nil {
-		err = c.ledger.CheckImage() // or a machine could save a state that the next release cannot go on from
+		err = c.ledger.CheckNext()
 	}
 	if err != nil {
 		return Halt{Err: err}
 	}
-	b.Save = c.saveIsDue(b)
+	b.Save = c.saveIsDue(b) && c.ledger.CheckImage() == nil // or the next release might not go on from it
 	if b.Save {
 		c.savedAt, c.savedPosted = b.Height, c.ledger.Posted()
 	}

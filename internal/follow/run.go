@@ -76,6 +76,8 @@ type Config struct {
 	Machine Machine
 	Saves   Saves
 	Log     *slog.Logger
+	// FollowsHolds is for a machine that keeps to [ledger.State.FollowHolds].
+	FollowsHolds bool
 	// Applying, if set, is held while a block changes the ledger's state, so that others can read it.
 	Applying sync.Locker
 	// Stuck, if set, is told why before each pause. An error from it ends the run.
@@ -144,7 +146,7 @@ func (s *shell) resume(ctx context.Context) (Action, error) {
 	base, err := s.Machine.Resume(ctx)
 	switch {
 	case err == nil:
-		return s.core.Step(Started{Ledger: base}), nil
+		return s.start(base), nil
 	case errors.Is(err, disk.ErrDamaged), errors.Is(err, ledger.ErrDamaged):
 		s.Log.Warn("the checkpoint is damaged, and will be rebuilt", "error", err)
 	case !errors.Is(err, ErrEmpty):
@@ -157,7 +159,14 @@ func (s *shell) adopt(ctx context.Context, start Start) (Action, error) {
 	if err := s.Machine.Adopt(ctx, start); err != nil {
 		return nil, err
 	}
-	return s.core.Step(Started{Ledger: start.Ledger}), nil
+	return s.start(start.Ledger), nil
+}
+
+func (s *shell) start(base *ledger.State) Action {
+	if s.FollowsHolds {
+		base.FollowHolds()
+	}
+	return s.core.Step(Started{Ledger: base})
 }
 
 func (s *shell) adoptSnapshot(ctx context.Context, start Start) (Action, error) {

@@ -37,12 +37,12 @@ func (b Block) Apply(state *ledger.State) (*ledger.Effects, error) {
 	if due := state.Era(); b.signers != nil && b.signers.ID != due.ID && b.signers.Number <= due.Number {
 		return nil, fmt.Errorf("%w: era %d signed block %d, which is era %d's", ErrRetired, b.signers.Number, b.Height, due.Number)
 	}
-	if err := cmp.Or(state.CheckImage(), matchState(state, b.PriorState[:])); err != nil {
-		return nil, err
+	if err := matchState(state, b.PriorState[:]); err != nil {
+		return nil, cmp.Or(state.CheckImage(), err)
 	}
 	effects, err := state.Apply(b.Txs, b.Data...)
 	if err != nil {
-		return nil, fmt.Errorf("apply block %d: %w", b.Height, err)
+		return nil, cmp.Or(state.CheckImage(), fmt.Errorf("apply block %d: %w", b.Height, err))
 	}
 	return effects, nil
 }

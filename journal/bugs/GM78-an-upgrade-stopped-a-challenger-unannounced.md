@@ -7,5 +7,5 @@ Status: fixed, within a stated limit
 
 **Test.** `challenger.TestAnUpgradeThatWillStopTheNodeIsATroubleFromItsDecreeOn`.
 
-**The limit.** It still stops. To defend the old periods it would have to apply the blocks after the switch, and only the new release knows what the switch queues and how those blocks hash.
+**The limit,** until [GM79](GM79-an-old-build-left-a-window-undefended.md). It still stops. To defend the old periods it would have to apply the blocks after the switch, and only the new release knows what the switch queues and how those blocks hash.
 Even where that worked, it could not defend the next period, so a thief would wait only one window more.

@@ -8,6 +8,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [GM91](GM91-false-deeds-stop-sales.md) | false deeds stop every sale for a window | open |
 | [CL20](CL20-a-hashed-reference-in-capitals.md) | a paid file was paid again once its references were in capitals | partly fixed |
 | [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |
 | [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | partly fixed |
@@ -33,6 +34,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [GM79](GM79-an-old-build-left-a-window-undefended.md) | a challenger without the next image left a window undefended | fixed, within a stated limit |
+| [UP86](UP86-configure-removed-every-challenger.md) | `configure --remove` took out every challenger | fixed |
+| [AR2](AR2-an-idle-chain-archived-nothing.md) | an idle chain archived nothing | fixed, within a stated limit |
 | [VE60](VE60-a-full-disk-dropped-unarchived-history.md) | a full disk dropped history that the archive lacked | fixed, within a stated limit |
 | [RESTORE-1](RESTORE-1-readers-spoke-too-late.md) | a rolled-back ledger ran for 39 blocks beside readers that knew better | fixed |
 | [LV5](LV5-a-number-names-no-history.md) | a feed that was resumed by number missed a restore | fixed |

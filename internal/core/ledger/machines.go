@@ -33,6 +33,18 @@ func (s *State) CheckImage() error {
 	return err
 }
 
+// FollowHolds lets this copy apply blocks after a switch to an image that the build lacks, for as long as an older one judges.
+// Its owner must compare each hash with the validators', run none of those blocks' frames, and not save it.
+func (s *State) FollowHolds() { s.followsHolds = true }
+
+// CheckNext is [State.CheckImage], but allows for [State.FollowHolds].
+func (s *State) CheckNext() error {
+	if s.followsHolds && s.HasImage(s.judge()) {
+		return nil
+	}
+	return s.CheckImage()
+}
+
 // HasImage reports whether this build could go on under an image.
 func (s *State) HasImage(image merkle.Hash) bool { return s.machines[image] != nil }
 

@@ -57,6 +57,8 @@ type State struct {
 	moved     moved
 	sized     bool // the hash covers a bound on the length of [State.Marshal]
 
+	followsHolds bool // is this copy's own, and is not saved
+
 	// The rest follows from the above, or only saves work.
 	tree     *merkle.Tree
 	sizing   sizing

@@ -16,7 +16,7 @@ func (s *State) Validate(txs [][]byte) error {
 }
 
 func (s *State) planBlock(raws [][]byte) (*plan, error) {
-	if err := s.CheckImage(); err != nil {
+	if err := s.CheckNext(); err != nil {
 		return nil, err
 	}
 	if run, ok := ActsOf(raws); ok {

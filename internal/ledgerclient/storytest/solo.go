@@ -21,6 +21,7 @@ import (
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
 	"github.com/tidewell/quayside/internal/sys/clock"
@@ -47,9 +48,14 @@ type Solo struct {
 	ends  []int64 // of each block in the file, from block 0
 }
 
+// NextImage stands for a later release's, which only a solo ledger has.
+var NextImage = merkle.Hash{9}
+
 // NewSolo starts a ledger with one block. The keys are all its validators'.
 func NewSolo(t testing.TB, g *genesis.Genesis, keys []ed25519.PrivateKey, opening []byte) *Solo {
-	s := &Solo{keys: keys, file: must(os.Create(filepath.Join(t.TempDir(), "blocks"))), state: must(ledger.New(g)), last: new(types.Commit), ends: []int64{0}}
+	machines := ledger.BuiltIn()
+	machines[NextImage] = machines[g.Image]
+	s := &Solo{keys: keys, file: must(os.Create(filepath.Join(t.TempDir(), "blocks"))), state: must(machines.New(g)), last: new(types.Commit), ends: []int64{0}}
 	t.Cleanup(func() { _ = s.file.Close() })
 	s.pool = ledger.NewPool(s.state)
 	s.Make()

@@ -36,14 +36,16 @@ func (s *Scheduler) shortOfNextBond(state *ledger.State) string {
 	return s.shortOf(state, next.Game.MinBond, wealth, fmt.Sprintf("this node will not be able to back the true roots after block %d", next.Height))
 }
 
-// lacksNextImage says so if a pending upgrade will stop this build.
+// lacksNextImage says so if an upgrade will stop this build.
 func lacksNextImage(state *ledger.State) string {
+	if hold, on := state.Hold(); on && state.CheckImage() != nil {
+		return fmt.Sprintf("this node defends no batch after %d, and will stop once that is final: install the release that has image %s", hold.Through, state.Image().Short())
+	}
 	next, pending := state.Upgrade()
 	if !pending || state.HasImage(next.Image) {
 		return ""
 	}
-	return fmt.Sprintf("this node will stop at block %d, and defend no batch that is then undecided: install the release that has image %s",
-		next.Height, next.Image.Short())
+	return fmt.Sprintf("this node will check and defend nothing after block %d: install the release that has image %s", next.Height, next.Image.Short())
 }
 
 // shortOf explains why wealth does not buy a bond, if it does not.

@@ -52,6 +52,6 @@ func TestAnUpgradeThatWillStopTheNodeIsATroubleFromItsDecreeOn(t *testing.T) {
 		require.NoError(t, err)
 		return NewScheduler(validatortest.Key("rich"), 0).Status(state).Trouble
 	}
-	require.Contains(t, troubleAfter(merkle.Hash{9}), "will stop at block 5000")
+	require.Contains(t, troubleAfter(merkle.Hash{9}), "defend nothing after block 5000")
 	require.Empty(t, troubleAfter(g.Image))
 }

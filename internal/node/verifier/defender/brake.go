@@ -41,6 +41,10 @@ func (d *Defender) brake(ctx context.Context) error {
 }
 
 func (b *brakeman) look(ctx context.Context) {
+	if view := b.Ledger.Get(); view != nil && view.LacksImage { // no brake would let its replay catch up
+		b.braker.Braking = false
+		return
+	}
 	pace, known := b.pace(ctx)
 	params, tag, able := b.means()
 	if !known {

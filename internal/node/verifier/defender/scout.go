@@ -71,6 +71,7 @@ func (d *Defender) leap(ctx context.Context, played, tip uint64) (*ledger.State,
 	if _, current := d.Lookout.SigningID(); !current {
 		return nil, errOtherHistory
 	}
+	ahead.FollowHolds()
 	return ahead, nil
 }
 

@@ -40,6 +40,7 @@ type Facts struct {
 	InboxPlaced   uint64
 	NextSigningID frame.ChainID // of the next block
 	Image         merkle.Hash   // of the guest in force
+	LacksImage    bool          // so the node only defends the periods from before it
 	Params        game.Params   // in force
 	Fees          genesis.Fees  // in force
 	OpeningFee    uint64
@@ -57,7 +58,7 @@ func factsOf(base *ledger.State) Facts {
 		Duels: base.Game().Counts().Duels, InboxPlaced: base.InboxPlaced(),
 		Excess: base.Excess(), Slowed: base.Slowed(), Image: base.Image(), NextSigningID: base.SigningID(),
 		Fees: base.Fees(), OpeningFee: base.OpeningFee(), BackingFrom: base.BackingFrom(),
-		StateHash: base.Hash(), SalesClosed: base.CheckSalesOpen(),
+		StateHash: base.Hash(), SalesClosed: base.CheckSalesOpen(), LacksImage: base.CheckImage() != nil,
 		Params: base.Game().Params(), Overtime: disputelog.OvertimeOf(base.Game()),
 	}
 }
@@ -106,7 +107,7 @@ func (r *Replica) follow(ctx context.Context, opened func()) error {
 		Genesis: r.Genesis, Data: r.Lookout, Machine: &follower{Replica: r, opened: opened},
 		Sources: r.sources(),
 		Saves:   follow.Saves{AtSeals: true, Blocks: QuietBlocks}, Log: r.Log, Applying: &r.applying,
-		SourcePatience: r.sourcePatience,
+		SourcePatience: r.sourcePatience, FollowsHolds: r.Player != nil,
 	})
 }
 
@@ -131,7 +132,11 @@ func (f *follower) Execute(ctx context.Context, followed *follow.Block) (err err
 	if f.Player != nil {
 		f.Player.Act(ctx, base, followed.Effects)
 	}
+	canReplay := !f.Ledger.Get().LacksImage
 	b.decided = f.publish(view, base, followed.Effects)
+	if !canReplay {
+		return nil
+	}
 
 	if followed.Save {
 		b.checkpoint = &Checkpoint{Batch: b.Sealed, Chain: base.Marshal(), Records: f.chronicle.Records, sealed: b.Seals, long: b.Params.IsLong()}
