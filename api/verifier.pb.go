@@ -477,9 +477,12 @@ type Position struct {
 	// The last ledger block included.
 	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// How many transactions that includes, which is the number of the next one.
-	Transactions  uint64 `protobuf:"varint,2,opt,name=transactions,proto3" json:"transactions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Transactions uint64 `protobuf:"varint,2,opt,name=transactions,proto3" json:"transactions,omitempty"`
+	// Only in `at_least`: the highest block that a verifier has named, if `height` is just a sequencer's or a relay's word.
+	// If the ledger proves to be far short of `height`, the node then waits only for this block, and for the ledger's last.
+	VerifiedHeight *uint64 `protobuf:"varint,3,opt,name=verified_height,json=verifiedHeight,proto3,oneof" json:"verified_height,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
@@ -522,6 +525,13 @@ func (x *Position) GetHeight() uint64 {
 func (x *Position) GetTransactions() uint64 {
 	if x != nil {
 		return x.Transactions
+	}
+	return 0
+}
+
+func (x *Position) GetVerifiedHeight() uint64 {
+	if x != nil && x.VerifiedHeight != nil {
+		return *x.VerifiedHeight
 	}
 	return 0
 }
@@ -10897,10 +10907,12 @@ var File_quayside_v1_verifier_proto protoreflect.FileDescriptor
 
 const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\n" +
-	"\x1aquayside/v1/verifier.proto\x12\vquayside.v1\"F\n" +
+	"\x1aquayside/v1/verifier.proto\x12\vquayside.v1\"\x88\x01\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\"\n" +
-	"\ftransactions\x18\x02 \x01(\x04R\ftransactions\"~\n" +
+	"\ftransactions\x18\x02 \x01(\x04R\ftransactions\x12,\n" +
+	"\x0fverified_height\x18\x03 \x01(\x04H\x00R\x0everifiedHeight\x88\x01\x01B\x12\n" +
+	"\x10_verified_height\"~\n" +
 	"\fHistoryRange\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\x04from\x12%\n" +
 	"\x02to\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\x02to\x12\x1c\n" +
@@ -12360,6 +12372,7 @@ func file_quayside_v1_verifier_proto_init() {
 	if File_quayside_v1_verifier_proto != nil {
 		return
 	}
+	file_quayside_v1_verifier_proto_msgTypes[0].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[11].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[26].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[37].OneofWrappers = []any{}

@@ -188,7 +188,11 @@ func raise(highest *atomic.Uint64, height uint64) {
 }
 
 func (c *Client) atLeast() *api.Position {
-	return &api.Position{Height: max(c.height.Load(), c.reported.Load()), Transactions: c.fed.Load()}
+	at := c.atLeastSeen()
+	if reported := c.reported.Load(); reported > at.Height {
+		at.Height, at.VerifiedHeight = reported, new(at.Height)
+	}
+	return at
 }
 
 // atLeastSeen is atLeast without the sequencers' word.

@@ -22,6 +22,7 @@ type Cursor struct {
 }
 
 // CursorAt returns the place after a block that one of this client's reads has named.
+// Before any read, that is a place in the chain's first history.
 func (c *Client) CursorAt(height uint64) Cursor { return Cursor{height, c.readPin.Seen()} }
 
 // LiveUpdate is a relay's message, of the type subscribed, snapshot, update, ended, stalled or heartbeat. An update has

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"time"
 
@@ -33,6 +34,9 @@ func (configureCmd) Help() string {
 const askEras = 2 * time.Second
 
 func (c configureCmd) Run(ctx context.Context, out *Output) error {
+	if c.ReadsOnly && len(c.AddVerifiers) == 0 {
+		return usage(errors.New("--reads-only needs --add-verifiers; it changes no verifier that is already there"))
+	}
 	n, err := network.Load(c.Dir)
 	if err != nil {
 		return err

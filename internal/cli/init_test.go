@@ -60,6 +60,10 @@ func TestAPortThatFetchBlocksIsRefused(t *testing.T) {
 	refuse(t, "refuse to call port 6000", "configure", "cluster", "--move", "verifier0=v0:6000")
 }
 
+func TestReadsOnlyIsNotIgnored(t *testing.T) {
+	refuse(t, "needs --add-verifiers", "configure", t.TempDir(), "--reads-only")
+}
+
 func TestAProfileDoesNotReplaceAKey(t *testing.T) {
 	t.Chdir(t.TempDir())
 	succeed(t, found("cluster")...)

@@ -40,6 +40,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [VE60](VE60-a-full-disk-dropped-unarchived-history.md) | a full disk dropped history that the archive lacked | fixed, within a stated limit |
 | [RESTORE-1](RESTORE-1-readers-spoke-too-late.md) | a rolled-back ledger ran for 39 blocks beside readers that knew better | fixed |
 | [LV5](LV5-a-number-names-no-history.md) | a feed that was resumed by number missed a restore | fixed |
+| [LV6](LV6-a-false-height-stopped-reads.md) | a false height from a sequencer or a relay stopped a client's reads | fixed |
+| [LV7](LV7-small-faults-of-live-data.md) | trading fees passed for payments, a relay's stall ended early, and a flag was ignored | fixed |
 | [AR1](AR1-light-load-filled-the-disk.md) | light load took 8.6 times the stated disk | fixed |
 | [GM73](GM73-a-returning-verifier-caught-up-before-it-moved.md) | a returning verifier caught up before it moved, and a false root became final | fixed |
 | [GM74](GM74-a-weeks-slow-moves-passed-its-clock.md) | a week's slow moves passed its clock | fixed, within a stated limit |

@@ -74,6 +74,13 @@ func (p *posted) position() (height uint64, started bool) {
 	return p.height, p.started
 }
 
+// booksInStep is false while the relay catches up, since those blocks come with no state.
+func (p *posted) booksInStep() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.books.position == p.height
+}
+
 // await reports whether the relay got as far as a block before ctx ended.
 func (p *posted) await(ctx context.Context, height uint64) bool {
 	for ctx.Err() == nil {

@@ -192,6 +192,23 @@ func TestASourceThatFallsSilentIsReported(t *testing.T) {
 	})
 }
 
+func TestAStallLastsUntilTheBooksHaveCaughtUp(t *testing.T) {
+	t.Parallel()
+	s := newSource(t)
+	v := s.startRelay(t, 0).visit()
+	s.change(func() { s.down = true })
+	v.until(func(m *api.RelayMessage) bool { return m.PostedStalled != "" })
+	var last uint64
+	for range 5 {
+		last = s.post(paid(3, 1))
+	}
+	s.change(func() { s.down = false })
+	v.until(func(m *api.RelayMessage) bool {
+		require.True(t, m.PostedStalled != "" || m.Height == last, "its books are older than block %d", m.Height)
+		return m.PostedStalled == ""
+	})
+}
+
 func TestARestoreEndsEveryFeedAndVoidsItsCursors(t *testing.T) {
 	t.Parallel()
 	s := newSource(t)

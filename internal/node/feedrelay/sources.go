@@ -116,7 +116,6 @@ func (h *hub) followVerifier(ctx context.Context, address string) error {
 		}
 		if stall == "" {
 			moved, current = time.Now(), time.Now()
-			h.note(&h.health.posted, "")
 		} else {
 			h.note(&h.health.posted, fmt.Sprintf("verifier %s: %s", address, stall))
 		}
@@ -124,6 +123,9 @@ func (h *hub) followVerifier(ctx context.Context, address string) error {
 			h.pin.Keep()
 			h.publish(n)
 			moved = time.Now()
+		}
+		if stall == "" && h.posted.booksInStep() {
+			h.note(&h.health.posted, "")
 		}
 		if stall != "" && (time.Since(moved) > stuckAfter || time.Since(current) > staleAfter) {
 			return errors.New(stall)

@@ -29,6 +29,16 @@ async def test_reads_carry_the_highest_position_and_prefer_a_current_node(stage)
     assert stale.requests["GetAccount"][-1].at_least == v.Position(height=8, transactions=2)
 
 
+async def test_a_read_says_which_height_is_only_a_sequencers_word(stage):
+    node = await stage.node(GetAccount=account(2))
+    client = await stage.client(node)
+    await client.account(3)
+    sent = await (await client.signer(KEY)).send(q.transfer(9, q.Amount(0, 1)))
+    await sent.posted()
+    await client.account(3)
+    assert node.requests["GetAccount"][-1].at_least == v.Position(height=5, transactions=2, verified_height=2)
+
+
 async def test_what_a_stale_node_has_not_found_is_looked_for_on_another(stage):
     stale = await stage.node(GetAccount=lambda _: failure("not_found", stale=True))
     client = await stage.client(stale, await stage.node(GetAccount=account(8)))

@@ -153,7 +153,7 @@ export class Outbox {
     const uncovered = this.#accepted.findIndex(({ log, ticket }) => log !== mark?.logId || ticket > mark.ticket);
     const covered = this.#accepted.splice(0, uncovered < 0 ? Infinity : uncovered);
     if (covered.length > 0) {
-      this.reader.saw({ height: mark?.height });
+      this.reader.heard(mark?.height);
       covered.forEach(({ sent }) => sent.settle("posted"));
       this.owner.madeRoom();
     }
@@ -289,7 +289,7 @@ export class Outbox {
           sent.accept();
           break;
         case Receipt_Status.POSTED:
-          this.reader.saw({ height: receipt.height });
+          this.reader.heard(receipt.height);
           sent.settle("posted");
           break;
         case Receipt_Status.USED:

@@ -59,7 +59,7 @@ export interface FeedOptions {
 }
 
 type Verifier = Client<typeof VerifierService>;
-type Floor = Pick<Position, "height" | "transactions">;
+type Floor = Pick<Position, "height" | "transactions" | "verifiedHeight">;
 type Ask<T> = (node: Verifier, atLeast: Floor, attempt: Attempt) => Promise<T>;
 
 interface Answer {
@@ -158,6 +158,7 @@ export class Reader {
   readonly #signing: SigningPin;
   readonly #relays: Session["relays"];
   readonly #seen: Floor = { height: 0n, transactions: 0n };
+  #heardHeight = 0n;
   #gameHeight = 0n;
   #verifiedHeight = 0n;
 
@@ -187,9 +188,22 @@ export class Reader {
     this.#seen.transactions = max(this.#seen.transactions, transactions);
   }
 
+  /** Like {@link saw}, for a sequencer's or a relay's word. Reads do not wait for a block that proves not to exist. */
+  heard(height = 0n): void {
+    this.#signing.keep();
+    this.#heardHeight = max(this.#heardHeight, height);
+  }
+
+  #floor(least = 0n): Floor {
+    const height = max(this.#seen.height, least);
+    return this.#heardHeight > height
+      ? { ...this.#seen, height: this.#heardHeight, verifiedHeight: height }
+      : { ...this.#seen, height };
+  }
+
   /** Returns a relay's feed of some channels, such as `trades/0` or `payments/42`. It dials nothing until it is read. */
   live(...channels: string[]): Live {
-    const parts = { ...this.#relays, chainId: this.chain.chainId, saw: (height: bigint) => this.saw({ height }) };
+    const parts = { ...this.#relays, chainId: this.chain.chainId, saw: (height: bigint) => this.heard(height) };
     return new Live({ ...parts, until: (stop, feed) => this.until(stop, feed) }).subscribe(...channels);
   }
 
@@ -205,7 +219,7 @@ export class Reader {
 
   /** The highest ledger block that an answer has named. */
   get height(): bigint {
-    return this.#seen.height;
+    return this.#floor().height;
   }
 
   /** The highest that a verifier has named. Unlike `height`, it owes nothing to the sequencers. */
@@ -216,7 +230,7 @@ export class Reader {
   /** One verifier's health and progress. It describes that node, so it can go back when another answers. */
   async status(options?: CallOptions) {
     checkCall(options);
-    return this.#ask(options, this.#seen, (node, _, call) => node.getVerifierStatus({}, call));
+    return this.#ask(options, this.#floor(), (node, _, call) => node.getVerifierStatus({}, call));
   }
 
   /**
@@ -658,7 +672,7 @@ export class Reader {
   }
 
   async #read<T extends Answer>(options: CallOptions | undefined, ask: Ask<T>): Promise<T> {
-    const answer = await this.#ask(options, this.#seen, ask);
+    const answer = await this.#ask(options, this.#floor(), ask);
     this.saw(answer.position);
     await this.#keepUp(answer, options);
     this.#verifiedHeight = max(this.#verifiedHeight, answer.position?.height ?? 0n);
@@ -667,7 +681,7 @@ export class Reader {
 
   /** These reads run ahead of replay. They have a floor of their own, so that the others need not wait for it. */
   async #readGame<T extends Answer>(options: CallOptions | undefined, ask: Ask<T>): Promise<T> {
-    const answer = await this.#ask(options, { ...this.#seen, height: max(this.#seen.height, this.#gameHeight) }, ask);
+    const answer = await this.#ask(options, this.#floor(this.#gameHeight), ask);
     this.#gameHeight = max(this.#gameHeight, answer.position?.height ?? 0n);
     return answer;
   }

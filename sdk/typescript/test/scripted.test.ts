@@ -162,6 +162,22 @@ test("a running client reports a restore, and signs nothing under the new id", a
   assert.deepEqual([...new Set(signedFor)], [vectors.chain]);
 });
 
+test("a read says which height is only a sequencer's word", async (t) => {
+  const floors: unknown[] = [];
+  const { client, signer } = await scripted(t, {
+    verifier: {
+      getAccount({ atLeast }) {
+        floors.push([atLeast?.height, atLeast?.verifiedHeight]);
+        return { position: { height: 9n } };
+      },
+    },
+  });
+  await client.account(3);
+  await (await signer.send(pay(1))).posted();
+  await client.account(3);
+  assert.deepEqual(floors.at(-1), [77n, 9n]);
+});
+
 test("a feed's number names its history, and a bare one is of the chain's first", async (t) => {
   const signingId = restoredId(1);
   const { client } = await scripted(t, {

@@ -72,7 +72,9 @@ func (v *event) settlesTrade() bool {
 	return v.changesBalance() && v.Reason == exchange.ByTrade || v.Kind == exchange.Debited && v.Reason == exchange.ByTradingFee
 }
 
-func (v *event) isPayment() bool { return v.changesBalance() && !v.settlesTrade() }
+func (v *event) isPayment() bool {
+	return v.changesBalance() && v.Reason != exchange.ByTrade && v.Reason != exchange.ByTradingFee
+}
 
 func (v *event) changesBook() bool {
 	return v.Kind == exchange.Filled || v.Kind == exchange.Rested || v.Kind == exchange.Cancelled || v.Kind == exchange.Reduced

@@ -125,10 +125,11 @@ func shortOfRestore() error {
 
 // awaitPosition waits until what a stage has published may answer a read for atLeast.
 func awaitPosition[T any](ctx context.Context, r *replica.Replica, stage *replica.Latest[T], at func(*T) history.Position, atLeast *api.Position) (*T, error) {
+	floor := r.Contact.Floor(ctx, atLeast)
 	good := func(value *T) bool {
 		p := at(value)
 		_, current := r.Lookout.SigningID()
-		return current && p.Height >= atLeast.GetHeight() && p.Transactions >= atLeast.GetTransactions() && r.Contact.NotReached(p.Height) == ""
+		return current && p.Height >= floor && p.Transactions >= atLeast.GetTransactions() && r.Contact.NotReached(p.Height) == ""
 	}
 	// The head is published last at a start, and the floor is raised before that.
 	if r.Head.Get() == nil {
@@ -150,7 +151,7 @@ func awaitPosition[T any](ctx context.Context, r *replica.Replica, stage *replic
 		return nil, shortOfRestore()
 	}
 	return nil, refuse(connect.CodeUnavailable, "this node is at block %d with %d transactions, short of block %d with %d; retry, or ask another verifier",
-		p.Height, p.Transactions, atLeast.GetHeight(), atLeast.GetTransactions())
+		p.Height, p.Transactions, floor, atLeast.GetTransactions())
 }
 
 func (s *Service) awaitHead(ctx context.Context, atLeast *api.Position) (*replica.Head, error) {

@@ -48,6 +48,8 @@ type Contact struct {
 	Called        atomic.Bool
 	// revision is that of the head's catalog, which has all that any answer names.
 	revision atomic.Uint64
+
+	inquiry atomic.Pointer[inquiry] // the next, if anybody waits for one
 }
 
 func newContact(g *genesis.Genesis, up *ledgerclient.Client) *Contact {
@@ -64,6 +66,7 @@ func (c *Contact) keep(ctx context.Context) error {
 		} else {
 			patience = min(2*patience, lastRollCall)
 		}
+		c.inquire(ctx)
 		if !clock.Sleep(ctx, contactInterval) {
 			return ctx.Err()
 		}

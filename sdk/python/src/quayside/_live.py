@@ -212,7 +212,7 @@ class Live:
             raise RelayError(message.code, message.reason, name)
         if kind not in ("subscribed", "snapshot", "update", "ended", "stalled"):
             return None
-        self._verifiers.saw(message.height)
+        self._verifiers.heard(message.height)
         return self._channels[name].take(message, signing_id)
 
     def _earliest(self) -> Cursor | None:

@@ -160,7 +160,7 @@ class Outbox:
         while mark and accepted and accepted[0].log == mark.log_id and accepted[0].ticket <= mark.ticket:
             accepted.popleft().settle("posted")
         if mark and len(accepted) < before:
-            self._verifiers.saw(mark.height)
+            self._verifiers.heard(mark.height)
             self._wake.set()
             self._changed()
 
@@ -233,7 +233,7 @@ class Outbox:
                 self._accepted.append(flight)
                 flight.accept()
             elif status == Receipt.POSTED:
-                self._verifiers.saw(receipt.height)
+                self._verifiers.heard(receipt.height)
                 flight.settle("posted")
             elif status == Receipt.USED:
                 self._overtaken = True  # another user of the key may have taken more of its numbers

@@ -45,7 +45,7 @@ class Reader:
     @property
     def height(self) -> int:
         """The highest ledger block that any answer has named."""
-        return self._verifiers.height
+        return self._verifiers.floor().height
 
     @property
     def verified_height(self) -> int:

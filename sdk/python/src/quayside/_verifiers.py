@@ -26,9 +26,10 @@ class Verifiers:
         self.timeout = timeout
         self.block_s = chain.block_time_ms / 1000
         self.catalog = Catalog(chain)
-        self.height = 0
+        self._seen_height = 0
+        self._heard_height = 0
         self.verified_height = 0
-        """Unlike `height`, it owes nothing to sequencers or relays."""
+        """It owes nothing to sequencers or relays."""
         self._transactions = 0
         self._game_height = 0
 
@@ -41,11 +42,19 @@ class Verifiers:
 
     def saw(self, height: int, transactions: int = 0) -> None:
         self.ring.history.keep()
-        self.height = max(self.height, height)
+        self._seen_height = max(self._seen_height, height)
         self._transactions = max(self._transactions, transactions)
 
+    def heard(self, height: int) -> None:
+        """Takes a sequencer's or a relay's word. Reads do not wait for a block that proves not to exist."""
+        self.ring.history.keep()
+        self._heard_height = max(self._heard_height, height)
+
     def floor(self, height: int = 0) -> v.Position:
-        return v.Position(height=max(self.height, height), transactions=self._transactions)
+        floor = v.Position(height=max(self._seen_height, height), transactions=self._transactions)
+        if self._heard_height > floor.height:
+            floor.height, floor.verified_height = self._heard_height, floor.height
+        return floor
 
     async def read(self, method: str, request: Any, kind: type[M], timeout: float | None) -> M:
         deadline = self.deadline(timeout)

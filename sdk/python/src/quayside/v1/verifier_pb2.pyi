@@ -100,12 +100,14 @@ DEFEAT_DROPPED: Defeat
 DEFEAT_PARENT: Defeat
 
 class Position(_message.Message):
-    __slots__ = ("height", "transactions")
+    __slots__ = ("height", "transactions", "verified_height")
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
+    VERIFIED_HEIGHT_FIELD_NUMBER: _ClassVar[int]
     height: int
     transactions: int
-    def __init__(self, height: _Optional[int] = ..., transactions: _Optional[int] = ...) -> None: ...
+    verified_height: int
+    def __init__(self, height: _Optional[int] = ..., transactions: _Optional[int] = ..., verified_height: _Optional[int] = ...) -> None: ...
 
 class HistoryRange(_message.Message):
     __slots__ = ("to", "refilling")
