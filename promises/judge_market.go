@@ -140,7 +140,9 @@ func (t *tape) marketProbes() (probes []probe) {
 	return probes
 }
 
+// compareTradeIDs passes over the signing id that b has if it is a cursor.
 func compareTradeIDs(a, b string) int {
+	b, _, _ = strings.Cut(b, "@")
 	aNumber, aPlace, _ := strings.Cut(a, "-")
 	bNumber, bPlace, _ := strings.Cut(b, "-")
 	return cmp.Or(cmp.Compare(numberIn(aNumber), numberIn(bNumber)), cmp.Compare(numberIn(aPlace), numberIn(bPlace)))

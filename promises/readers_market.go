@@ -27,6 +27,9 @@ func (r *Run) readMarkets(node *Node) {
 			read.Method, read.Query = drawMarketRead(rng, pick(rng, pick(rng, [][]Print{seen, recent})))
 			read.Query.AtLeast = least
 		}
+		if id := r.restoredID(); id != "" && read.Query.After != "" {
+			read.Query.After += "@" + id
+		}
 		at := r.rec.now()
 		failure := r.api.call(node, "VerifierService/"+read.Method, readLimit, read.Query, &read.Answer)
 		r.rec.add(Event{At: at, Node: node.Name, Failure: failure, Market: read})
@@ -62,7 +65,7 @@ func drawMarketRead(rng *rand.Rand, about Print) (method string, q MarketQuery) 
 
 // followPayments reads a busy account's from the start, and changes node every few seconds.
 func (r *Run) followPayments() {
-	rng, query := r.random("payments"), MarketQuery{Account: new(Num(firstTrader + 5)), From: new(Num)}
+	rng, query := r.random("payments"), MarketQuery{Account: new(Num(firstTrader + 5)), From: new(Num), SigningID: r.restoredID()}
 	for rest(r.readers.ctx, 50*time.Millisecond) {
 		node, leave := pick(rng, r.verifiers()), time.Now().Add(between(rng, time.Second, 5*time.Second))
 		watch(r.readers.ctx, r.api, node, "VerifierService/WatchPayments", query, func(page MarketAnswer) bool {

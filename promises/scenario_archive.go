@@ -217,7 +217,7 @@ func (r *Run) fetch(n *Node, height Num) bool {
 
 // reread records a feed from an old transaction, for as long as goOn says.
 func (r *Run) reread(n *Node, from Num, goOn func(Answer) bool) {
-	watch(r.ctx, r.api, n, "VerifierService/WatchTransactions", Query{From: new(from)}, func(page Answer) bool {
+	watch(r.ctx, r.api, n, "VerifierService/WatchTransactions", Query{From: new(from), SigningID: r.restoredID()}, func(page Answer) bool {
 		r.rec.add(Event{Node: n.Name, Read: &Read{Reader: "old", Method: "WatchTransactions", Query: Query{From: new(from)}, Answer: page}})
 		from = page.Next
 		return goOn(page)

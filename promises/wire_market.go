@@ -45,6 +45,7 @@ type MarketQuery struct {
 	Interval   string    `json:"interval,omitzero"`
 	Limit      int       `json:"limit,omitzero"`
 	From       *Num      `json:"from,omitzero"`
+	SigningID  string    `json:"signingId,omitzero"`
 	After      string    `json:"after,omitzero"`
 	Before     string    `json:"before,omitzero"`
 	FromTimeMs Num       `json:"fromTimeMs,omitzero"`
