@@ -45,13 +45,11 @@ async function lastBlockFor(client: Client, operations: Operation[]): Promise<bi
   if (operations.every(({ kind }) => kind === "cancel" || kind === "cancel_all")) {
     return 0n;
   }
-  const { freshness } = await client.references(0, []);
-  if (freshness?.stale) {
-    throw new Error(`the exchange’s records are out of date: ${freshness.reason}`);
-  }
+  const { position, freshness } = await client.references(0, []);
+  const now = (position?.height ?? 0n) + (freshness?.blocksBehind ?? 0n);
   const { limits } = JSON.parse(client.chain.genesisJson) as { limits: { inbox_blocks: number } };
   const trades = operations.some(({ kind }) => kind === "place_order" || kind === "replace");
-  return client.verifiedHeight + (trades ? BigInt(limits.inbox_blocks) : BigInt(LIFE_MS) / client.chain.blockTimeMs);
+  return now + (trades ? BigInt(limits.inbox_blocks) : BigInt(LIFE_MS) / client.chain.blockTimeMs);
 }
 
 /** Offers an action's bytes, and notes the answer. It returns any refusal. */

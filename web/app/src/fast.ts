@@ -2,7 +2,7 @@
  * A fast withdrawal after it is posted. Only the key of the address that a withdrawal pays can sell it, so it pays a
  * purse of this phone's. The purse sells it, and sends the price on to the user's address. Each step is safe to repeat.
  */
-import { type Client, UnsoldError } from "@tidewell/quayside";
+import { type Client, DeadlineError, UnsoldError } from "@tidewell/quayside";
 import { type HeldKey, signerOf } from "./keys.js";
 import { ledgerAccount, signSend, submitSend } from "./ledger.js";
 import { type Action, advance, type Device, type Fast, inTurn, load } from "./store.js";
@@ -17,10 +17,15 @@ export async function carryFast(client: Client, device: Device, action: Action):
     return;
   }
   if (fast.send) {
-    const { next } = await ledgerAccount(client, purse.publicKey);
-    await (next > fast.send.sequence
-      ? advance(action, { fast: { ...fast, delivered: true } })
-      : submitSend(client, fast.send.bytes));
+    const { next, balance } = await ledgerAccount(client, purse.publicKey);
+    if (next > fast.send.sequence) {
+      await advance(action, { fast: { ...fast, delivered: true } });
+    } else if (balance >= fast.send.amount && balance < fast.send.amount + client.chain.ledgerFee) {
+      // The ledger's fee has risen. A smaller send takes the same nonce.
+      await advance(action, { fast: { ...fast, send: undefined } });
+    } else {
+      await submitSend(client, fast.send.bytes);
+    }
     return;
   }
   if (fast.price !== undefined || action.paid) {
@@ -39,8 +44,9 @@ export async function carryFast(client: Client, device: Device, action: Action):
   }
 }
 
+/** A lost connection is no refusal, so the offer is then made again. */
 function unsold(error: unknown): undefined {
-  if (!(error instanceof UnsoldError)) {
+  if (!(error instanceof UnsoldError) || error.cause instanceof DeadlineError) {
     throw error;
   }
 }
@@ -50,13 +56,14 @@ function signOnward(client: Client, purse: HeldKey, action: Action, fast: Fast, 
   return inTurn(async () => {
     const holdsNonce = (other: Action) =>
       other.fast?.send && (!other.fast.delivered || other.signingId !== client.chain.signingId);
-    if ((await load()).actions.some(holdsNonce)) {
+    const { actions } = await load();
+    if (actions.some(holdsNonce)) {
       return;
     }
     const { balance, next } = await ledgerAccount(client, purse.publicKey);
     const used = (other: Action) => withdrawalOf(other)?.to === purse.publicKey && other.fast?.send?.sequence === next;
     const amount = (balance < arrived ? balance : arrived) - client.chain.ledgerFee;
-    if (amount > 0n && !(await load()).actions.some(used)) {
+    if (amount > 0n && !actions.some(used)) {
       const bytes = await signSend(client, purse, next, fast.to, amount);
       await advance(action, { fast: { ...fast, send: { sequence: next, amount, bytes } } });
     }

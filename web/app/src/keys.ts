@@ -10,6 +10,11 @@ export interface HeldKey {
   secret: CryptoKey;
 }
 
+export interface Purse extends HeldKey {
+  /** The public key of the phone that it is for. */
+  phone: string;
+}
+
 const ED25519 = "Ed25519";
 /** What PKCS #8 puts before an Ed25519 seed. */
 const PKCS8_HEAD = hexToBytes("302e020100300506032b657004220420");
@@ -67,7 +72,7 @@ export class Spare {
    * The ledger address through which one phone's fast withdrawals pass. The paper gives every phone's, so a new phone
    * finds what an old one left there, and an old one cannot touch a new one's.
    */
-  purse(phoneKey: string): Promise<HeldKey> {
-    return derive("quayside purse 1\0", this.#secret, hexToBytes(phoneKey));
+  async purse(phone: string): Promise<Purse> {
+    return { ...(await derive("quayside purse 1\0", this.#secret, hexToBytes(phone))), phone };
   }
 }

@@ -1,4 +1,4 @@
-import { type Client, RestoredError, type verifier } from "@tidewell/quayside";
+import type { Client, verifier } from "@tidewell/quayside";
 import { createContext } from "preact";
 import { useContext } from "preact/hooks";
 import type { ActOptions } from "./act.js";
@@ -26,11 +26,4 @@ export function useSession(): Session {
     throw new Error("a screen was drawn before the account was known");
   }
   return session;
-}
-
-/** After a restore nothing that this page has read holds, so it starts anew. */
-export function reloadIfRestored(error: unknown): void {
-  if (error instanceof RestoredError) {
-    location.reload();
-  }
 }

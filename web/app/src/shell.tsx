@@ -1,5 +1,5 @@
 /** The app of a phone that has keys: its session, the work that goes on behind every screen, and the warnings. */
-import type { Client } from "@tidewell/quayside";
+import { type Client, RestoredError } from "@tidewell/quayside";
 import { useEffect, useRef } from "preact/hooks";
 import { useChain } from "../../src/chain.js";
 import { sentence } from "../../src/format.js";
@@ -11,7 +11,7 @@ import { follow, once } from "./follow.js";
 import { page, TABS } from "./pages.js";
 import { Connecting, Frame, Tabs } from "./parts/frame.js";
 import { NoAccess, NoAccount } from "./screens/outside.js";
-import { reloadIfRestored, type Session, SessionContext } from "./session.js";
+import { type Session, SessionContext } from "./session.js";
 import { keepKeys, liveKey, readStanding, type Standing } from "./standing.js";
 import { changeDevice, type Stored } from "./store.js";
 
@@ -88,17 +88,21 @@ export function Shell(props: Props) {
     [],
     () => blockMs,
   );
-  useEffect(() => reloadIfRestored(error), [error]);
+  useEffect(() => {
+    if (error instanceof RestoredError) {
+      location.reload(); // nothing that this page has read holds any more
+    }
+  }, [error]);
   const session = standing && sessionOf(props, standing);
 
   // A step that fails is tried again at the next tick.
   const work = useRef<() => void>(undefined);
   work.current = () => {
     if (device.signingId === client.chain.signingId) {
-      follow(client, stored, standing?.status.agreedBatch ?? 0n).catch(reloadIfRestored);
+      follow(client, stored, standing?.status.agreedBatch ?? 0n).catch(console.warn);
     }
     if (session && !session.state.freshness?.stale) {
-      once("keys", () => keepKeys(session)).catch(reloadIfRestored);
+      once("keys", () => keepKeys(session)).catch(console.warn);
     }
   };
   useEffect(() => work.current?.(), [stored.actions]);
@@ -108,7 +112,7 @@ export function Shell(props: Props) {
   }, []);
 
   // A verifier that is behind may not have come to this account or key yet.
-  if (!standing || (!session && standing.status.freshness?.stale)) {
+  if (!standing || (!session && (standing.state ?? standing.status).freshness?.stale)) {
     return <Connecting error={error} behind={standing !== undefined} actions={stored.actions} />;
   }
   return (

@@ -73,17 +73,23 @@ export async function readStanding(client: Client): Promise<Standing> {
   const { device } = await load();
   const read = async (account?: bigint) => (account === undefined ? undefined : readAccount(client, account));
   const [status, known] = await Promise.all([client.status(), read(device?.account)]);
-  const state = known ?? (device && (await read(await accountOpenedBy(client, device.sparePublic))));
+  let state = known;
+  if (device && !state) {
+    client.saw(status.position); // so that having no account is as fresh as the status
+    state = (await read(device.account)) ?? (await read(await accountOpenedBy(client, device.sparePublic)));
+  }
   const { signingId } = client.cursorAt(0);
-  if (signingId !== client.chain.signingId || restoreNumber(signingId) < restoreNumber(device?.signingId)) {
+  if (signingId !== client.chain.signingId) {
     throw new RestoredError(signingId, client.chain.signingId);
   }
   if (device?.signingId !== signingId || (state && device.account !== state.account)) {
-    await changeDevice((old) => ({
-      signingId,
-      account: state?.account ?? old.account,
-      restored: old.restored === true || (old.signingId ?? signingId) !== signingId,
-    }));
+    await changeDevice((old) => {
+      if (restoreNumber(signingId) < restoreNumber(old.signingId)) {
+        throw new RestoredError(old.signingId ?? "", signingId); // another tab has seen it
+      }
+      const restored = old.restored === true || (old.signingId ?? signingId) !== signingId;
+      return { signingId, restored, account: state?.account ?? old.account };
+    });
   }
   return { status, state };
 }
@@ -94,8 +100,8 @@ export const liveKey = (state: verifier.GetAccountResponse, publicKey?: string) 
 /** Brings the account's keys one step nearer to what the phone wants: its own and a spare, and none unwanted. */
 export async function keepKeys({ client, device, state, actions, available, act, entry }: Session): Promise<void> {
   const { phone, nextSpare } = device;
-  const enrolled = state.keys.some(({ publicKey }) => publicKey === phone.publicKey);
-  if (enrolled && device.spare) {
+  const isMissing = (wanted: string) => !state.keys.some(({ publicKey }) => publicKey === wanted);
+  if (device.spare && !isMissing(phone.publicKey)) {
     return changeDevice(() => ({ spare: undefined }));
   }
   if (nextSpare && liveKey(state, nextSpare.publicKey)) {
@@ -120,14 +126,16 @@ export async function keepKeys({ client, device, state, actions, available, act,
   const operations: Operation[] = unwanted.slice(0, MOST_REVOCATIONS).map(({ index }) => revokeKey(index));
   const maxFee = client.chain.addKeyFee;
   const agreed = maxFee <= client.chain.usualAddKeyFee || maxFee <= (device.agreedKeyFee ?? 0n);
-  const adds = !enrolled && agreed && available(0) >= maxFee;
+  const missing = [phone.publicKey, device.sparePublic].find(isMissing); // a restore can lose a newer spare
+  const adds = missing !== undefined && agreed && available(0) >= maxFee;
   if (adds) {
-    operations.push(addKey(phone.publicKey, { tradeOnly: false, maxFee }));
+    operations.push(addKey(missing, { tradeOnly: false, maxFee }));
   }
   if (operations.length > 0) {
     // Every tab that reads the same state makes the same id.
     const dropped = earlier.filter(({ stage }) => stage === "dropped").length;
     const id = [UPKEEP, client.chain.signingId, entry.index, entry.nextSequence, dropped].join("-");
-    await act({ id, title: adds ? "Add this phone’s key" : "Revoke old keys", operations });
+    const added = missing === phone.publicKey ? "Add this phone’s key" : "Add the spare key again";
+    await act({ id, title: adds ? added : "Revoke old keys", operations });
   }
 }

@@ -1,7 +1,7 @@
 /** All that the app keeps, in the browser's IndexedDB. Every tab sees the same, and hears of each change. */
 import type { Operation, verifier } from "@tidewell/quayside";
 import { type DBSchema, type IDBPDatabase, openDB } from "idb";
-import type { HeldKey } from "./keys.js";
+import type { HeldKey, Purse } from "./keys.js";
 import { settings } from "./settings.js";
 
 export interface Device {
@@ -10,9 +10,9 @@ export interface Device {
   /** Held only until the chain has the phone's own key, which takes a fee. */
   spare?: HeldKey;
   /** Takes the spare's place once the chain has it. */
-  nextSpare?: { publicKey: string; purse: HeldKey };
+  nextSpare?: { publicKey: string; purse: Purse };
   /** Ledger addresses: first this phone's, and then earlier ones. See `Spare.purse`. */
-  purses: [HeldKey, ...HeldKey[]];
+  purses: [Purse, ...Purse[]];
   /** Public keys that must not work. They are revoked again if a restore brings them back. */
   unwanted: string[];
   /** A price for the phone’s key that is above the usual one, and that the user has accepted. */

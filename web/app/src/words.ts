@@ -1,10 +1,13 @@
 /** Errors and outcomes in a carrier's words. */
-import { DeadlineError } from "@tidewell/quayside";
+import { DeadlineError, RestoredError } from "@tidewell/quayside";
 import { sentence, spaced } from "../../src/format.js";
 
 export function plainly(error: unknown): string {
   if (error instanceof DeadlineError) {
     return "The exchange did not answer. Check your connection.";
+  }
+  if (error instanceof RestoredError) {
+    return "The exchange is being restored from a backup. Try again later.";
   }
   return sentence((error instanceof Error ? error.message : String(error)).replace(/^\[\w+\] /, "").trim());
 }

@@ -109,8 +109,8 @@ function phoneOf(page: Page, origin: string) {
 export type Phone = ReturnType<typeof phoneOf>;
 export type App = Awaited<ReturnType<typeof openApp>>;
 
-export async function openApp() {
-  const devnet = await Devnet.start("100ms", 1);
+export async function openApp(blockTime = "100ms") {
+  const devnet = await Devnet.start(blockTime, 1);
   const client = await openNetwork(devnet.network);
   const browser = await launchChromium();
   after(async () => {

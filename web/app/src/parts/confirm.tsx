@@ -4,7 +4,7 @@ import { moment } from "../../../src/format.js";
 import { Notice } from "../../../src/parts/states.js";
 import { href } from "../../../src/route.js";
 import { LIFE_MS, TwinError } from "../act.js";
-import { reloadIfRestored, useSession } from "../session.js";
+import { useSession } from "../session.js";
 import type { Action, Fast, Intent } from "../store.js";
 import { plainly } from "../words.js";
 import { Form, Screen } from "./form.js";
@@ -28,7 +28,6 @@ export function Confirm({ title, operations, fast, label, onBack, onSent, childr
     try {
       await act({ id, title, operations, fast: fast && { ...fast, offerUntil: Date.now() + LIFE_MS } }, { besides });
     } catch (error) {
-      reloadIfRestored(error);
       if (!(error instanceof TwinError) || error.twin.id === twin?.id) {
         throw new Error(`${plainly(error)} Nothing was sent now.`, { cause: error });
       }

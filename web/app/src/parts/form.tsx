@@ -1,7 +1,6 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useId, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { useChain } from "../../../src/chain.js";
-import { reloadIfRestored } from "../session.js";
 import { plainly } from "../words.js";
 import { Icon } from "./icon.js";
 
@@ -55,7 +54,6 @@ export function Form({ label, onSubmit, kind = "primary", children }: FormProps)
       await onSubmit();
       setState({});
     } catch (thrown) {
-      reloadIfRestored(thrown);
       setState({ error: plainly(thrown) });
     }
     running.current = false;

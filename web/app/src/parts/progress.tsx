@@ -96,8 +96,8 @@ export function Steps({ stage, transaction }: { stage: Stage; transaction?: bigi
       </Step>
       <Step done={reached >= 2} name="Final">
         {reached >= 2
-          ? "The time for challenging the exchange’s records has passed."
-          : `Anyone can first challenge the exchange’s records.${blocks ? ` That takes at least ${chain.wait(blocks)} more.` : ""}`}
+          ? "The exchange’s sums have stood through the time for checking them."
+          : `First, anyone may check the exchange’s sums and have a wrong one thrown out.${blocks ? ` That takes at least ${chain.wait(blocks)} more.` : ""}`}
       </Step>
     </ol>
   );

@@ -8,9 +8,10 @@ import type { HeldKey } from "../keys.js";
 import { ledgerAccount, signSend, submitSend } from "../ledger.js";
 import { Field, Form } from "../parts/form.js";
 import { useSession } from "../session.js";
+import { liveKey } from "../standing.js";
 import { readAddress } from "./withdraw.js";
 
-const LOOK_MS = 60_000;
+const LOOK_MS = 600_000;
 
 function Leftover({ purse, balance, next }: { purse: HeldKey; balance: bigint; next: bigint }) {
   const chain = useChain();
@@ -39,12 +40,15 @@ function Leftover({ purse, balance, next }: { purse: HeldKey; balance: bigint; n
 }
 
 export function Leftovers() {
-  const { client, device, actions } = useSession();
+  const { client, device, actions, state } = useSession();
   const open = actions.filter(
     (action) => action.fast && !action.fast.delivered && (isUnderWay(action) || (action.posted && !failureOf(action))),
   );
   const busy = open.flatMap(({ operations: [op] }) => (op?.kind === "withdraw" ? [op.address] : []));
-  const idle = device.purses.filter(({ publicKey }) => !busy.includes(publicKey));
+  // A phone that still has the account sends its own money on.
+  const mayHold = (phone: string) =>
+    phone === device.phone.publicKey ? actions.some(({ fast }) => fast) : !liveKey(state, phone);
+  const idle = device.purses.filter(({ publicKey, phone }) => mayHold(phone) && !busy.includes(publicKey));
   const { data = [] } = usePoll(
     async () => {
       const all = idle.map(async (purse) => ({ purse, ...(await ledgerAccount(client, purse.publicKey)) }));

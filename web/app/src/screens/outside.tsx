@@ -32,8 +32,8 @@ export function NoAccount({ device }: { device: Device }) {
   return (
     <Screen title="Ask for your account">
       <p>
-        Send this sign-up code to <b>{settings.contact || "the exchange’s office"}</b>. It is no secret, and nobody can
-        spend with it.
+        Send this sign-up code to <b>{settings.contact || "the exchange’s office"}</b>. Nobody can spend with it. Never
+        send your spare key.
       </p>
       <Card title="Sign-up code">
         <QrCode text={code} label="The sign-up code, to scan" />

@@ -48,9 +48,8 @@ async function find(code: string, number: string): Promise<Found> {
   const { publicKey } = await spare.key();
   const client = await connect();
   try {
-    if ((await client.references(0, [])).freshness?.stale) {
-      throw new Error("the exchange’s records are out of date. Try again shortly");
-    }
+    const { position, freshness } = await client.references(0, []);
+    client.saw({ height: (position?.height ?? 0n) + (freshness?.blocksBehind ?? 0n) }); // or a new key could be missed
     const account = number ? parseAccount(number) : await accountOpenedBy(client, publicKey);
     const state = account === undefined ? undefined : await readAccount(client, account);
     if (account !== undefined && !(state && liveKey(state, publicKey))) {
