@@ -1,4 +1,4 @@
-/** Times the app on a slow phone: 1.6 Mbit/s down, 750 kbit/s up, 150 ms a round trip, and a quarter of a core's speed. */
+/** Times the app on a slow phone: 1.6 Mbit/s down, 750 kbit/s up, 150 ms a round trip, and SLOWDOWN times less processor. */
 import { test } from "node:test";
 import { review } from "../test/app/payments.js";
 import { openApp, type Phone } from "../test/app/stage.js";
@@ -10,7 +10,7 @@ async function slowDown({ page }: Phone) {
   const devtools = await page.context().newCDPSession(page);
   await devtools.send("Network.enable");
   await devtools.send("Network.emulateNetworkConditions", LINE);
-  await devtools.send("Emulation.setCPUThrottlingRate", { rate: 4 });
+  await devtools.send("Emulation.setCPUThrottlingRate", { rate: Number(process.env.SLOWDOWN ?? 1) });
   return devtools;
 }
 

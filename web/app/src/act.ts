@@ -9,8 +9,10 @@ import { type Client, type Operation, RestoredError, sequencer, signTransaction 
 import { type HeldKey, signerOf } from "./keys.js";
 import { type Action, advance, change, type Intent, inTurn, load } from "./store.js";
 
-/** How long a payment may take to reach the ledger. Orders get the chain's `inbox_blocks`. */
+/** How long a payment may take to reach the ledger. */
 export const LIFE_MS = 600_000;
+/** An order gets the chain's `inbox_blocks`, a minute. With short blocks that would not outlast a slow call. */
+const LEAST_ORDER_LIFE_MS = 20_000;
 /** For this long, an equal payment, order or withdrawal is taken for a mistake. */
 const TWIN_MS = 3_600_000;
 
@@ -49,7 +51,8 @@ async function lastBlockFor(client: Client, operations: Operation[]): Promise<bi
   const now = (position?.height ?? 0n) + (freshness?.blocksBehind ?? 0n);
   const { limits } = JSON.parse(client.chain.genesisJson) as { limits: { inbox_blocks: number } };
   const trades = operations.some(({ kind }) => kind === "place_order" || kind === "replace");
-  return now + (trades ? BigInt(limits.inbox_blocks) : BigInt(LIFE_MS) / client.chain.blockTimeMs);
+  const blocksIn = (ms: number) => Math.ceil(ms / Number(client.chain.blockTimeMs));
+  return now + BigInt(trades ? Math.max(limits.inbox_blocks, blocksIn(LEAST_ORDER_LIFE_MS)) : blocksIn(LIFE_MS));
 }
 
 /** Offers an action's bytes, and notes the answer. It returns any refusal. */

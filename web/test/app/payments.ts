@@ -89,6 +89,27 @@ export function paymentJobs({ client, newPhone, newTab }: App): void {
     await shipper.close();
   });
 
+  test("what the app calls not sent has no effect, even if a sequencer gets it later", async () => {
+    const phone = await newPhone();
+    const { account } = await phone.signUp();
+    await phone.page.route(SUBMIT, (route) => route.abort());
+    const held = phone.page.waitForRequest(SUBMIT);
+    // An order, since a payment would take ten minutes to end.
+    await phone.open("trade/market/RTM-USD/buy");
+    await phone.fill("Amount", "1");
+    await phone.fill("Price", "9.00");
+    await phone.tap("Review");
+    await phone.tap("Buy 1 RTM");
+    await phone.see("Not sent", "safe to do it again");
+    const request = await held;
+    const headers = { "Content-Type": "application/proto" };
+    await fetch(request.url(), { method: "POST", headers, body: new Uint8Array(request.postDataBuffer() ?? []) });
+    const key = (await client.account(account)).keys.at(-1)?.index ?? 0n;
+    const late = await eventually(() => client.transaction({ key, sequence: 0 }).catch(() => undefined));
+    assert.equal(late.transaction?.operations[0]?.outcome, "expired");
+    await phone.close();
+  });
+
   test("a double tap, a lost answer, a reload and a second tab each pay once", async () => {
     const phone = await newPhone();
     const context = phone.page.context();

@@ -119,7 +119,12 @@ export async function openApp(blockTime = "100ms") {
     await devnet.close();
   });
   const origin = devnet.addresses.app;
-  devnet.background("app", "serve", "--listen", new URL(origin).host, "--faucet", devnet.faucet);
+  // Tests use the devnet's own faucet key meanwhile.
+  const giver = (await devnet.quayside("key", "new", "giver.key")).trim();
+  for (const asset of ["USD", "LAX"]) {
+    await devnet.quayside("send", "--key", devnet.faucet, "--to", giver, "1000000", asset);
+  }
+  devnet.background("app", "serve", "--listen", new URL(origin).host, "--faucet", "giver.key");
   await eventually(() => fetch(origin).catch(() => undefined));
 
   /** A browser with nothing stored. */
