@@ -57,6 +57,6 @@ phone take later withdrawals. The send costs one ledger fee, in asset 0, which i
 
 ## Loading
 
-The welcome page needs no node, and the trading screens load when they are opened. Four fifths of the first download is the client and its
+The welcome page needs no node, and the trading screens load when they are opened. Most of the first download is the client and its
 protobuf runtime. A returning user's balance waits for four more round trips, two of which are CORS preflights. Connect's GET requests
-would save those two, and were not tried. [Performance](../docs/evaluators/performance.md#the-phone-app) has the figures.
+would save those two, and were not tried. [Its page](../docs/operators/app-hosting.md#speed) has the figures.
