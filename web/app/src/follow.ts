@@ -7,7 +7,7 @@ import { type Action, advance, change, type Device, type Stored } from "./store.
 /** Older ones that have ended are forgotten. The statement has them all. */
 const KEPT_ACTIONS = 200;
 
-const awaitsPayout = (action: Action) =>
+export const awaitsPayout = (action: Action) =>
   withdrawalOf(action) !== undefined && !(action.fast ? action.fast.delivered : action.paid);
 
 /** Finds out what became of an action's nonce. With no result, it is unused and the action can still run. */

@@ -6,6 +6,7 @@ import { Loaded, Nothing, Notice } from "../../../src/parts/states.js";
 import { usePoll } from "../../../src/poll.js";
 import { href } from "../../../src/route.js";
 import { isUnderWay } from "../act.js";
+import { awaitsPayout } from "../follow.js";
 import { Screen } from "../parts/form.js";
 import { Icon } from "../parts/icon.js";
 import { StageBadge } from "../parts/progress.js";
@@ -27,6 +28,7 @@ export function Actions({ actions }: { actions: Action[] }) {
             <span>
               {action.title}
               <small>{moment(action.madeMs)}</small>
+              {awaitsPayout(action) && <small>Not at your address yet</small>}
             </span>
             <StageBadge action={action} />
           </a>
@@ -132,7 +134,9 @@ export function Home() {
         )}
         {actions.length > 0 && (
           <Card title="Sent from this phone" note={actions.length > SHOWN && <a href={href("sent")}>See all</a>}>
-            <Actions actions={actions.filter((action, age) => age < SHOWN || isUnderWay(action))} />
+            <Actions
+              actions={actions.filter((action, age) => age < SHOWN || isUnderWay(action) || awaitsPayout(action))}
+            />
           </Card>
         )}
         <Received />

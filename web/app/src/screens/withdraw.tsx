@@ -110,7 +110,9 @@ export function Withdraw() {
   const [to, setTo] = useState(last ? formatAddress(last) : "");
   const [fast, setFast] = useState(false);
   const [plan, setPlan] = useState<Plan>();
-  const wait = chain.time(chain.params.windowBlocks);
+  // Under a long window, the wait starts only at the end of a period.
+  const { windowBlocks, periodBlocks } = chain.params;
+  const wait = chain.time(windowBlocks) + (periodBlocks ? ` to ${chain.time(windowBlocks + periodBlocks)}` : "");
   if (plan) {
     return <Review plan={plan} wait={wait} onBack={() => setPlan(undefined)} />;
   }
