@@ -36,5 +36,5 @@ An attacker can make it walk an account's orders again for each new grant, so th
 ## Limits
 
 - Removals get half of a block's work. With all of it, a mass of orders that end together would shut out everybody's cancels. So a wall of over 73,000 lasts a block for each 73,000, in its own market.
-- A taker in the same few milliseconds as a revocation can meet the orders that it left.
+- In a flood of revocations or grants, a taker can meet the orders that one of them [has just left](bugs/RU85-ended-orders-stay-in-the-book.md).
 - With the operator gone, a forced order clears 511 and a forced `remove_ended` 256, as it would for so many live orders of one lot.

@@ -57,3 +57,6 @@ So the only fix is to refuse it, by aliases that the libraries add unasked or th
 | a counter in base 62 | 6,112 | 6,112 |
 
 A transaction of 256 payments would also run out of work after 64 to 128. Programs make their ids and do not retype them, so they would lose more than they gain. Aliases that are recorded and never refuse change nothing for the payment that comes second.
+
+One more rule was weighed, on paper: a payment with no aliases leaves a mark for its payee and amount, which refuses only a later payment that has aliases. That would pass the failing test, where the program lands first.
+It does nothing if the command lands first, which is as likely. And the mark is an alias, so it doubles the work of every program's payment, from 16 to 32. It was not built.

@@ -36,3 +36,6 @@ A cap on ledger accounts: whoever filled it would stop payouts to new addresses,
 Second reading: the checker's `full-keys` fills a table and goes into the second lot, and its model agrees. Clients did not know the price, which is RU10.
 
 Second reading of the replaced test: its state has 131,840 bytes, ten times what it began with, against a bound of 246,592. So it guards the term for balances, and the rules offer no price to ask for.
+
+A price for new ledger accounts that doubles with their number, as for spare keys, was weighed on paper. It would bound those that `send` makes. But a payout makes one too, and its fee is set in the exchange,
+which cannot see the ledger's accounts. Charging every withdrawal that price would let an attacker price users out of leaving. The whole fix is to keep the accounts on disk, which is no small one.

@@ -15,3 +15,11 @@ The ledger cannot tell, so the command now names `key list` and this case (`Test
 
 **Left.** It also exited with 0, which a script takes for a dead key. It now exits with 4 when no node can say whether the public key has another number. The key still works:
 `jobs.TestAForcedRevocationFindsAKeyThatWasAddedAgain` is expected to fail. A whole fix needs the rules to revoke by public key, which is a walk over any number of the account's keys.
+
+Three smaller rules were weighed on paper, and none was built.
+
+| rule | why not |
+| --- | --- |
+| A forced revocation of a dead number also looks for its public key among the account's newest few. | The command could still not confirm it, so it would still exit with 4. And a revocation by number would end a key that it does not name. |
+| `add_key` refuses a public key that the account has had. | That is the same walk, or an index with a cell for every key. |
+| A revocation takes every key of the account past a number. | It would stop the owner's other programs, just when only the ledger is up. |

@@ -22,3 +22,6 @@ Status: partly fixed
 `TestAForcedOrderThatFallsDueInAnOutageWaitsForCancels` is expected to fail.
 
 **Second reading.** The test never showed that its forced order ran, and with no hold its two takers raced for one quote, so it failed at random. Each now has a quote, and all must be gone at the end. A fourth story changes the leader during the hold.
+
+**Why the rest stays.** With every sequencer down, the ledger sees what it would if the operator had left or were censoring, and then a forced order must trade. A longer delay for orders than for cancels would
+help only a maker who forces a cancel, and that one is served in turn already. In the failing test the maker sends nothing until the sequencers are back, so only a hold with no end would pass it.

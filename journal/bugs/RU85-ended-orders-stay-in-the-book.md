@@ -11,5 +11,9 @@ Status: partly fixed
 **Test.** `exchange.TestEndedOrdersAreNotListed` and `TestATakerGetsPastEndedOrders`, which now read as a verifier does and sweep as a sequencer does.
 `sequencer.TestATakerGetsPastAnyWallOfEndedOrders` and `verifier.TestNoReadOrFeedShowsAnEndedOrderWithTheOperatorGone` show that the nodes do so.
 
-**Left.** The leader sweeps between its batches. A taker in the same batch as a revocation, or as a switch that is set to a past block, still meets the wall. Such a switch's wall lasts until the next block.
-The first form of `TestATakerGetsPastEndedOrders` covered that, so `sequencer.TestATakerInARevocationsOwnBatchGetsPastItsOrders` does now, and is expected to fail.
+**Second fix.** The leader swept only between its batches, so a taker in a revocation's own batch met the wall. That of a switch which was set to a past block lasted until the next.
+A batch is now split before the first order that follows such a transaction, and the leader sweeps between the parts. No rule changed.
+`sequencer.TestATakerInARevocationsOwnBatchGetsPastItsOrders` and `TestATakerGetsPastTheOrdersOfASwitchThatIsSetToAPastBlock` both failed before.
+
+**Left.** A batch is split three times at most, and searches get an eighth of the leader's time. Without those bounds, anybody who alternated cheap grants with orders could make the leader write a frame for each.
+`TestATakerGetsPastTheFourthRevocationOfABatch` is expected to fail.

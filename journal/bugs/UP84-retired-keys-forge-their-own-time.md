@@ -15,3 +15,5 @@ In the same way, a reader with only the genesis that reaches only retired nodes 
 
 **Tests.** `client.TestTheLedgerTellsAnOldProofFromOneThatRetiredKeysForged` and `ledgerclient.TestOneHonestNodeExposesRetiredValidatorsToANewReader`.
 `client.TestAProofThatRetiredKeysForgedIsRefusedWithNoNetwork` and `ledgerclient.TestANewReaderThatReachesOnlyRetiredValidatorsIsNotMisled` are expected to fail.
+
+A failing exit status for `signers_retired` was weighed too. It would fail true old proofs, which must pass, and a checker with no `handovers.bin` does not know that anyone has retired.

@@ -170,23 +170,44 @@ func TestAForcedOrderThatFallsDueInAnOutageWaitsForCancels(t *testing.T) {
 	})
 }
 
-func TestATakerInARevocationsOwnBatchGetsPastItsOrders(t *testing.T) {
-	t.Parallel()
-	const symptom = "the wall stopped the taker"
-	knownbug.Expect(t, knownbug.Bug{ID: "RU85", Symptom: symptom, Race: true}, func(t *testing.T) {
-		const bot = accounts
-		c := startSteadyCluster(t)
-		c.post(0, c.sign(maker, 0, frame.Op{Kind: frame.AddKey, PublicKey: keyfile.Public(c.population.PrivateKey(0))}), c.sign(bystander, 0, ask(1, 101)))
-		for sequence := range uint64(5) {
-			orders := make([]frame.Op, frame.MaxOps)
-			for i := range orders {
-				orders[i] = ask(uint32(sequence)*frame.MaxOps+uint32(i), 100)
-			}
-			c.post(0, frame.Sign(c.population.PrivateKey(0), c.record.chain, frame.DomainSequenced, bot, sequence, orders))
+const wallStops = "the wall stopped the taker"
+
+// takeBehindWall posts one batch: an operation that ends 1,280 orders, and a taker behind it. Some decoys come first, each a revocation and an order.
+func takeBehindWall(t *testing.T, decoys uint64, ending frame.Op) {
+	const bot, decoy = accounts, 4
+	c := startClusterWith(t, 3*time.Second, func(g *genesis.Genesis) { g.BlockMillis = 500 }) // searches get an eighth of that
+	c.post(0, c.sign(maker, 0, frame.Op{Kind: frame.AddKey, PublicKey: keyfile.Public(c.population.PrivateKey(0))}), c.sign(bystander, 0, ask(1, 101)))
+	var wall, batch [][]byte
+	for sequence := range uint64(5) {
+		orders := make([]frame.Op, frame.MaxOps)
+		for i := range orders {
+			orders[i] = ask(uint32(sequence)*frame.MaxOps+uint32(i), 100)
 		}
-		taking := c.sign(taker, 0, take(101))
-		c.post(0, c.sign(maker, 1, frame.Op{Kind: frame.RevokeKey, Key: bot}), taking)
-		require.Equal(t, []exchange.Outcome{exchange.OK}, c.outcomesOf(taking), symptom)
+		wall = append(wall, frame.Sign(c.population.PrivateKey(0), c.record.chain, frame.DomainSequenced, bot, sequence, orders))
+	}
+	c.post(0, wall...)
+	for n := range decoys {
+		batch = append(batch, c.sign(decoy, 2*n, frame.Op{Kind: frame.RevokeKey, Key: bot}), c.sign(decoy, 2*n+1, take(1)))
+	}
+	taking := c.sign(taker, 0, take(101))
+	c.post(0, append(batch, c.sign(maker, 1, ending), taking)...)
+	require.Equal(t, []exchange.Outcome{exchange.OK}, c.outcomesOf(taking), wallStops)
+}
+
+func TestATakerInARevocationsOwnBatchGetsPastItsOrders(t *testing.T) { // RU85
+	t.Parallel()
+	takeBehindWall(t, 0, frame.Op{Kind: frame.RevokeKey, Key: accounts})
+}
+
+func TestATakerGetsPastTheOrdersOfASwitchThatIsSetToAPastBlock(t *testing.T) { // RU85
+	t.Parallel()
+	takeBehindWall(t, 0, frame.Op{Kind: frame.CancelAfter, LastBlock: 1})
+}
+
+func TestATakerGetsPastTheFourthRevocationOfABatch(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, knownbug.Bug{ID: "RU85", Symptom: wallStops, Race: true}, func(t *testing.T) {
+		takeBehindWall(t, 3, frame.Op{Kind: frame.RevokeKey, Key: accounts})
 	})
 }
 

@@ -31,11 +31,11 @@ type batch struct {
 	head   *posted.Head       // if a block has come
 	inbox  []ledger.InboxItem // that may be asked for
 	open   bool               // the leader takes transactions, or would but for the load
-	drafts *drafts            // or nil
-	doubt  uint64             // the ticket of the last transaction whose outcome the preview cannot know, or 0
-	jobs   []*job.Job         // which rest on these drafts and earlier ones
-	oldest uint64             // the first place that a later job can name
-	hurry  bool               // the leader is behind, so the drafts may take more than one core
+	drafts []*drafts
+	doubt  uint64     // the ticket of the last transaction whose outcome the preview cannot know, or 0
+	jobs   []*job.Job // which rest on these drafts and earlier ones
+	oldest uint64     // the first place that a later job can name
+	hurry  bool       // the leader is behind, so the drafts may take more than one core
 }
 
 // flight is an entry that has not committed yet, and the jobs that wait for it.
@@ -112,8 +112,8 @@ func (b *builder) run(batches <-chan batch) {
 }
 
 func (b *builder) build(next batch) {
-	if next.drafts != nil {
-		next.drafts.completing.Wait()
+	for _, part := range next.drafts {
+		part.completing.Wait()
 	}
 	b.pen.Begin()
 	defer b.pen.End()
@@ -138,12 +138,12 @@ func (b *builder) build(next batch) {
 		b.collectFees()
 		b.sweep()
 	}
-	if next.drafts != nil {
-		b.measure(next)
-		next.drafts.release()
-	}
-	if tends {
-		b.sweep()
+	for _, part := range next.drafts {
+		b.measure(part, next)
+		part.release()
+		if tends {
+			b.sweep()
+		}
 	}
 	if now := time.Now(); b.open && !now.Before(b.cutDue()) {
 		b.cut(now)

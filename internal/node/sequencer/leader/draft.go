@@ -21,7 +21,7 @@ const (
 	turnWork = frame.MaxFrameWork * 3 / 4
 )
 
-// drafts are the transactions of one batch, in ticket order, and in frames that are complete but for their work.
+// drafts are the transactions of one batch or of a part of it, in ticket order, and in frames that are complete but for their work.
 type drafts struct {
 	txs     []*job.Tx
 	parsed  []frame.Tx // of txs
@@ -31,6 +31,7 @@ type drafts struct {
 	oldKeys uint64 // a frame that names a later key pays for that
 	wide    bool   // they are to have turns, so their order and their bytes are left to the builder
 	ending  bool   // one has a revocation or a grant, which can end orders
+	trips   bool   // one sets a switch that ends its orders at once
 	// completing is waited for before parsed and bytes are read.
 	completing sync.WaitGroup
 }
@@ -50,7 +51,7 @@ func (d *drafts) release() {
 	clear(d.txs)
 	clear(d.parsed)
 	d.txs, d.parsed, d.frames, d.bytes, d.size = d.txs[:0], d.parsed[:0], d.frames[:0], d.bytes[:0], 0
-	d.ending = false
+	d.ending, d.trips = false, false
 	idleDrafts.Put(d)
 }
 
@@ -58,14 +59,20 @@ func (d *drafts) data(f draft) []byte { return d.bytes[f.at : f.at+f.size : f.at
 
 // drafter gathers transactions into drafts.
 type drafter struct {
-	drafts  *drafts // nil until there is a transaction
-	open    bool    // the last frame may take more
-	most    int     // transactions in a frame
+	drafts  *drafts   // nil until there is a transaction
+	earlier []*drafts // the batch's parts before that
+	height  uint64    // the ledger's
+	open    bool      // the last frame may take more
+	most    int       // transactions in a frame
 	wide    bool
 	oldKeys uint64
 }
 
-func (d *drafter) add(tx *job.Tx, parsed *frame.Entry) {
+func (d *drafter) add(tx *job.Tx, whole *frame.Tx) {
+	parsed := &whole.Entry
+	if d.needsSweepBefore(parsed) {
+		d.endPart()
+	}
 	if d.drafts == nil {
 		d.drafts = idleDrafts.Get().(*drafts)
 	}
@@ -80,6 +87,7 @@ func (d *drafter) add(tx *job.Tx, parsed *frame.Entry) {
 	last.end, last.size, last.newestKey = last.end+1, last.size+size, max(last.newestKey, tx.Key)
 	last.work += work
 	all.ending = all.ending || parsed.Revocations+parsed.Grants > 0
+	all.trips = all.trips || parsed.Desk == frame.NoDesk && tripsSwitch(whole, d.height+1)
 	all.txs, all.size = append(all.txs, tx), all.size+size
 }
 
@@ -91,13 +99,19 @@ func (d *drafter) fits(f *draft, size int, work uint32) bool {
 // endFrame has the next transaction begin a frame.
 func (d *drafter) endFrame() { d.open = false }
 
-// take returns the drafts of all that has been added since the last call, or nil.
-func (d *drafter) take() *drafts {
+// take returns the drafts of all that has been added since the last call. Ended orders are to be removed after each part.
+func (d *drafter) take() (parts []*drafts) {
+	d.endPart()
+	parts, d.earlier = d.earlier, nil
+	return parts
+}
+
+func (d *drafter) endPart() {
 	all := d.drafts
 	if all == nil {
-		return nil
+		return
 	}
-	d.drafts, d.open = nil, false
+	d.drafts, d.open, d.earlier = nil, false, append(d.earlier, all)
 	all.wide, all.oldKeys = d.wide, d.oldKeys
 	all.bytes, all.parsed = slices.Grow(all.bytes, all.size)[:all.size], slices.Grow(all.parsed, len(all.txs))[:len(all.txs)]
 	cores := min(1+len(all.frames)/draftsPerCore, maxDraftCores, parallel.Cores())
@@ -107,7 +121,6 @@ func (d *drafter) take() *drafts {
 	} else {
 		all.completing.Go(complete)
 	}
-	return all
 }
 
 func (d *drafts) aggregate(f draft) { appendFrame(d.data(f)[:0], d.txs[f.first:f.end]) }

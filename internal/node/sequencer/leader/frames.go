@@ -22,8 +22,7 @@ type tried struct {
 }
 
 // measure runs a batch's drafts and writes them: each as it is, unless its work is too much for one frame, or its trades must be kept apart.
-func (b *builder) measure(next batch) {
-	d := next.drafts
+func (b *builder) measure(d *drafts, next batch) {
 	if marks := b.replica.Log().MarksFrom(next.doubt); len(marks) > 0 && b.pen.Agrees(marks[0].Height) {
 		b.settled = next.doubt
 	}
@@ -36,7 +35,7 @@ func (b *builder) measure(next batch) {
 			b.writeDraft(d, f, next.doubt > b.settled)
 		}
 	}
-	b.sweeper.due = b.sweeper.due || d.ending && b.pen.LeftEnded(d.parsed)
+	b.sweeper.due = b.sweeper.due || d.trips || d.ending && b.pen.LeftEnded(d.parsed)
 }
 
 // writeDraft writes one that has been run. It does not read the state, on which the next may be running.

@@ -178,7 +178,7 @@ func (s *session) decide(tx *job.Tx, first bool) job.Answer {
 	}
 	s.doubts.note(traits, s.sequences.tickets.next)
 	s.bursts.add(tx.Key, backlog.Size{Bytes: len(tx.Posted()), Signatures: 1, Work: uint64(exchange.FixedWork(&parsed.Entry))})
-	s.drafter.add(tx, &parsed.Entry)
+	s.drafter.add(tx, &parsed)
 	return job.Answer{Verdict: job.Accepted, Number: s.sequences.accept(slot{tx.Key, tx.Sequence}, tx.Posted())}
 }
 

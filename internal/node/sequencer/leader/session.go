@@ -2,6 +2,7 @@ package leader
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -194,7 +195,7 @@ func (s *session) turn(next *batch, jobs []*job.Job, full bool, now time.Time) {
 	s.expire(now)
 	next.drafts, next.jobs, s.decided = s.drafter.take(), s.decided, nil
 	next.doubt, next.oldest = s.doubts.last, s.parking.oldest(s.sequences.tickets.first)
-	next.hurry = next.drafts != nil && len(next.drafts.txs) > batchTxs
+	next.hurry = slices.ContainsFunc(next.drafts, func(part *drafts) bool { return len(part.txs) > batchTxs })
 }
 
 // follow acts on a new ledger block. It returns false if that holds a stranger's chunk.
@@ -208,6 +209,7 @@ func (s *session) follow(next *batch) (own bool) {
 		recorded = s.head.Chunk.Number
 	}
 	s.head, next.head = head, head
+	s.drafter.height = head.Height
 	s.bursts.fade()
 	// A frame larger than a chunk would leave much of a small block empty.
 	s.drafter.most = min(frame.MaxSignatures, head.Room.Chunk.Signatures)

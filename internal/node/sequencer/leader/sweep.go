@@ -9,7 +9,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 )
 
-// The leader removes ended orders ahead of the takers who would meet them: at each block, and after a batch that may have ended more
+// The leader removes ended orders ahead of the takers who would meet them: at each block, and after a transaction that may have ended more
 // than it removed. It also has the markets pay out their fees, once in each of the ledger's batches.
 
 const (
@@ -17,7 +17,24 @@ const (
 	sweepShare = 0.5
 	// After a search the next waits for searchRest times as long, so that no state of the books can keep the leader searching.
 	searchRest = 7
+	// maxSplits bounds how often a batch stops for removals, so that cheap grants cannot break it into single transactions.
+	maxSplits = 3
 )
+
+// needsSweepBefore reports whether a transaction may meet orders that one before it in the batch has ended.
+func (d *drafter) needsSweepBefore(tx *frame.Entry) bool {
+	return d.drafts != nil && (d.drafts.ending || d.drafts.trips) && tx.Orders+tx.Replacements > 0 && len(d.earlier) < maxSplits
+}
+
+// tripsSwitch reports whether a transaction gives its account a last block that the leader has swept for already.
+func tripsSwitch(tx *frame.Tx, swept uint64) bool {
+	for ops, op := tx.OpReader(), (frame.Op{}); ops.Next(&op); {
+		if op.Kind == frame.CancelAfter && op.LastBlock != 0 && op.LastBlock <= swept {
+			return true
+		}
+	}
+	return false
+}
 
 type sweeper struct {
 	due     bool
