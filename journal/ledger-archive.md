@@ -32,7 +32,7 @@ Nodes do not share volumes that they write. Each keeps its own commit of a block
 
 ## What stays
 
-An idle ledger's empty blocks hold nothing undecided, and moving them was tempting: they are 63 GB a year. But a verifier that starts from the last final state reads every block since, so a new challenger would depend on the archive. They stay until a batch is final, so [an idle ledger now makes one](bugs/AR2-an-idle-chain-archived-nothing.md).
+An idle ledger's empty blocks hold nothing undecided, and moving them was tempting: they are 63 GB a year. But a verifier that starts from the last final state reads every block since, so a new challenger would depend on the archive. They stay until a batch is final, so [an idle ledger now makes one](bugs/AR3-an-idle-chain-archived-nothing.md).
 
 `keep_blocks` stays too. The default archive is on the node's own disk, so dropping pruning would fill the disks of those who had set it. [V2](bugs/V2-alarm-switched-off.md) therefore stays open, as it would for chains that are pruned already.
 

@@ -1,4 +1,4 @@
-# AR2: an idle chain archived nothing
+# AR3: an idle chain archived nothing
 
 Status: fixed, within a stated limit
 
