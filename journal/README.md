@@ -109,6 +109,7 @@ and [the manual](../docs/README.md) has the current ones. Entries use [the code'
 | | [closing-check](closing-check.md) | Did release 0.2.0 keep each promise under faults and load? |
 | code | [design-review](design-review.md) | Which warnings hid a fault, and what was written twice? |
 | | [style-review](style-review.md) | What did a newcomer trip over, in the manual and the code? |
+| | [switches](switches.md) | Which options are off by default, and where does the code say why? |
 | | [manual](manual.md) | How does the manual use the field's words, while commands keep their names? |
 | speed | [baseline](baseline.md) | Which commit is speed measured against? |
 | | [figures-b792e2f](figures-b792e2f.md) | What did the release before 0.2.0 measure? |

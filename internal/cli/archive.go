@@ -17,7 +17,8 @@ import (
 
 type checkArchiveCmd struct {
 	Home string `required:"" type:"existingdir" help:"A ledger node's or a verifier's folder. The node may be running."`
-	Mend bool   `help:"Fetch what is missing or damaged from the node's peers."`
+	// It repairs the archive. It is off so that a check changes nothing. Use it once one has failed. See journal/ledger-archive.md.
+	Mend bool `help:"Fetch what is missing or damaged from the node's peers."`
 }
 
 func (checkArchiveCmd) Help() string {

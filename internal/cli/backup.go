@@ -19,7 +19,9 @@ import (
 // backupFlags name a backup.
 type backupFlags struct {
 	networkFlag
-	File    string `arg:"" type:"path" help:"The backup: a tar file of the ledger's blocks and checkpoint."`
+	File string `arg:"" type:"path" help:"The backup: a tar file of the ledger's blocks and checkpoint."`
+	// It copies each old block once, and not in every backup. It is off because the file is then no longer whole by
+	// itself. Use it once a backup takes too long. See journal/ledger-archive.md.
 	Archive string `placeholder:"FOLDER|URL" help:"Where the backup's old blocks are kept, in place of the file. A store's keys come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
 }
 
@@ -48,6 +50,8 @@ func blockProgress(out *Output) func(height uint64) {
 
 type backupCmd struct {
 	backupFlags
+	// It finds damage that leaves a file's size unchanged. It is off because it reads the whole archive. Use it now and
+	// then, and before you rely on that copy alone. See journal/ledger-archive.md.
 	Recheck bool `help:"Read all that the archive has, and fetch again what is damaged."`
 }
 

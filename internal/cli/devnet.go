@@ -21,7 +21,8 @@ type devnetCmd struct {
 	Verifiers   int    `default:"2" help:"Verifiers, which serve reads."`
 	Challengers uint   `default:"1" help:"Challengers, which serve none. With 0, each verifier challenges too."`
 	// Off by default: see sequencer.Config.GatewayKeys for what they gain and when, and journal/gateways.md.
-	Gateways  int           `help:"Gateways, which take clients for the sequencers."`
+	Gateways int `help:"Gateways, which take clients for the sequencers."`
+	// Off by default: see initCmd.Relays for what they gain and when, and journal/relays.md.
 	Relays    int           `help:"Relays, which serve feeds over WebSocket."`
 	BlockTime time.Duration `default:"200ms" help:"Time between ledger blocks. A withdrawal takes about 320 blocks, unless --window is given."`
 	foundingFlags

@@ -35,8 +35,10 @@ type initCmd struct {
 	NoSplit bool `xor:"split" help:"Lay out no challengers: each verifier holds a stake, and serves reads too."`
 	// Off by default: see sequencer.Config.GatewayKeys for what they gain and when, and journal/gateways.md.
 	Gateways []string `placeholder:"HOST" help:"Machines that take clients and check signatures for the sequencers. Port 7300 by default."`
-	Relays   []string `placeholder:"HOST" help:"Machines that serve feeds over WebSocket. Port 7500 by default."`
-	TLS      bool     `default:"true" negatable:"" help:"Make a certificate authority, and turn on TLS at every client port."`
+	// A relay served 14,000 readers on 2.1 cores, and is one reader to a verifier. There are none by default, since each needs
+	// a machine, and verifiers serve the API's feeds themselves. Add them for WebSockets, or for many readers. See journal/relays.md.
+	Relays []string `placeholder:"HOST" help:"Machines that serve feeds over WebSocket. Port 7500 by default."`
+	TLS    bool     `default:"true" negatable:"" help:"Make a certificate authority, and turn on TLS at every client port."`
 
 	foundingFlags
 
@@ -47,7 +49,7 @@ type initCmd struct {
 	InUse     string            `placeholder:"AMOUNT" help:"How much of the first asset everyone may have together; the bond is 1/20,480 of it, or under a long window 1/2,048. The treasury's excess is reserved. By default, the whole supply."`
 
 	// It lets the test tools run; that was not measured. It is off because anyone can derive the development
-	// keys. Turn it on only for a chain with no real money. No journal entry is about it; the nearest is journal/operating.md.
+	// keys. Turn it on only for a chain with no real money. See journal/switches.md.
 	Devnet       bool   `help:"Mark the chain as a devnet, on which development keys and liars work."`
 	LoadAccounts int    `placeholder:"N" help:"Create a devnet with the N accounts, assets and markets that quayside load drives."`
 	Seed         uint64 `default:"1" help:"The seed of those accounts."`

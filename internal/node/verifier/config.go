@@ -17,7 +17,8 @@ type Config struct {
 	serve.Config
 
 	Ledger []string `toml:"ledger" comment:"Client addresses of ledger nodes. List all that you can reach."`
-	// A limit keeps a decree from making the key lock more. By default it locks one bond, whatever that is.
+	// A limit keeps a decree from making the key lock more. It is off because a challenger that may not lock a raised
+	// bond cannot stake again. Set it if the key holds money that must not be put at risk. See journal/challenger.md.
 	Stake uint64 `toml:"stake,omitempty" comment:"Most to lock as one stake, in the bond asset's smallest unit. By default, one bond."`
 	// A source spares a replay from genesis; the time saved was not measured. It is off unless init has
 	// named the cluster's verifiers, since a node knows no others. Set it on a long chain, and always on

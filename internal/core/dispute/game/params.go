@@ -35,7 +35,11 @@ type Params struct {
 	Open    int    `json:"open"`            // undecided periods that can be backed
 	MinBond uint64 `json:"min_bond"`        // every stake
 	Tables  Tables `json:"tables,omitzero"`
-	Long    Long   `json:"long,omitzero"`
+
+	// Under a window of 7 days a lone challenger can be down for 3 days, and not two minutes. It is off because withdrawals
+	// then take a week, the caps are halved, and a challenger needs terabytes. Turn it on, with --window, where challengers
+	// may be away for longer than a short window bears. See journal/long-window.md.
+	Long Long `json:"long,omitzero"`
 }
 
 // Steps returns the length of a batch's trace, or 0 if that overflows.
