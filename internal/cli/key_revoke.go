@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/client"
+)
+
+type keyRevokeCmd struct {
+	cancelFlags
+	PublicKey string `arg:"" help:"The other key, or its number, as from 'quayside key list'."`
+}
+
+func (keyRevokeCmd) Help() string {
+	return "Its orders end with it. If this is interrupted, run it again to free their funds. On a chain with rules older than edition 2, all of the account's orders are cancelled.\n\n" +
+		"Example:\n\n  quayside key revoke --key owner.key $(quayside key show trader.key)"
+}
+
+func (k keyRevokeCmd) Run(ctx context.Context, out *Output) error {
+	var public client.Address
+	number, err := strconv.ParseUint(k.PublicKey, 10, 31)
+	byNumber := err == nil && len(k.PublicKey) < len(public)
+	if !byNumber {
+		if public, err = parseAddress(k.PublicKey); err != nil {
+			return err
+		} else if k.KeyNumber != nil && k.Account == nil {
+			return usage(errors.New("with --key-number, give the other key by its number too, or name the --account"))
+		}
+	}
+	return k.with(ctx, func(ctx context.Context, c *client.Client) error {
+		key, err := k.take(ctx, out, c)
+		if err != nil {
+			return err
+		}
+		defer key.release()
+		var done client.Cancelled
+		name := strings.TrimSpace(k.PublicKey)
+		if byNumber {
+			done, err = k.revoke(ctx, out, c, key, number)
+		} else {
+			name = public.Short()
+			done, err = k.revokeEach(ctx, out, c, key, public)
+		}
+		heading := "Key %s is revoked, in block %d."
+		if errors.Is(err, client.ErrNoAccount) || isNoSuchKey(err) {
+			if entry := revokedEntry(ctx, c, key.entry.Account, public, number); entry != nil {
+				heading = "Key %s was already revoked. The orders that ended with it are all removed, as of block %d."
+				done, err = k.seeThrough(ctx, out, c, key, client.Sweep(entry.Index))
+			}
+		}
+		if err != nil {
+			return k.unconfirmed(out, err, "check with `quayside key list` once one does.")
+		}
+		return out.Result(done.Transaction, "%s", withEvents(c, fmt.Sprintf(heading, name, done.Transaction.Height), done.Events))
+	})
+}
+
+func isNoSuchKey(err error) bool {
+	failed, ok := errors.AsType[*client.OutcomeError](err)
+	return ok && failed.Outcome == "no_such_key"
+}
+
+// revokedEntry finds one that the rules can sweep for, since an earlier revocation may have left orders that hold funds.
+// It goes by number if there is no public key. A failed read gives nil, which leaves the revocation's own error.
+func revokedEntry(ctx context.Context, c *client.Client, account uint64, public client.Address, number uint64) *api.Key {
+	if rules, err := c.Rules(ctx); err != nil || !rules.Grants {
+		return nil
+	}
+	revoked := func(entry *api.Key) bool { return entry.GetRevoked() && entry.Account == account }
+	if public != (client.Address{}) {
+		entry, _ := c.FindKey(ctx, public, revoked)
+		return entry
+	}
+	if found, _ := c.Key(ctx, number); revoked(found.GetKey()) {
+		return found.Key
+	}
+	return nil
+}
+
+func (k keyRevokeCmd) revoke(ctx context.Context, out *Output, c *client.Client, key *heldKey, number uint64) (client.Cancelled, error) {
+	if number == key.entry.Index { // under older rules, the failure would still cancel every order
+		return client.Cancelled{}, exitError{errors.New("own_key: a key cannot revoke itself"), exitOutcome}
+	}
+	return k.seeThrough(ctx, out, c, key, client.RevokeKey(number))
+}
+
+// revokeEach revokes a public key's entries. It can be added twice, and is not revoked while any of them works.
+func (k keyRevokeCmd) revokeEach(ctx context.Context, out *Output, c *client.Client, key *heldKey, public client.Address) (all client.Cancelled, _ error) {
+	account := key.entry.Account
+	entry, err := k.findToCancel(ctx, c, public, &account, k.notedTarget(ctx, c, public, account))
+	if err != nil {
+		return all, err
+	}
+	for tried := map[uint64]bool{}; ; {
+		done, failed := k.revoke(ctx, out, c, key, entry.Index)
+		blind := errors.Is(failed, client.ErrUnconfirmed)
+		if failed != nil && !blind && !isNoSuchKey(failed) { // a lagging verifier may have given an old entry
+			return all, failed
+		}
+		all.Transaction, all.Events = done.Transaction, append(all.Events, done.Events...)
+		tried[entry.Index] = true
+		untried := func(next *api.Key) bool { return client.Signs(&account)(next) && !tried[next.Index] }
+		if blind {
+			brief, cancel := context.WithTimeout(ctx, 2*client.ReadPatience)
+			revoked := entry.Index
+			entry, err = c.FindKeyToCancel(brief, public, untried)
+			cancel()
+			if err != nil && k.Force { // the ledger alone cannot say whether a noted number is still the key's
+				return all, fmt.Errorf("%w: the ledger has posted the revocation of key number %d, and no other node can say whether key %s has another. "+
+					"If it was added again, it may still work: revoke its new number too, and check with `quayside key list`", client.ErrUnknown, revoked, public.Short())
+			}
+		} else if entry, err = c.FindKey(ctx, public, untried); err != nil {
+			return all, err
+		}
+		if entry == nil && isNoSuchKey(failed) {
+			return all, nil // somebody else has revoked it
+		} else if entry == nil {
+			return all, failed
+		}
+	}
+}
