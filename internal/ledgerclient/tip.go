@@ -1,7 +1,6 @@
 package ledgerclient
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -39,11 +38,6 @@ type tipTracker struct {
 func (c *Client) Tip() Tip {
 	tip, _ := c.tip.read()
 	return tip
-}
-
-// AwaitTip returns once [Client.Tip] has reached height, or with the error of a context that has ended.
-func (c *Client) AwaitTip(ctx context.Context, height uint64) error {
-	return cmp.Or(c.tip.await(ctx, height), ctx.Err())
 }
 
 func (t *tipTracker) read() (Tip, <-chan struct{}) {

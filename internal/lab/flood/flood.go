@@ -1,6 +1,6 @@
 // Package flood plays strangers with no key who try to exhaust a test cluster's nodes.
 //
-// Each [Kind] once stopped a node, or took gigabytes of it. A stranger makes its
+// Each [Kind] would stop an unguarded node, or take gigabytes of it. A stranger makes its
 // connections again whenever the node drops them, until it is told to stop.
 package flood
 

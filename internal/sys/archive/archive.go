@@ -1,6 +1,6 @@
 // Package archive keeps large files that never change, in a folder or an S3-compatible store that nobody need trust.
 //
-//	file, err := a.PutFile(ctx, "history/7", path) // it has been read back: save file, and then remove path
+//	file, err := a.Put(ctx, "history/7", write) // it has been read back: save file, and then remove the source
 //	...
 //	_, err = a.Reader(ctx, file).ReadAt(page, offset) // these very bytes, or an error
 //
@@ -20,7 +20,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path"
 	"slices"
 	"strings"
@@ -119,19 +118,6 @@ func seal(name string, write func(io.Writer) error) (_ File, hashes []byte, _ er
 	}
 	hashes, root := tree.finish()
 	return File{Name: name, Size: tree.size, Hash: root}, hashes, nil
-}
-
-// PutFile is [Archive.Put] for the file at a path.
-func (a *Archive) PutFile(ctx context.Context, name, path string) (File, error) {
-	return a.Put(ctx, name, func(w io.Writer) error {
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		_, err = io.Copy(w, file)
-		return err
-	})
 }
 
 func (a *Archive) upload(ctx context.Context, f File, write func(io.Writer) error, hashes []byte) error {

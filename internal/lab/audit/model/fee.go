@@ -7,9 +7,6 @@ const million = 1_000_000
 // MarketFees is a market's rates, in millionths, and what it has gathered for their account.
 type MarketFees struct{ Maker, Taker, Account, Gathered uint64 }
 
-// Fees returns a market's.
-func (x *Exchange) Fees(market uint16) MarketFees { return x.fees[market] }
-
 // SetFees changes a market's rates and their account, and returns the outcome.
 func (x *Exchange) SetFees(market uint16, maker, taker, account uint64) string {
 	if account >= x.usableAccounts || !x.HasAccount(account) {

@@ -288,7 +288,7 @@ func TestCallsFinishWhileTheServerDrains(t *testing.T) {
 	require.Equal(t, http.StatusOK, n.get(t.Context(), "/last", ""))
 }
 
-// An upload that is refused has still been read. Sent again and again, such uploads once took all of a node's time.
+// An upload that is refused has still been read. Sent again and again, such uploads could take all of a node's time.
 func TestAWastefulAddressIsHeldBack(t *testing.T) {
 	const wasted, atLeast, crowd = 80 << 20, 2 * time.Second, 100
 	var read atomic.Int64

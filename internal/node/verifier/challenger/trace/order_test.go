@@ -122,7 +122,7 @@ func inFalseTime(t *testing.T, test func(*slowSource, *moves)) {
 	})
 }
 
-// A starved verifier once surveyed twenty batches before it made a move that was due, and a false root became final.
+// If a starved verifier surveyed twenty batches before it made a move that was due, a false root would become final.
 func TestAnUrgentMoveGoesBeforeEverySurvey(t *testing.T) {
 	inFalseTime(t, func(s *slowSource, m *moves) {
 		s.surveyed[1] = true
