@@ -1,6 +1,7 @@
 package load
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -12,10 +13,12 @@ import (
 )
 
 func TestASenderCanLeaveANodeThatReadsNothing(t *testing.T) {
-	thaw := make(chan struct{})
+	thaw, sending := make(chan struct{}), make(chan struct{})
 	node := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", r.Header.Get("Content-Type"))
 		_ = http.NewResponseController(w).Flush()
+		_, _ = io.CopyN(io.Discard, r.Body, 1<<10)
+		close(sending)
 		<-thaw
 	}))
 	node.Config.Protocols = new(http.Protocols)
@@ -31,7 +34,7 @@ func TestASenderCanLeaveANodeThatReadsNothing(t *testing.T) {
 	for range 3 {
 		requests <- &api.SubmitRequest{Transactions: [][]byte{make([]byte, maxBatchBytes)}}
 	}
-	time.Sleep(200 * time.Millisecond) // for the first to fill the stream's window
+	<-sending // the first, which is larger than the stream's window
 	left := make(chan struct{})
 	go func() {
 		hangUp()

@@ -183,7 +183,9 @@ func TestALateSnapshotErasesNothing(t *testing.T) {
 	}
 	third.stop()
 	leader.write(3) // committed on this follower's word alone
-	time.Sleep(100 * time.Millisecond)
+	if _, ok := within(30*time.Second, func() bool { return lagging.end() >= leader.end() }); !ok {
+		t.Fatal("the follower lacks what it confirmed")
+	}
 	before := lagging.end()
 	close(lagging.release)
 	if _, lost := within(2*time.Second, func() bool { return lagging.end() < before }); lost {
