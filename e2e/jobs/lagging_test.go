@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"maps"
-	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -22,39 +21,18 @@ import (
 	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/ops/devnet"
 	"github.com/tidewell/quayside/internal/sys/net/call"
+	"github.com/tidewell/quayside/internal/sys/net/linktest"
 )
 
-// valve holds up what passes through it while it is locked.
+// valve holds up the answers that pass through it while it is locked.
 type valve struct{ sync.Mutex }
 
-func (v *valve) Write(p []byte) (int, error) {
-	v.Lock()
-	defer v.Unlock()
-	return len(p), nil
-}
-
-// before returns an address that leads to another, whose answers pass through the valve.
-func (v *valve) before(t *testing.T, address string) string {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
-	context.AfterFunc(t.Context(), func() { _ = listener.Close() })
-	relay := func(near net.Conn) {
-		defer near.Close()
-		far, err := net.Dial("tcp", address)
-		if err != nil {
-			return
-		}
-		go func() {
-			defer far.Close()
-			_, _ = io.Copy(far, near)
-		}()
-		_, _ = io.Copy(near, io.TeeReader(far, v))
+func (v *valve) carry(to io.Writer, data []byte, answer bool) (int, error) {
+	if answer {
+		v.Lock()
+		v.Unlock() //nolint:staticcheck // it only waits
 	}
-	go func() {
-		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-			go relay(near)
-		}
-	}()
-	return listener.Addr().String()
+	return to.Write(data)
 }
 
 func TestALaggingVerifierIsNotBelievedThatNothingWasPaid(t *testing.T) {
@@ -63,7 +41,7 @@ func TestALaggingVerifierIsNotBelievedThatNothingWasPaid(t *testing.T) {
 	w := chainWith(t, len(machine.Editions())-1, 10, func(o *devnet.Options) {
 		o.Via = func(from, to, address string) string {
 			if strings.HasPrefix(from, "verifier") && strings.HasPrefix(to, "ledger") {
-				return blocks.before(t, address)
+				return linktest.Start(t, address, blocks.carry).Address
 			}
 			return address
 		}

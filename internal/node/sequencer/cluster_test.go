@@ -8,10 +8,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,6 +25,7 @@ import (
 	"github.com/tidewell/quayside/internal/sys/disk/disktest"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/sys/net/linktest"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
@@ -311,79 +311,35 @@ const (
 
 type proxy struct {
 	address string
-	mu      sync.Mutex
-	state   condition
-	conns   map[net.Conn]bool
+	link    *linktest.Link
+	state   atomic.Int64
 }
 
 func newProxy(t *testing.T, target string) *proxy {
-	p := &proxy{address: must(serve.FreeAddress()), conns: map[net.Conn]bool{}}
-	listener := must(net.Listen("tcp", p.address))
-	t.Cleanup(func() {
-		_ = listener.Close()
-		p.set(severed)
-	})
-	go func() {
-		for in, err := listener.Accept(); err == nil; in, err = listener.Accept() {
-			go p.carry(in, target)
-		}
-	}()
+	p := new(proxy)
+	p.link = linktest.Start(t, target, p.carry)
+	p.address = p.link.Address
+	t.Cleanup(func() { p.set(severed) })
 	return p
 }
 
 func (p *proxy) set(state condition) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.state = state; state == severed {
-		for conn := range p.conns {
-			_ = conn.Close()
-		}
+	if state == severed {
+		p.link.Refuse()
+	} else {
+		p.link.Admit()
 	}
+	p.state.Store(int64(state))
 }
 
-func (p *proxy) get() condition {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.state
-}
+func (p *proxy) get() condition { return condition(p.state.Load()) }
 
-func (p *proxy) carry(in net.Conn, target string) {
-	p.mu.Lock()
-	p.conns[in] = true
-	p.mu.Unlock()
-	defer func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		delete(p.conns, in)
-		_ = in.Close()
-	}()
-	if p.get() == severed {
-		return
-	}
-	out, err := net.Dial("tcp", target)
-	if err != nil {
-		return
-	}
-	pipe := func(to, from net.Conn) {
-		_, _ = io.Copy(gated{to, p, to == in}, from)
-		_ = to.Close()
-	}
-	go pipe(out, in)
-	pipe(in, out)
-}
-
-type gated struct {
-	io.Writer
-	proxy   *proxy
-	answers bool
-}
-
-func (g gated) Write(data []byte) (int, error) {
-	for g.proxy.get() == frozen || g.answers && g.proxy.get() == deaf {
+func (p *proxy) carry(to io.Writer, data []byte, answer bool) (int, error) {
+	for p.get() == frozen || answer && p.get() == deaf {
 		time.Sleep(5 * time.Millisecond)
 	}
-	for owed := len(data); owed > 0 && g.answers && g.proxy.get() == crawling; owed -= 20 {
+	for owed := len(data); owed > 0 && answer && p.get() == crawling; owed -= 20 {
 		time.Sleep(5 * time.Millisecond)
 	}
-	return g.Writer.Write(data)
+	return to.Write(data)
 }

@@ -1,11 +1,8 @@
 package verifier
 
 import (
-	"io"
-	"net"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -130,34 +127,6 @@ func TestOvertimeIsExplained(t *testing.T) {
 	require.LessOrEqual(t, d.Batch.FinalHeight, overtime.DecidedByHeight)
 	require.Nil(t, d.Batch.Overtime)
 	require.Nil(t, withdrawal().Overtime)
-}
-
-// thinUplink returns a proxy that carries all its callers' bytes to a node at that many a second, and answers at once.
-func (w *world) thinUplink(to string, bytesPerSecond int) string {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	w.t.Cleanup(func() { _ = listener.Close() })
-	wire := make(chan struct{}, 1)
-	carry := func(near, far net.Conn) {
-		defer far.Close()
-		for buffer := make([]byte, 1<<10); ; {
-			n, err := near.Read(buffer)
-			wire <- struct{}{}
-			time.Sleep(time.Duration(n) * time.Second / time.Duration(bytesPerSecond))
-			<-wire
-			if _, failed := far.Write(buffer[:n]); err != nil || failed != nil {
-				return
-			}
-		}
-	}
-	go func() {
-		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-			if far, err := net.Dial("tcp", to); err == nil {
-				go carry(near, far)
-				go func() { _, _ = io.Copy(near, far); _ = near.Close() }()
-			}
-		}
-	}()
-	return listener.Addr().String()
 }
 
 // A round of these moves takes 14 blocks to send. Sending them all again in each of those would never end.

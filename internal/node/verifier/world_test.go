@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -332,107 +331,6 @@ func (p *peer) get(path string) (int, string) {
 	check(p.w.t, err)
 	defer response.Body.Close()
 	return response.StatusCode, string(must(io.ReadAll(response.Body)))
-}
-
-// gate holds up whoever passes it while it is shut.
-type gate struct {
-	mu     sync.Mutex
-	opened chan struct{} // nil while it is open
-}
-
-// shut also has the gate opened when the test ends, before what was started earlier is stopped.
-func (g *gate) shut(t testing.TB) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.opened = make(chan struct{})
-	t.Cleanup(g.open)
-}
-
-func (g *gate) open() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.opened != nil {
-		close(g.opened)
-		g.opened = nil
-	}
-}
-
-func (g *gate) pass() {
-	g.mu.Lock()
-	opened := g.opened
-	g.mu.Unlock()
-	if opened != nil {
-		<-opened
-	}
-}
-
-// gateAt puts a gate before one of the verifier's stages.
-func (p *peer) gateAt(stage string) *gate {
-	g, earlier := new(gate), p.adjust
-	p.adjust = func(n *node) {
-		if earlier != nil {
-			earlier(n)
-		}
-		others := n.Hold
-		n.Hold = func(at string, height uint64) {
-			if at == stage {
-				g.pass()
-			} else if others != nil {
-				others(at, height)
-			}
-		}
-	}
-	return g
-}
-
-// link is a proxy to a ledger node. Shutting its gate freezes it, as a paused node would be.
-type link struct {
-	gate
-	address string
-	mu      sync.Mutex
-	conns   []net.Conn
-}
-
-func (w *world) link(to string) *link {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	l := &link{address: listener.Addr().String()}
-	w.t.Cleanup(func() { _ = listener.Close(); l.sever() })
-	go func() {
-		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-			far, err := net.Dial("tcp", to)
-			if err != nil {
-				_ = near.Close()
-				continue
-			}
-			l.mu.Lock()
-			l.conns = append(l.conns, near, far)
-			l.mu.Unlock()
-			go l.carry(near, far)
-			go l.carry(far, near)
-		}
-	}()
-	return l
-}
-
-func (l *link) carry(from, to net.Conn) {
-	defer to.Close()
-	for buffer := make([]byte, 32<<10); ; {
-		n, err := from.Read(buffer)
-		l.pass()
-		if _, failed := to.Write(buffer[:n]); err != nil || failed != nil {
-			return
-		}
-	}
-}
-
-// sever closes the connections that are open, and loses what they held.
-func (l *link) sever() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, conn := range l.conns {
-		_ = conn.Close()
-	}
-	l.conns = nil
 }
 
 // balance returns what a named key owns on the ledger, of the bond asset.
