@@ -72,10 +72,20 @@ func (m *Image) Detach() *Image {
 
 // drain frees each chunk's copy once it has been used.
 func (m *Image) drain(use func(packedChunk) error) (err error) {
-	buffer := chunkBuffers.Get().(*[maxImageChunkBytes]byte)
-	defer chunkBuffers.Put(buffer)
-	for i := 0; i < len(m.chunks) && err == nil; i++ {
-		err = use(m.chunks[i].pack(buffer[:]))
+	const atOnce = 8 // the store's writer is waiting
+	packed := make([]packedChunk, min(len(m.chunks), atOnce))
+	for i := range packed {
+		buffer := chunkBuffers.Get().(*[maxImageChunkBytes]byte)
+		defer chunkBuffers.Put(buffer)
+		packed[i].data = buffer[:]
+	}
+	for some := range slices.Chunk(m.chunks, atOnce) {
+		m.store.spread(len(some), func(i int) { packed[i] = some[i].pack(packed[i].data[:maxImageChunkBytes]) })
+		for i := range some {
+			if err := use(packed[i]); err != nil {
+				return err
+			}
+		}
 	}
 	for i := 0; i < len(m.copies) && err == nil; i++ {
 		err = use(m.copies[i])

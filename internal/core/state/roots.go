@@ -99,15 +99,18 @@ func (s *Store) climbUpper(row map[node]history) map[node]history {
 	}
 	parents = slices.Compact(parents)
 	results := make([]history, len(parents))
-	s.spread(len(parents), func(i int) {
+	const perTask = 32 // most rows have fewer, and take less time than waking a core
+	s.spread((len(parents)+perTask-1)/perTask, func(task int) {
 		c := climbers.Get().(*climber)
 		defer climbers.Put(c)
-		left, right := row[2*parents[i]], row[2*parents[i]+1]
-		children := [2]merkle.Hash{s.hashOf(2 * parents[i]), s.hashOf(2*parents[i] + 1)}
-		c.startLevel(len(left.steps) + len(right.steps))
-		c.merge(0, left, right, &children)
-		c.endLevel()
-		results[i] = c.level.clone()
+		for i := task * perTask; i < min(len(parents), (task+1)*perTask); i++ {
+			left, right := row[2*parents[i]], row[2*parents[i]+1]
+			children := [2]merkle.Hash{s.hashOf(2 * parents[i]), s.hashOf(2*parents[i] + 1)}
+			c.startLevel(len(left.steps) + len(right.steps))
+			c.merge(0, left, right, &children)
+			c.endLevel()
+			results[i] = c.level.clone()
+		}
 	})
 	for n, h := range row {
 		s.setUpper(n, h.hashes[len(h.hashes)-1])
