@@ -14,7 +14,7 @@ import (
 
 const (
 	// readAhead is how many journals' files a cursor has open at most.
-	readAhead = 8
+	readAhead = 12
 	// pileBytes of journal change most pages of a busy state many times, so that they share the cost of reaching one.
 	pileBytes = 64 << 20
 )
@@ -77,7 +77,11 @@ func (e *Engine) seek(c *cursor, to position, forward bool) error {
 	if !listed { // pruned just now
 		return e.seek(c, to, forward)
 	}
-	if err := e.cross(c, spans); err != nil {
+	var onward []span
+	if c.ahead != nil && c.at.compare(to) < 0 {
+		onward = e.spansAfter(to)
+	}
+	if err := e.cross(c, spans, onward); err != nil {
 		return err
 	}
 	c.at = to
@@ -108,11 +112,16 @@ func (e *Engine) readJournal(f file) <-chan journalRead {
 	return done
 }
 
+// spansAfter lists the first few that follow a position, from its own part on.
+func (e *Engine) spansAfter(at position) []span {
+	spans, _ := e.catalog.spans(at, endOf(min(at.batch+1, e.catalog.marks().sealed)))
+	return spans[:min(len(spans), readAhead)]
+}
+
 // readOn starts to read the journals that follow a cursor, so that the disk works while a sweep hashes.
 func (e *Engine) readOn(c *cursor) {
-	spans, _ := e.catalog.spans(c.at, endOf(min(c.at.batch+1, e.catalog.marks().sealed)))
 	ahead := map[file]<-chan journalRead{}
-	for _, s := range spans[:min(len(spans), readAhead)] {
+	for _, s := range e.spansAfter(c.at) {
 		ahead[e.disk.journalFile(s.batch, s.part)] = e.takeRead(c, s)
 	}
 	c.ahead = ahead
@@ -139,7 +148,8 @@ func (c *cursor) keep(f file, r journalRead) {
 }
 
 // cross applies the journals of some spans, a pile at a time. XOR does not care about order, so going back is the same work as going forward.
-func (e *Engine) cross(c *cursor, spans []span) error {
+// Its reading runs on into the onward ones, or the disk would be idle during the last piles.
+func (e *Engine) cross(c *cursor, spans, onward []span) error {
 	var (
 		reads    []<-chan journalRead
 		journals []state.Journal
@@ -149,6 +159,12 @@ func (e *Engine) cross(c *cursor, spans []span) error {
 	for i := range spans {
 		for len(reads) < min(len(spans), i+readAhead) {
 			reads = append(reads, e.takeRead(c, spans[len(reads)]))
+		}
+		last := spans[len(spans)-1]
+		for _, s := range onward[:min(len(onward), max(0, i+readAhead-len(spans)))] {
+			if s.batch != last.batch || s.part != last.part {
+				c.ahead[e.disk.journalFile(s.batch, s.part)] = e.takeRead(c, s)
+			}
 		}
 		r := <-reads[i]
 		if err := cmp.Or(e.Err(), r.err); err != nil {

@@ -42,7 +42,7 @@ func BenchmarkFarMoves(b *testing.B) {
 		eachFile(*fullDir, func(path string, _ int64) { dropFromCache(b, path) })
 		load.time(func() { must(0, e.loadImage(c.store, m.batch)) })
 		spans, _ := e.catalog.spans(from, to)
-		cross.time(func() { must(0, e.cross(c, spans)) })
+		cross.time(func() { must(0, e.cross(c, spans, nil)) })
 		hash.time(func() { c.store.Root() })
 		c.at = to
 		answer.time(func() { must(e.Witnesses(p.batch, p.frames)) })

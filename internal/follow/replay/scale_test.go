@@ -103,6 +103,7 @@ func fillWindow(b *testing.B, cfg Config) {
 	setup.Width = must(genesis.SizeNamed(*fullCaps)).Width
 	must(exchange.Open(store, setup, population.Opening()))
 	next := traffic(population, setup, store)
+	store = store.CopyCells() // preparing may have given it lanes, and then every root would hash all of it
 	e := must(Create(cfg, store, Checkpoint{Root: store.Root()}))
 	blocks, txs := &stopwatch{step: "block"}, 0
 	for height := uint64(1); height <= *fullBatches**fullBlocks; height++ {
