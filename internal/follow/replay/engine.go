@@ -58,6 +58,7 @@ type Engine struct {
 	mirror  mirror
 	disk    folder
 	resumed Checkpoint
+	loaded  chan struct{} // closed once there is a head
 	// unapplied is the latest block given to Prepare, until it is published.
 	unapplied atomic.Pointer[Block]
 	pace      pace

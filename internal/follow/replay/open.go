@@ -47,8 +47,9 @@ func Create(cfg Config, store *state.Store, at Checkpoint) (*Engine, error) {
 	}
 	e.final.cursor = &cursor{store: store.Copy(), at: endOf(at.Batch)}
 	e.final.arrive(at, nil)
+	e.resumed = at
 	e.startWriting()
-	e.start(store, at)
+	e.start(store)
 	return e, nil
 }
 
@@ -80,7 +81,11 @@ func Remove(cfg Config) error {
 }
 
 // Open resumes from the directory's last checkpoint, or returns [ErrEmpty].
-func Open(cfg Config) (*Engine, error) {
+func Open(cfg Config) (*Engine, error) { return OpenWhile(cfg, func(*Engine) {}) }
+
+// OpenWhile is [Open]. If duels have left answers in the directory, it gives meanwhile the engine before it loads the
+// state, which can take many blocks. Until then the engine serves only [Engine.Resumed] and duels, and what needs a probe waits.
+func OpenWhile(cfg Config, meanwhile func(*Engine)) (*Engine, error) {
 	e := newEngine(cfg)
 	if err := e.disk.convertReleased(); err != nil {
 		return nil, err
@@ -89,13 +94,17 @@ func Open(cfg Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
+	e.resumed = at
 	e.startWriting()
+	if e.answers.sizes.Len() > 0 {
+		meanwhile(e)
+	}
 	head := e.newCursor()
 	if err := e.stateAfter(head, at.Batch); err != nil {
 		e.stop(err)
 		return nil, e.Close()
 	}
-	e.start(head.store, at)
+	e.start(head.store)
 	return e, nil
 }
 
@@ -152,7 +161,7 @@ func newEngine(cfg Config) *Engine {
 	}
 	e := &Engine{
 		disk: folder(cfg), cores: newCores(), scribe: newScribe(maxUnwrittenBytes),
-		images: make(chan takenImage, 1), recheck: make(chan struct{}, 1),
+		images: make(chan takenImage, 1), recheck: make(chan struct{}, 1), loaded: make(chan struct{}),
 	}
 	e.answers = newAnswers(e.disk, e.Root)
 	e.surveys, _ = lru.New[uint64, survey](cachedSurveys) // it fails only for a size below 1
@@ -171,11 +180,12 @@ func (e *Engine) startWriting() {
 }
 
 // start takes the state at the last checkpoint, and begins the rest of the background work.
-func (e *Engine) start(store *state.Store, at Checkpoint) {
-	e.resumed, e.open = at, e.newFiling(at.Batch+1)
+func (e *Engine) start(store *state.Store) {
+	e.open = e.newFiling(e.resumed.Batch + 1)
 	e.head = newExecutor(e.disk.Chain, e.cores, store.CopyCells())
-	e.mirror.store, e.mirror.height = store, at.Height
+	e.mirror.store, e.mirror.height = store, e.resumed.Height
 	e.mirror.bytes.Store(int64(store.Bytes()))
+	close(e.loaded)
 	e.workers.Go(e.keepFinal)
 	e.workers.Go(e.tendProbe)
 	if !e.disk.Watcher {

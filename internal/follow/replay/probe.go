@@ -41,6 +41,11 @@ func (e *Engine) mayCopyState() bool {
 
 // withProbe lends work the probe. Damage that it cannot mend stops the engine.
 func (e *Engine) withProbe(work func(*cursor) error) error {
+	select {
+	case <-e.loaded:
+	case <-e.Done():
+		return e.Err()
+	}
 	c, giveBack := e.takeProbe()
 	defer giveBack()
 	err := work(c)

@@ -18,6 +18,8 @@ type Block struct {
 	Tip     uint64 // the highest block known to exist
 	// MayBack, if set, says which batches the key may back.
 	MayBack func(batch uint64) bool
+	// MovesOnly leaves the key's stakes to another scheduler.
+	MovesOnly bool
 }
 
 // Turn names one move of one duel.
@@ -109,6 +111,9 @@ func (s *Scheduler) Observe(b Block) Actions {
 	}
 	actions.Start, actions.Abandon = s.planMoves(b)
 	s.others = nil
+	if b.MovesOnly {
+		return actions
+	}
 	if backing := s.backing(b); backing != nil {
 		backing.Bases = b.State.BasesOf(backing.Entries)
 		s.others = append(s.others, s.sign(backing))

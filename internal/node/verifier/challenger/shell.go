@@ -31,13 +31,14 @@ const (
 
 // Config is what a challenger needs of its node.
 type Config struct {
-	Key     ed25519.PrivateKey
-	Limit   uint64                  // see [NewScheduler]
-	MayBack func(batch uint64) bool // see [Block]
-	Genesis *genesis.Genesis
-	Ledger  *ledgerclient.Client
-	Log     *slog.Logger
-	Metrics *Metrics
+	Key       ed25519.PrivateKey
+	Limit     uint64                  // see [NewScheduler]
+	MayBack   func(batch uint64) bool // see [Block]
+	MovesOnly bool                    // likewise
+	Genesis   *genesis.Genesis
+	Ledger    *ledgerclient.Client
+	Log       *slog.Logger
+	Metrics   *Metrics
 	// Answer works a move out. It runs for many at once, and should serve the one due first.
 	Answer func(ctx context.Context, work Work, due time.Time) (*game.Move, error)
 	// OnPressure is told of each change.
@@ -81,7 +82,7 @@ func (c *Challenger) Observe(ctx context.Context, state *ledger.State, effects *
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	tip, now := c.cfg.Ledger.Tip().Height, time.Now()
-	actions := c.scheduler.Observe(Block{State: state, Effects: effects, Roots: roots, Tip: tip, MayBack: c.cfg.MayBack})
+	actions := c.scheduler.Observe(Block{State: state, Effects: effects, Roots: roots, Tip: tip, MayBack: c.cfg.MayBack, MovesOnly: c.cfg.MovesOnly})
 	for _, turn := range actions.Abandon {
 		c.working[turn]()
 		delete(c.working, turn)

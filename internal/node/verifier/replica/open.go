@@ -81,7 +81,15 @@ func (f *follower) reopen(ctx context.Context) (*ledger.State, error) {
 }
 
 func (f *follower) openSaved(ctx context.Context) (*ledger.State, error) {
-	engine, err := replay.Open(f.EngineConfig(ctx))
+	engine, err := replay.OpenWhile(f.EngineConfig(ctx), func(engine *replay.Engine) {
+		if f.Player == nil {
+			return
+		}
+		if saved, err := f.ReadCheckpoint(engine.Resumed()); err == nil { // or else open meets the same failure
+			f.Player.Forestall(ctx, engine, saved)
+			f.Pause("load", saved.Batch)
+		}
+	})
 	if err != nil {
 		return nil, err
 	}

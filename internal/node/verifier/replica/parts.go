@@ -14,6 +14,8 @@ import (
 type Player interface {
 	// Key returns the owner of its stakes.
 	Key() game.Key
+	// Forestall is called before a restart in mid-duel loads the state. It must not wait.
+	Forestall(ctx context.Context, engine *replay.Engine, saved *Checkpoint)
 	// Resume is called once the engine is open, and before anything is published.
 	Resume(base *ledger.State)
 	// Act is called after each block. It must not wait for replay.
