@@ -31,6 +31,8 @@ const (
 type Executor struct {
 	// Cores is how many goroutines a call may keep busy, with its caller's. Below 2 it uses only the caller's.
 	Cores int
+	// InOrder keeps turns on the caller's goroutine, so that helpers only decode.
+	InOrder bool
 
 	host   *exchange.Host
 	writer *state.Writer
@@ -96,7 +98,7 @@ func (x *Executor) run(frames []frame.Placed, authentic []bool, recorder *exchan
 
 // nextStage returns how many of some frames run next, and whether they are for [turns].
 func (x *Executor) nextStage(frames []frame.Placed) (count int, shared bool) {
-	if x.Cores < 2 || x.newLane == nil || x.host.Width() == 1 {
+	if x.Cores < 2 || x.InOrder || x.newLane == nil || x.host.Width() == 1 {
 		return len(frames), false
 	}
 	shared = frames[0].Kind == frame.Sequenced

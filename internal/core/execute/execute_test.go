@@ -82,6 +82,20 @@ func againstOneThread(t *testing.T, seed uint64, waves int) *traffic {
 	return g
 }
 
+func TestTurnsThatAreKeptInOrderNeedNoTeamAndGiveTheSameResult(t *testing.T) {
+	g := newTraffic(t, 0)
+	x := newTwin(g.venue)
+	for wave := range 12 {
+		for range 40 {
+			g.addFrame()
+		}
+		x.InOrder = wave < 4 || wave%2 == 1
+		x.catchUp(t, g.venue)
+		require.Equal(t, wave < 4, x.turns == nil)
+	}
+	require.Greater(t, g.turns, 50)
+}
+
 func TestWavesGiveTheResultOfSingleFrames(t *testing.T) {
 	outcomes := map[exchange.Outcome]bool{}
 	for seed := range uint64(36) {

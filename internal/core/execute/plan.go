@@ -30,7 +30,7 @@ func (x *Executor) TryTurns(plan Plan, height, paid uint64, recorder *exchange.R
 				weight += txs[i].Ops * exchange.OrderWork
 			}
 		}
-		if x.Cores >= leastTeam && x.newLane != nil && x.host.Width() > 1 && weight >= x.leastShared && x.team().triesNext(len(stage)) {
+		if x.Cores >= leastTeam && !x.InOrder && x.newLane != nil && x.host.Width() > 1 && weight >= x.leastShared && x.team().triesNext(len(stage)) {
 			first += x.team().try(plan, first, &frame.Placed{Height: height, Paid: paid}, x.frames[:], recorder)
 			continue
 		}

@@ -67,6 +67,9 @@ func (t *Trial) Plan(h *Host, f *decoded.Frame, txs []frame.Tx, at *frame.Placed
 
 // Draw is [Split.Draw], but puts off a transaction that may lack anything, and its account's later ones.
 func (t *Trial) Draw(h *Host, shard int) {
+	for _, i := range t.signers[shard] {
+		t.unposted.willSum(&t.scratch.draws[i])
+	}
 	var x exchange
 	txs, own := t.scoutSigners(&x, h, shard), &t.byShard[shard]
 	own.late, own.unfunded = t.late, 0

@@ -7,6 +7,7 @@ import (
 
 	. "github.com/tidewell/quayside/internal/core/exchange/events"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/hint"
 )
 
 // A draw can look funded only because of a credit that never comes. Say Ann has all her money in a bid. A stranger's
@@ -84,6 +85,15 @@ func (u *Unposted) spares(x *exchange, d *draw) bool {
 func (u *Unposted) sum(account uint32, asset uint16) uint64 {
 	sum := &u.sums[u.slot(account, asset, creditBits)]
 	return sum.newer + sum.older
+}
+
+// willSum fetches the counters that a draw is compared with.
+func (u *Unposted) willSum(d *draw) {
+	for n, amount := range d.amounts {
+		if u != nil && amount != 0 {
+			hint.WillRead(u.sums[u.slot(d.account, d.assets[n], creditBits):][:1])
+		}
+	}
 }
 
 func (u *Unposted) beginTurn(r *Recorder) {

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 
@@ -32,7 +31,7 @@ type drafts struct {
 	wide    bool   // they are to have turns, so their order and their bytes are left to the builder
 	ending  bool   // one has a revocation or a grant, which can end orders
 	trips   bool   // one sets a switch that ends its orders at once
-	// completing is waited for before parsed and bytes are read.
+	// completing is waited for before bytes is read.
 	completing sync.WaitGroup
 }
 
@@ -88,7 +87,7 @@ func (d *drafter) add(tx *job.Tx, whole *frame.Tx) {
 	last.work += work
 	all.ending = all.ending || parsed.Revocations+parsed.Grants > 0
 	all.trips = all.trips || parsed.Desk == frame.NoDesk && tripsSwitch(whole, d.height+1)
-	all.txs, all.size = append(all.txs, tx), all.size+size
+	all.txs, all.parsed, all.size = append(all.txs, tx), append(all.parsed, *whole), all.size+size
 }
 
 func (d *drafter) fits(f *draft, size int, work uint32) bool {
@@ -113,9 +112,12 @@ func (d *drafter) endPart() {
 	}
 	d.drafts, d.open, d.earlier = nil, false, append(d.earlier, all)
 	all.wide, all.oldKeys = d.wide, d.oldKeys
-	all.bytes, all.parsed = slices.Grow(all.bytes, all.size)[:all.size], slices.Grow(all.parsed, len(all.txs))[:len(all.txs)]
+	all.bytes = slices.Grow(all.bytes, all.size)[:all.size]
+	if all.wide {
+		return
+	}
 	cores := min(1+len(all.frames)/draftsPerCore, maxDraftCores, parallel.Cores())
-	complete := func() { parallel.ForOn(cores, len(all.frames), func(i int) { all.complete(all.frames[i]) }) }
+	complete := func() { parallel.ForOn(cores, len(all.frames), func(i int) { all.aggregate(all.frames[i]) }) }
 	if cores == 1 {
 		complete()
 	} else {
@@ -124,19 +126,6 @@ func (d *drafter) endPart() {
 }
 
 func (d *drafts) aggregate(f draft) { appendFrame(d.data(f)[:0], d.txs[f.first:f.end]) }
-
-func (d *drafts) complete(f draft) {
-	if !d.wide {
-		d.aggregate(f)
-	}
-	for i := f.first; i < f.end; i++ {
-		var err error
-		d.parsed[i], err = frame.ParseTx(d.txs[i].Bytes)
-		if err != nil {
-			panic(fmt.Sprintf("leader: the gate passed a transaction that does not parse: %v", err))
-		}
-	}
-}
 
 // appendFrame appends a frame of txs that declares no work.
 func appendFrame(dst []byte, txs []*job.Tx) []byte {

@@ -8,8 +8,9 @@ import (
 	"github.com/tidewell/quayside/internal/core/state"
 )
 
-// A runner has helpers only when it is in a hurry, and leaves the rest of the machine to the other runner and to signatures.
-const machineShare, mostCores = 2, 8
+// A runner leaves half the machine to the other runner and to signatures. Sharing out turns more than doubles
+// their processor time, so unless it is in a hurry it has one helper, which only decodes.
+const machineShare, calmCores, mostCores = 2, 2, 8
 
 // A store with lanes takes some hundreds of megabytes however little it holds, and so does each copy.
 // So it gets them only once it has lanedKeys, or has run lanedTxs.
@@ -65,8 +66,9 @@ func (r *Runner) begin(hurry bool) {
 	r.txs += len(r.Record.Txs)
 	r.laneIfLarge()
 	r.Record.Reset()
-	r.executor.Cores = 1
+	cores := calmCores
 	if hurry {
-		r.executor.Cores = min(parallel.Cores()/machineShare, mostCores)
+		cores = mostCores
 	}
+	r.executor.Cores, r.executor.InOrder = min(parallel.Cores()/machineShare, cores), !hurry
 }

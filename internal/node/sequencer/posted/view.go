@@ -47,7 +47,7 @@ const (
 	pauseNotice = 4
 	// maxTurn is the longest that running frames keeps readers out, give or take a round.
 	maxTurn = 10 * time.Millisecond
-	// A round is one frame, since a stream's requests each wait for one. Lanes need more to run ahead in.
+	// A round is one frame, since a stream's requests each wait for one. Helpers need more to run ahead in.
 	hurriedRound = 16
 	// These keep the replay at a restart to a few seconds.
 	saveTransactions, saveBlocks = 4_000_000, 2000
@@ -398,7 +398,7 @@ func (v *View) execute(effects *ledger.Effects, doubted bool) []Fingerprint {
 	prints := make([]Fingerprint, 0, len(frames))
 	for len(prints) < len(frames) {
 		asked := time.Now()
-		// Helpers more than double the processor time, so they run only the frames that would be late without them.
+		// A helper that decodes costs next to nothing, so it comes first. Turns are shared out only if they would still be late.
 		due := v.Genesis.BlockTime()/16 + v.Genesis.BlockTime()*7/8*time.Duration(len(prints))/time.Duration(len(frames))
 		hurry := asked.Sub(began) > due || v.Head().Height > effects.Height
 		v.cells.Lock()
@@ -407,7 +407,7 @@ func (v *View) execute(effects *ledger.Effects, doubted bool) []Fingerprint {
 		until := time.Now().Add(min(time.Since(asked), maxTurn))
 		for more := true; more; more = len(prints) < len(frames) && time.Now().Before(until) {
 			first, end := len(prints), len(prints)+1
-			if hurry {
+			if hurry || asked.Sub(began) > due/2 {
 				end = min(first+hurriedRound, len(frames))
 			}
 			prints = v.runner.Run(prints, frames[first:end], authentic[first:end], hurry)
