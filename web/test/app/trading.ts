@@ -6,6 +6,7 @@ import type { TestContext } from "node:test";
 import { formatAccount, placeOrder, type Side, transfer } from "@tidewell/quayside";
 import { createKeyFile } from "@tidewell/quayside/node";
 import { eventually } from "../../../sdk/typescript/test/devnet.js";
+import { readMonth } from "../../app/src/statement/month.js";
 import type { App } from "./stage.js";
 
 const MARKET = "trade/market/LAX-USD";
@@ -64,7 +65,8 @@ export async function tradingJobs(t: TestContext, { devnet, client, newPhone }: 
     await eventually(async () => (await usd()) === before - 51_203n);
     await look("order-receipt");
     await tap("Done");
-    await page.getByRole("img", { name: "from 25.50 to 25.60" }).waitFor();
+    await page.getByRole("img", { name: "from 25.50 to 25.60" }).tap();
+    await see("Close 25.60");
   });
 
   await t.test(
@@ -201,6 +203,13 @@ export async function tradingJobs(t: TestContext, { devnet, client, newPhone }: 
     assert.ok(saved.includes(`"'=HYPERLINK(""x"",""y"")"`));
     await see(/2,2\d\d entries, and the balances add up/, "only up to");
     await look("activity");
+
+    // No month has ended on a devnet, so a span that has stands in for one.
+    const [block] = (await client.blocks({ from: last.height, limit: 1 })).blocks;
+    const before = new Date(Number(block?.timeMs)).setMilliseconds(0);
+    const { file } = await readMonth(client, account, { id: month, name: "", since: Date.parse(month), before });
+    const span = ["--since", month, "--before", new Date(before).toISOString()];
+    assert.equal(await file.text(), await devnet.quayside("statement", "--account", String(account), ...span));
   });
 
   await t.test("a fill is shown as final once its batch is", async () => {

@@ -105,7 +105,7 @@ function Candles({ market, span, page }: { market: number; span: Span; page: ver
         aria-label={`Prices in the last ${span.words}, from ${price(low)} to ${price(high)}`}
         onPointerDown={touch}
         onPointerMove={touch}
-        onPointerLeave={() => setTouched(undefined)}
+        onPointerLeave={({ pointerType }) => pointerType === "mouse" && setTouched(undefined)}
       >
         {marks.map((ticks) => (
           <path class="rule" d={`M0 ${y(ticks)}H${span.limit}`} />

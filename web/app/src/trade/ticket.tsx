@@ -64,7 +64,8 @@ export function Ticket({ market, side }: { market: verifier.Market; side: Side }
             <b>Slippage limit</b>
             <Choice label="Slippage limit" value={slippageBps} options={SLIPPAGES} onInput={setSlippage} />
             <small>
-              How far {side === "buy" ? "above" : "below"} the best price it may trade. The rest is dropped.
+              How far {side === "buy" ? "above" : "below"} the best price{best && `, now ${best},`} it may trade. The
+              rest is dropped.
             </small>
           </div>
         ) : (
