@@ -94,6 +94,7 @@ and [the manual](../docs/README.md) has the current ones. Entries use [the code'
 | | [paying-once](paying-once.md) | How is each row of a file paid once, whatever happens to the run? |
 | | [aliases](aliases.md) | How do the rules refuse a second spelling, and how does `pay` ask about one row? |
 | | [explorer](explorer.md) | How are 200 rivals shown at a glance? |
+| | [phone-trading](phone-trading.md) | Where does a phone's book come from, and who writes its statement? |
 | | [changing-nodes](changing-nodes.md) | How is the number of sequencers changed, with nothing accepted lost? |
 | | [stalls](stalls.md) | What does a node do when a write never returns? |
 | | [operating](operating.md) | How is a cluster founded, and its certificates trusted? |

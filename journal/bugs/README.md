@@ -369,6 +369,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [READ-8](READ-8-a-book-feed-showed-ended-orders.md) | a book feed that was behind showed ended orders | fixed |
 | [DK90](DK90-a-damaged-version-stopped-a-node.md) | a file damaged in its version and elsewhere stopped a node | fixed |
 | [EX90](EX90-a-search-left-a-rejection-unhandled.md) | a search left a rejection unhandled | fixed |
+| [EX91](EX91-the-explorer-had-dead-ends.md) | the explorer had dead ends | fixed |
 | [VE40](VE40-a-new-signing-id-with-a-lost-catalog.md) | `GetChain` paired a new signing id with data from before the restore | fixed |
 | [VE41](VE41-the-worst-state-was-undercounted.md) | the worst state left out two regions | fixed |
 | [VE50](VE50-a-dated-transaction-denied.md) | a short history denied a dated transaction | fixed |
