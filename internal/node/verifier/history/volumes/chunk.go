@@ -2,6 +2,7 @@ package volumes
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -46,24 +47,43 @@ func EncodeChunk(records []segmentlog.Record, dense ...int) []byte {
 
 // DecodeChunk returns the records of anyone's chunk.
 func DecodeChunk(data []byte) (records []segmentlog.Record, _ error) {
-	outer := &decoder{data: data}
-	ends := &decoder{data: outer.take(outer.number())}
-	plain, err := decompressor().DecodeAll(outer.data, nil)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	c, err := inflate(data)
+	if err == nil {
+		_, err = c.visit(0, func(uint64, *segmentlog.Record) bool { return true }, func(r segmentlog.Record) { records = append(records, r) })
 	}
-	d, r := &decoder{data: plain}, segmentlog.Record{}
-	for len(records) == 0 || len(d.data) > 0 {
+	return records, err
+}
+
+// inflated is a chunk's two parts. A search wants few of its records, so it decodes no others.
+type inflated struct{ ends, plain []byte }
+
+func inflate(data []byte) (c inflated, err error) {
+	outer := &decoder{data: data}
+	c.ends = outer.take(outer.number())
+	c.plain, err = decompressor().DecodeAll(outer.data, nil)
+	if err != nil {
+		return c, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return c, nil
+}
+
+// visit passes take each record that is wanted, by its place and position. It is given the first one's place, and returns the chunk's keys.
+func (c inflated) visit(first uint64, wanted func(place uint64, _ *segmentlog.Record) bool, take func(segmentlog.Record)) (keys, error) {
+	d, ends, r, place := &decoder{data: c.plain}, &decoder{data: c.ends}, segmentlog.Record{}, first
+	for more := true; more; more, place = len(d.data) > 0, place+1 {
 		r = segmentlog.Record{
 			Kind: segmentlog.Kind(d.upTo(255)), Height: r.Height + d.number(), First: r.Next() + d.number(),
 			Count: uint32(d.upTo(1<<32 - 1)),
 		}
 		end := ends.take(d.number())
-		r.Payload = append(d.take(d.number()), end...)
-		records = append(records, r)
+		start := d.take(d.number())
+		if wanted(place, &r) {
+			r.Payload = slices.Concat(start, end)
+			take(r)
+		}
 	}
 	d.require(!ends.bad)
-	return records, d.finish("a chunk")
+	return keys{last: place - 1, first: first, next: r.Next(), height: r.Height}, d.finish("a chunk")
 }
 
 // chunkKeys returns the keys of a chunk whose first record has a place.

@@ -201,25 +201,22 @@ func (n *node) record(ctx context.Context, place uint64, b segmentlog.Bounds) ([
 
 // records returns those of a run of chunks that are wanted, by their places and positions.
 func (n *node) records(ctx context.Context, run []link, wanted func(uint64, *segmentlog.Record) bool) (records []*segmentlog.Record, _ error) {
-	chunks, err := loadRun(ctx, n, run, DecodeChunk)
+	chunks, err := loadRun(ctx, n, run, inflate)
 	if err != nil {
 		return nil, err
 	}
 	for i, chunk := range chunks {
-		if chunkKeys(chunk, run[i].first) != run[i].keys {
+		found, err := chunk.visit(run[i].first, wanted, func(r segmentlog.Record) { records = append(records, &r) })
+		if err != nil {
+			return nil, err
+		} else if found != run[i].keys {
 			return nil, n.errKeys()
 		}
-		for j := range chunk {
-			r := &chunk[j]
-			if !wanted(run[i].first+uint64(j), r) {
-				continue
-			}
-			if restore := n.library.Restore; restore != nil {
-				if r, err = restore(r); err != nil {
-					return nil, err
-				}
-			}
-			records = append(records, r)
+	}
+	for i := 0; i < len(records) && n.library.Restore != nil; i++ {
+		records[i], err = n.library.Restore(records[i])
+		if err != nil {
+			return nil, err
 		}
 	}
 	return records, nil
