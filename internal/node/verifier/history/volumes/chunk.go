@@ -78,7 +78,7 @@ func (c inflated) visit(first uint64, wanted func(place uint64, _ *segmentlog.Re
 		end := ends.take(d.number())
 		start := d.take(d.number())
 		if wanted(place, &r) {
-			r.Payload = slices.Concat(start, end)
+			r.Payload = append(slices.Clip(start), end...)
 			take(r)
 		}
 	}
