@@ -93,6 +93,7 @@ and [the manual](../docs/README.md) has the current ones. Entries use [the code'
 | | [python-client](python-client.md) | How does one client serve asyncio and blocking programs, and where was it slow? |
 | | [paying-once](paying-once.md) | How is each row of a file paid once, whatever happens to the run? |
 | | [aliases](aliases.md) | How do the rules refuse a second spelling, and how does `pay` ask about one row? |
+| | [phone-app](phone-app.md) | How does a phone pay once through reloads, and outlive its own loss? |
 | | [explorer](explorer.md) | How are 200 rivals shown at a glance? |
 | | [phone-trading](phone-trading.md) | Where does a phone's book come from, and who writes its statement? |
 | | [changing-nodes](changing-nodes.md) | How is the number of sequencers changed, with nothing accepted lost? |
