@@ -217,19 +217,27 @@ func (c *climber) hashGroup(ch *chunk, changes []change) (rest []change) {
 func (c *climber) climb(stored func(position int) []merkle.Hash) {
 	steps, hashes := c.level.steps, c.level.hashes
 	c.startLevel(len(steps))
-	for start := 0; start < len(steps); {
-		left := steps[start].position() &^ 1
-		middle := start
-		for middle < len(steps) && steps[middle].position() == left {
-			middle++
+	const few = 32 // parents, whose children's cache misses overlap
+	var children [few]*[2]merkle.Hash
+	var runs [few]struct{ start, middle, end int }
+	for at := 0; at < len(steps); {
+		count := 0
+		for ; count < few && at < len(steps); count++ {
+			left, run := steps[at].position()&^1, &runs[count]
+			for run.start = at; at < len(steps) && steps[at].position() == left; {
+				at++
+			}
+			for run.middle = at; at < len(steps) && steps[at].position() == left+1; {
+				at++
+			}
+			run.end, children[count] = at, (*[2]merkle.Hash)(stored(left))
 		}
-		end := middle
-		for end < len(steps) && steps[end].position() == left+1 {
-			end++
+		prefetch(children[:count])
+		for i, run := range runs[:count] {
+			left := history{steps[run.start:run.middle], hashes[run.start:run.middle]}
+			right := history{steps[run.middle:run.end], hashes[run.middle:run.end]}
+			c.merge(steps[run.start].position()/2, left, right, children[i])
 		}
-		c.merge(left/2, history{steps[start:middle], hashes[start:middle]}, history{steps[middle:end], hashes[middle:end]},
-			(*[2]merkle.Hash)(stored(left)))
-		start = end
 	}
 	c.endLevel()
 }
