@@ -156,7 +156,7 @@ func (c *chain) readAll(t *testing.T, store *Store) (failures []error) {
 			t.Fatalf("want %.300v\ngot %.300v", wanted, answer)
 		}
 	}
-	for number := uint64(0); number < c.at.Transactions; number += 97 {
+	for number := uint64(0); number < c.at.Transactions; number += 67 {
 		var id merkle.Hash
 		tx := must(want.ByNumber(number))
 		require.NoError(t, id.UnmarshalText([]byte(tx.Id)))
