@@ -25,11 +25,6 @@ func (v View) MarketStatus(market uint16) frame.MarketStatus {
 	return read[marketCell](v, marketsStart+uint64(market)).status
 }
 
-// HoldingRoom returns how full the room for balances of listed assets is.
-func (v View) HoldingRoom() Usage {
-	return Usage{uint64(read[listed](v, listedIndex).holdings), uint64(read[params](v, paramsIndex).holdingRoom())}
-}
-
 // visitHoldings yields each of an account's holdings after its parent. It reports whether get had every cell, and yield took them all.
 func visitHoldings(account uint32, get func(state.Index) *state.Cell, yield func(state.Index, *holdingCell) bool) (whole bool) {
 	var below func(at ref) bool
