@@ -1,4 +1,4 @@
-// Package docs_test checks the links in all of the repository's Markdown.
+// Package docs_test checks the links in all of the repository's Markdown, and that its lists are whole.
 package docs_test
 
 import (
