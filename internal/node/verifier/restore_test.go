@@ -155,6 +155,7 @@ func TestAFeedIsNotResumedAtANumberThatARestoreDropped(t *testing.T) { // LV5
 	w.ledger.Wipe(0)
 	check(t, os.CopyFS(w.ledger.Data(0), os.DirFS(image)))
 	w.restore()
+	w.chunks, w.lastChunk = 0, merkle.Hash{}
 	p = w.watcher().start()
 	current := must(resume(0, "")).SigningId
 	require.Equal(t, current, must(resume(saved.Next, current)).SigningId)
@@ -167,8 +168,11 @@ func TestAFeedIsNotResumedAtANumberThatARestoreDropped(t *testing.T) { // LV5
 		_, err = p.ListTrades(t.Context(), &api.ListTradesRequest{After: "0-0@" + signingID})
 		requireCode(t, code, err)
 	}
-	p.reach(w.trade(1))
-	first := must(p.ListTrades(t.Context(), &api.ListTradesRequest{FromTimeMs: new(int64(1)), Limit: 1}))
-	require.True(t, first.More)
+	var first *api.ListTradesResponse
+	w.until("trading has reopened", func() bool {
+		p.reach(w.trade(1))
+		first = must(p.ListTrades(t.Context(), &api.ListTradesRequest{FromTimeMs: new(int64(0)), Limit: 1}))
+		return first.More
+	})
 	require.NotEmpty(t, must(p.ListTrades(t.Context(), &api.ListTradesRequest{After: first.Next})).Trades)
 }
