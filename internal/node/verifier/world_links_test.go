@@ -81,13 +81,16 @@ func (w *world) link(target string) *link {
 // thinUplink returns a proxy that carries all its callers' bytes to a node at that many a second, and answers at once.
 func (w *world) thinUplink(target string, bytesPerSecond int) string {
 	wire := make(chan struct{}, 1)
+	var owed time.Duration // below 0 after a late waking, or busy cores would make the link thinner still
 	return linktest.Start(w.t, target, func(to io.Writer, data []byte, answer bool) (int, error) {
 		if answer {
 			return to.Write(data)
 		}
 		for piece := range slices.Chunk(data, 1<<10) {
 			wire <- struct{}{}
-			time.Sleep(time.Duration(len(piece)) * time.Second / time.Duration(bytesPerSecond))
+			due := time.Now().Add(owed + time.Duration(len(piece))*time.Second/time.Duration(bytesPerSecond))
+			time.Sleep(time.Until(due))
+			owed = time.Until(due)
 			<-wire
 			if _, err := to.Write(piece); err != nil {
 				return 0, err
