@@ -13,6 +13,9 @@ import (
 // the cores for a fifth of the time at most, and no liar can stop proofs and payouts. A step back from a loan stops all moves, and their way out again costs about two more.
 const finalRestFactor, lentRestFactor = 4, 60
 
+// A step back counts for at least a load at loadBytesPerSecond. One that happened to be short would bring the next in mid-sweep.
+const loadBytesPerSecond = 4e9
+
 // finalState is the state at the last final root. If there is no memory for a probe, it is lent out as one.
 type finalState struct {
 	wake chan struct{} // is sent to when it may have work
@@ -123,9 +126,9 @@ func (e *Engine) moveFinal(target uint64) (rest time.Duration) {
 	saved, lostBlob := e.disk.readCheckpoint(target)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	began, factor := time.Now(), finalRestFactor
+	began, factor, least := time.Now(), finalRestFactor, time.Duration(0)
 	if f.away.Load() && f.checkpoint.Root != (merkle.Hash{}) {
-		factor = lentRestFactor
+		factor, least = lentRestFactor, time.Duration(float64(e.CopyBytes())/loadBytesPerSecond*float64(time.Second))
 	}
 	if err := e.stateAfter(f.cursor, target); err != nil {
 		f.leave()
@@ -133,5 +136,5 @@ func (e *Engine) moveFinal(target uint64) (rest time.Duration) {
 		return 0
 	}
 	f.arrive(Checkpoint{target, b.Height, b.Root, saved.Blob}, lostBlob)
-	return time.Duration(factor) * time.Since(began)
+	return time.Duration(factor) * max(time.Since(began), least)
 }

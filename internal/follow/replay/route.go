@@ -5,13 +5,13 @@ import (
 	"math"
 )
 
-// Costs are in bytes of journal crossed.
+// Costs are in bytes of journal crossed, from a cold disk and on a challenger's cores.
 const (
 	// loadsPerCrossing images can be loaded in the time that a journal of one's size is crossed.
-	loadsPerCrossing = 3
+	loadsPerCrossing = 2
 	// What a journal changed takes rehashFactor times as long to hash as to cross, until that is
-	// all of the state. Hashing that takes as long as crossing wholeRehashFactor times its image.
-	rehashFactor, wholeRehashFactor = 32, 2
+	// all of the state, which can be hashed rehashesPerCrossing times. So no load pays just by the hashing that it saves.
+	rehashFactor, rehashesPerCrossing = 32, 3
 )
 
 // position is the moment before a stretch of a batch. The zero value is nowhere.
@@ -61,7 +61,7 @@ func (c *catalog) route(at, to position, forward bool) route {
 		}
 		distance := c.find(to.batch-1).cost + to.offset - start.cost - r.from.offset
 		distance = max(distance, -distance)
-		r.cost = distance + min(rehashFactor*distance, wholeRehashFactor*stateBytes)
+		r.cost = distance + min(rehashFactor*distance, stateBytes/rehashesPerCrossing)
 		if r.loads {
 			r.cost += stateBytes / loadsPerCrossing
 		}
