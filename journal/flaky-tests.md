@@ -150,3 +150,18 @@ No TypeScript test failed by itself. `scripted` has passed 18 times since it las
 `TestThePromisesHoldAmongCheats` failed once edition 2 had extras. The load's own books showed a payment of 1,000 that no verifier had made, and the audit sided with the verifiers.
 `bad-frames` adds a byte to a signed frame, which used to make it malformed. Now the first byte of `s` can read as an extra, about half the time, and the frame is well formed with a false signature.
 The books check no signatures, and are told which frames are forged. This one was not on that list, and now is. Verifiers must still give it no effect.
+
+## Why assertions fail under the race detector
+
+Before 0.3.0, 50 of the sequencer's 67 tests and 26 of the verifier's 97 ran once under the detector, three or four at a time, with about two cores between them. Two failed, and none showed a race.
+
+| test | what happened |
+| --- | --- |
+| `TestTwoHundredRootsPostedWhileCutOff` | Blocks with 5 MB of moves took over a second, where the test's blocks have 100 ms. Round after round was missed, and the liars' three minutes ran out. |
+| `TestAThinLinkIsReportedAndDoesNotClog` | The challenger fell up to 17 blocks behind, so a move waited 51 blocks where 39 are allowed. It still removed all 40 roots. |
+
+The first was then profiled alone, once each way. It took 38 s of processor time without the detector, and 315 s with it, of which over 60% were the detector's own checks. With 2.7 cores to itself it passed.
+So it is short of processor time: a ledger, two verifiers and the liars share one process, at twenty times the real pace. The second looks the same, but was not profiled.
+
+Neither is changed, since longer blocks or limits would be a looser test. Leaving the signature code out of the detector was considered, and not tried: CI would compile most packages a third time.
+The cure is a ledger whose blocks wait for the test, as in the long window's tests. Those that ran here took up to three minutes, and passed.
