@@ -1,5 +1,6 @@
 import { describe, test } from "node:test";
 import { keyJobs } from "./app/keys.js";
+import { mishapJobs } from "./app/mishaps.js";
 import { paymentJobs } from "./app/payments.js";
 import { restoreJob } from "./app/restore.js";
 import { openApp } from "./app/stage.js";
@@ -14,5 +15,6 @@ void describe("a carrier's jobs", { concurrency: 4 }, () => {
   withdrawalJobs(app);
   paymentJobs(app);
   keyJobs(app);
+  mishapJobs(app);
 });
 restoreJob(app);

@@ -28,11 +28,12 @@ export const isUnderWay = ({ stage }: Action) => stage === "sending" || stage ==
 /** The first outcome that kept a posted action from doing all that it asked. */
 export const failureOf = ({ posted }: Action) => posted?.operations.find(({ outcome }) => outcome !== "ok")?.outcome;
 
-const mayHaveRun = (action: Action) => action.stage !== "dropped" && action.stage !== "undone" && !failureOf(action);
+export const mayHaveRun = (action: Action) =>
+  action.stage !== "dropped" && action.stage !== "undone" && !failureOf(action);
 
-/** What two equal movements of money share. The chain itself guards a payment with a reference. */
+/** What two equal movements of money share. */
 function likeness([op]: Operation[]): string | undefined {
-  if (op?.kind === "transfer" && op.reference === undefined) {
+  if (op?.kind === "transfer") {
     return `pay ${op.amount} of ${op.asset} to ${op.account}`;
   }
   if (op?.kind === "place_order") {
@@ -40,6 +41,25 @@ function likeness([op]: Operation[]): string | undefined {
     return `${op.side} ${op.lots} in ${op.market} at ${op.timeInForce === "ioc" ? "market" : op.price}`;
   }
   return op?.kind === "withdraw" ? `withdraw ${op.amount} of ${op.asset}` : undefined;
+}
+
+/** Whether a block is so new that a repeat of what it holds is questioned. A phone's clock can jump, so blocks count. */
+export const isRecent = (client: Client, height: bigint) =>
+  (client.verifiedHeight - height) * client.chain.blockTimeMs < TWIN_MS;
+
+const hasInvoice = ([op]: Operation[]) => op?.kind === "transfer" && op.reference !== undefined;
+
+/** The newest action that these operations seem to repeat. The chain itself tells two invoices apart. */
+function twinOf(client: Client, actions: Action[], operations: Operation[]): Action | undefined {
+  const like = likeness(operations);
+  return actions.find(
+    (other) =>
+      like !== undefined &&
+      likeness(other.operations) === like &&
+      !(hasInvoice(operations) && hasInvoice(other.operations)) &&
+      mayHaveRun(other) &&
+      (isUnderWay(other) || isRecent(client, other.posted?.height ?? other.lastBlock)),
+  );
 }
 
 /** A cancel is never too late, so it need not wait for a verifier. */
@@ -79,9 +99,8 @@ export function act(client: Client, key: HeldKey, index: bigint, intent: Intent,
       return;
     }
     const { operations } = intent;
-    const like = likeness(operations);
-    const twin = like && actions.find((other) => likeness(other.operations) === like && mayHaveRun(other));
-    if (twin && twin.id !== options?.besides && (isUnderWay(twin) || Date.now() - twin.madeMs < TWIN_MS)) {
+    const twin = twinOf(client, actions, operations);
+    if (twin && twin.id !== options?.besides) {
       throw new TwinError(twin);
     }
     // The sequencers must have the earlier ones first, or this one would take a nonce of theirs.
@@ -110,7 +129,8 @@ export function act(client: Client, key: HeldKey, index: bigint, intent: Intent,
       ...intent,
       ...place,
       revision: 0,
-      madeMs: Math.max(Date.now(), (actions[0]?.madeMs ?? 0) + 1), // in order, even if the clock is set back
+      serial: (actions[0]?.serial ?? 0) + 1,
+      madeMs: Date.now(),
       signingId,
       publicKey: key.publicKey,
       transactionId: signed.id,

@@ -1,6 +1,6 @@
 /** Carries saved actions to their end. Only a verifier's answer settles one: a sequencer's refusal proves nothing. */
 import { type Client, isDropped, isNotFound } from "@tidewell/quayside";
-import { isUnderWay, offer } from "./act.js";
+import { isRecent, isUnderWay, offer } from "./act.js";
 import { carryFast, fastAfterRestore, withdrawalOf } from "./fast.js";
 import { type Action, advance, change, type Device, type Stored } from "./store.js";
 
@@ -70,6 +70,12 @@ async function carry(client: Client, device: Device, action: Action, agreedBatch
       once(`offer ${action.id}`, () => offer(client, action, device.spare ?? device.phone)),
       once(`settle ${action.id}`, settle),
     ]);
+  } else if (action.stage === "unknown" && isRecent(client, action.lastBlock)) {
+    // A verifier that has it may only have been down, or refilling its history.
+    const fate = await fateOf(client, action);
+    if (fate?.stage === "posted") {
+      await advance(action, fate);
+    }
   } else if (action.stage === "posted" && action.posted && action.posted.batch <= agreedBatch) {
     await advance(action, { stage: "final" });
   } else if (awaitsPayout(action) && action.fast) {

@@ -1,4 +1,6 @@
 const LONGEST_INVOICE = 100;
+/** How many of an account's latest entries are searched for an earlier payment. */
+export const SEARCHED_LINES = 200;
 
 /** Reads an invoice's number as typed or pasted, without what cannot be seen. */
 export function readInvoice(text: string): string {

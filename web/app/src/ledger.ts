@@ -8,19 +8,27 @@ import { settings } from "./settings.js";
 const SEND = 1;
 const PATIENCE_MS = 5000;
 
+async function post<T>(node: string, method: string, request: object): Promise<T> {
+  const response = await fetch(`${node}/quayside.v1.LedgerService/${method}`, {
+    method: "POST",
+    headers: { "Content-Type": "application/json" },
+    body: JSON.stringify(request),
+    signal: AbortSignal.timeout(PATIENCE_MS),
+  });
+  if (!response.ok) {
+    throw new Error(`${node} answered with status ${response.status}`);
+  }
+  return (await response.json()) as T;
+}
+
 /** Calls every node, since they pass no transaction on, and returns the first answer that is not from the past. */
 async function call<T>(client: Client, method: string, request: object): Promise<T> {
   const floor = client.verifiedHeight;
   const answers = settings.ledger.map(async (node) => {
-    const response = await fetch(`${node}/quayside.v1.LedgerService/${method}`, {
-      method: "POST",
-      headers: { "Content-Type": "application/json" },
-      body: JSON.stringify(request),
-      signal: AbortSignal.timeout(PATIENCE_MS),
-    });
-    const answer = (await response.json()) as T & { height?: string };
-    const history = response.headers.get("Quayside-Signing-Id") ?? response.headers.get("Quayside-Chain");
-    if (!response.ok || history !== client.chain.signingId || BigInt(answer.height ?? 0) < floor) {
+    // Unlike other nodes, a ledger node names its history only here.
+    const { signingId } = await post<{ signingId?: string }>(node, "GetCursors", {});
+    const answer = await post<T & { height?: string }>(node, method, request);
+    if (signingId !== base64.encode(hexToBytes(client.chain.signingId)) || BigInt(answer.height ?? 0) < floor) {
       throw new Error(`${node} is not up to date`);
     }
     return answer;

@@ -1,4 +1,5 @@
 import type { ComponentChildren } from "preact";
+import type { Chain } from "../../src/chain.js";
 import { Nothing } from "../../src/parts/states.js";
 import type { Tab } from "./parts/frame.js";
 import { lazy } from "./parts/lazy.js";
@@ -8,6 +9,8 @@ import { Pay } from "./screens/pay.js";
 import { Receipt } from "./screens/receipt.js";
 import { Request, Requests } from "./screens/request.js";
 import { Withdraw } from "./screens/withdraw.js";
+import type { Action } from "./store.js";
+import { tradingPage } from "./trade/result.js";
 
 const Trade = lazy(async () => (await import("./trade/index.js")).Trade);
 const Statement = lazy(async () => (await import("./statement/index.js")).Statement);
@@ -18,6 +21,11 @@ export const TABS: Tab[] = [
   { label: "Activity", icon: "statement", pages: ["statement"] },
   { label: "Account", icon: "account", pages: ["account", "spare"] },
 ];
+
+/** The page whose tab is lit. An order's receipt belongs with trading. */
+export function sectionOf(chain: Chain, [name = "", id]: string[], actions: Action[]): string {
+  return name === "action" && actions.some((one) => one.id === id && tradingPage(chain, one)) ? "trade" : name;
+}
 
 export function page([name = "", ...route]: string[]): ComponentChildren {
   const [first = ""] = route;

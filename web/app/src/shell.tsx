@@ -2,13 +2,12 @@
 import { type Client, RestoredError } from "@tidewell/quayside";
 import { useEffect, useRef } from "preact/hooks";
 import { useChain } from "../../src/chain.js";
-import { sentence } from "../../src/format.js";
 import { Notice } from "../../src/parts/states.js";
 import { usePoll } from "../../src/poll.js";
 import { useRoute } from "../../src/route.js";
-import { act } from "./act.js";
+import { act, mayHaveRun } from "./act.js";
 import { follow, once } from "./follow.js";
-import { page, TABS } from "./pages.js";
+import { page, sectionOf, TABS } from "./pages.js";
 import { Connecting, Frame, Tabs } from "./parts/frame.js";
 import { NoAccess, NoAccount } from "./screens/outside.js";
 import { type Session, SessionContext } from "./session.js";
@@ -61,7 +60,7 @@ function Warnings({ status, offline, restored }: { status: Standing["status"]; o
       ) : (
         status.freshness?.stale && (
           <Notice tone="warn" title="This may be out of date.">
-            {sentence(status.freshness.reason)}
+            The exchange is running late. What you send can take longer, so do not send it again.
           </Notice>
         )
       )}
@@ -78,15 +77,25 @@ function Warnings({ status, offline, restored }: { status: Standing["status"]; o
   );
 }
 
+/** Only the open app revokes a key that is being replaced. */
+function OldKeys({ session: { device, state, actions } }: { session: Session }) {
+  const replacing = actions.some((action) => action.id === device.nextSpare?.publicKey && mayHaveRun(action));
+  return replacing || state.keys.some((key) => !key.revoked && device.unwanted.includes(key.publicKey)) ? (
+    <Notice tone="warn" title="An old key can still spend your money.">
+      Keep the app open until this message goes.
+    </Notice>
+  ) : null;
+}
+
 export function Shell(props: Props) {
   const { client, stored } = props;
   const { device } = stored;
-  const { blockMs } = useChain();
+  const chain = useChain();
   const route = useRoute();
   const { data: standing, error } = usePoll(
     () => readStanding(client),
     [],
-    () => blockMs,
+    () => chain.blockMs,
   );
   useEffect(() => {
     if (error instanceof RestoredError) {
@@ -117,12 +126,16 @@ export function Shell(props: Props) {
   }
   return (
     <SessionContext.Provider value={session}>
-      <Frame account={session?.account} tabs={session && <Tabs tabs={TABS} section={route[0] ?? ""} />}>
+      <Frame
+        account={session?.account}
+        tabs={session && <Tabs tabs={TABS} section={sectionOf(chain, route, stored.actions)} />}
+      >
         <Warnings status={standing.status} offline={error !== undefined} restored={device.restored} />
+        {session && <OldKeys session={session} />}
         {session ? (
           page(route)
         ) : standing.state || !device.spare ? (
-          <NoAccess device={device} state={standing.state} />
+          <NoAccess {...stored} state={standing.state} />
         ) : (
           <NoAccount device={device} />
         )}

@@ -52,6 +52,8 @@ export interface Intent {
 /** A transaction that this phone has signed. It is saved before it leaves. */
 export interface Action extends Intent {
   revision: number;
+  /** It keeps actions in order, whatever the clock does. */
+  serial: number;
   /** By the phone's clock. */
   madeMs: number;
   /** The history in which `stage` holds. */
@@ -98,6 +100,8 @@ type Table = (typeof TABLES)[number];
 
 const NAME = `quayside ${settings.chainId}`;
 const DEVICE = "this";
+/** The device as it was signed out, until the next one is made. */
+const FORMER = "former";
 const changes = new BroadcastChannel(NAME);
 let opened: Promise<IDBPDatabase<Schema>> | undefined;
 
@@ -116,8 +120,11 @@ export async function load(): Promise<Stored> {
     read.objectStore("actions").getAll(),
     read.objectStore("requests").getAll(),
   ]);
-  const newestFirst = (a: { madeMs: number }, b: { madeMs: number }) => b.madeMs - a.madeMs;
-  return { device, actions: actions.sort(newestFirst), requests: requests.sort(newestFirst) };
+  return {
+    device,
+    actions: actions.sort((a, b) => b.serial - a.serial),
+    requests: requests.sort((a, b) => b.madeMs - a.madeMs),
+  };
 }
 
 /** Calls listener after each change by any tab, until the result is called. */
@@ -139,14 +146,33 @@ export async function change<T extends Table>(
   changes.postMessage(null);
 }
 
-/** Saves a new phone's keys. It never replaces those that another tab has made. */
+/**
+ * Saves a new phone's keys. It never replaces those that another tab has made. It takes over the former purses,
+ * which may be the only keys to some money, and for the same account also the receipts and requests.
+ */
 export async function createDevice(device: Device): Promise<void> {
-  await change("device", DEVICE, (old) => {
-    if (old) {
-      throw new Error("another tab has set up this phone already, so this spare key was not used");
-    }
-    return device;
-  });
+  const write = (await database()).transaction(TABLES, "readwrite", { durability: "strict" });
+  const devices = write.objectStore("device");
+  const [present, former] = await Promise.all([devices.get(DEVICE), devices.get(FORMER)]);
+  if (present) {
+    throw new Error("another tab has set up this phone already, so this spare key was not used");
+  }
+  const inherited = former?.purses.filter((old) => !device.purses.some(({ publicKey }) => publicKey === old.publicKey));
+  const returns = device.account !== undefined && device.account === former?.account;
+  await Promise.all([
+    devices.put(
+      {
+        ...device,
+        purses: [...device.purses, ...(inherited ?? [])],
+        signingId: returns ? former.signingId : undefined,
+      },
+      DEVICE,
+    ),
+    devices.delete(FORMER),
+    ...(returns ? [] : [write.objectStore("actions").clear(), write.objectStore("requests").clear()]),
+    write.done,
+  ]);
+  changes.postMessage(null);
   void navigator.storage.persist();
 }
 
@@ -161,10 +187,11 @@ export function advance(action: Action, news: Partial<Action>): Promise<void> {
   );
 }
 
-/** Forgets the keys and all else. */
-export async function erase(): Promise<void> {
-  const write = (await database()).transaction(TABLES, "readwrite", { durability: "strict" });
-  await Promise.all([...TABLES.map((name) => write.objectStore(name).clear()), write.done]);
+/** Puts the device aside, for {@link createDevice}. */
+export async function signOut(): Promise<void> {
+  const write = (await database()).transaction("device", "readwrite", { durability: "strict" });
+  const device = await write.store.get(DEVICE);
+  await Promise.all([device && write.store.put(device, FORMER), write.store.delete(DEVICE), write.done]);
   changes.postMessage(null);
 }
 

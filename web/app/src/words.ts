@@ -1,6 +1,6 @@
 /** Errors and outcomes in a carrier's words. */
 import { DeadlineError, RestoredError } from "@tidewell/quayside";
-import { sentence, spaced } from "../../src/format.js";
+import { counted, sentence, spaced } from "../../src/format.js";
 
 export function plainly(error: unknown): string {
   if (error instanceof DeadlineError) {
@@ -9,8 +9,15 @@ export function plainly(error: unknown): string {
   if (error instanceof RestoredError) {
     return "The exchange is being restored from a backup. Try again later.";
   }
+  if (error instanceof DOMException && error.name === "QuotaExceededError") {
+    return "This phone’s storage is full. Free some space, and try again.";
+  }
   return sentence((error instanceof Error ? error.message : String(error)).replace(/^\[\w+\] /, "").trim());
 }
+
+/** Spells out the days of a duration or a range, as in "7 to 8 days". */
+export const inDays = (time: string) =>
+  time.replace(/^(\d+) d(?= to \d+ d$)/, "$1").replace(/(\d+) d\b/g, (_, days: string) => counted(Number(days), "day"));
 
 const OUTCOMES = new Map(
   Object.entries({

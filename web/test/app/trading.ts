@@ -64,6 +64,7 @@ export async function tradingJobs(t: TestContext, { devnet, client, newPhone }: 
     await see("Bought 20 LAX for 511.00 USD, plus a fee of 1.03 USD. 5 LAX did not trade, and was dropped.");
     await eventually(async () => (await usd()) === before - 51_203n);
     await look("order-receipt");
+    assert.equal(await phone.control("Trade").getAttribute("aria-current"), "page");
     await tap("Done");
     await page.getByRole("img", { name: "from 25.50 to 25.60" }).tap();
     await see("Close 25.60");
@@ -165,6 +166,10 @@ export async function tradingJobs(t: TestContext, { devnet, client, newPhone }: 
     await admin("close", "LANE999-USD");
     await admin("halt", "LAX-USD");
     await see("halted", /Show more of 1,0\d\d markets/);
+    const [catalog] = await Promise.all([page.waitForResponse("**/GetChain"), page.reload()]);
+    const { responseBodySize } = await catalog.request().sizes();
+    assert.ok(responseBodySize < 10_000, `a phone waits for a catalog of ${responseBodySize} bytes`);
+    await see("halted");
     await look("markets");
     await fill("Search", "lane99");
     await see("closed");

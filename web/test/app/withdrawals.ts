@@ -7,11 +7,16 @@ import { takeOver } from "./keys.js";
 import { debits } from "./payments.js";
 import type { App, Phone } from "./stage.js";
 
-const LEDGER_SUBMIT = "**/quayside.v1.LedgerService/Submit";
+export const LEDGER_SUBMIT = "**/quayside.v1.LedgerService/Submit";
 
-const newAddress = async () => formatAddress((await importKey(await generatePem())).publicKey);
+export const newAddress = async () => formatAddress((await importKey(await generatePem())).publicKey);
 
-async function review(phone: Phone, speed: "Standard" | "Fast", amount: string, to: string): Promise<void> {
+export async function reviewWithdrawal(
+  phone: Phone,
+  speed: "Standard" | "Fast",
+  amount: string,
+  to: string,
+): Promise<void> {
   await phone.open("withdraw");
   await phone.tap(speed);
   await phone.fill("Amount", amount);
@@ -19,7 +24,7 @@ async function review(phone: Phone, speed: "Standard" | "Fast", amount: string, 
   await phone.tap("Review");
 }
 
-async function ledgerBalance({ devnet }: App, address: string): Promise<bigint> {
+export async function ledgerBalance({ devnet }: App, address: string): Promise<bigint> {
   const answer = await fetch(`http://${devnet.addresses.ledger[0] ?? ""}/quayside.v1.LedgerService/GetAccount`, {
     method: "POST",
     headers: { "Content-Type": "application/json" },
@@ -28,26 +33,27 @@ async function ledgerBalance({ devnet }: App, address: string): Promise<bigint> 
   return BigInt(((await answer.json()) as { balances?: string[] }).balances?.[0] ?? 0);
 }
 
+export const providerIsUp = ({ client }: App) =>
+  eventually(() => client.quoteWithdrawal({ asset: 0, units: 50_000 }).catch(() => undefined));
+
 export function withdrawalJobs(app: App): void {
   const { devnet, client } = app;
   const flags = `--verifier ${devnet.addresses.verifiers[0] ?? ""} --listen 127.0.0.1:0`.split(" ");
   devnet.background("provide", "--key", join(devnet.network, "provider.key"), "--limit", "100000 USD", ...flags);
-  const providerIsUp = () =>
-    eventually(() => client.quoteWithdrawal({ asset: 0, units: 50_000 }).catch(() => undefined));
 
   test("a standard withdrawal, and a fast one that nobody buys, arrive in full once they are final", async () => {
     const phone = await app.newPhone();
     const [{ account }, first, second] = await Promise.all([phone.signUp(), newAddress(), newAddress()]);
-    await review(phone, "Standard", "300", first.toLowerCase());
+    await reviewWithdrawal(phone, "Standard", "300", first.toLowerCase());
     await phone.see("has no checksum");
     await phone.look("withdraw");
-    await review(phone, "Standard", "300", first);
+    await reviewWithdrawal(phone, "Standard", "300", first);
     await phone.tap("Withdraw 300.00 USD");
     await phone.see("Not arrived yet", "Not yet final");
     const standard = phone.page.url();
 
-    await providerIsUp();
-    await review(phone, "Fast", "500", second);
+    await providerIsUp(app);
+    await reviewWithdrawal(phone, "Fast", "500", second);
     await phone.see("Fee for speed");
     // An empty answer has no quotes.
     await phone.page.route("**/QuoteWithdrawal", async (route) => {
@@ -77,7 +83,7 @@ export function withdrawalJobs(app: App): void {
     const [{ account, spare }, first, second] = await Promise.all([phone.signUp(), newAddress(), newAddress()]);
     async function withdrawUntilSold(amount: string, to: string): Promise<bigint> {
       await phone.page.route(LEDGER_SUBMIT, (route) => route.abort());
-      await review(phone, "Fast", amount, to);
+      await reviewWithdrawal(phone, "Fast", amount, to);
       const promised = await phone.page.locator("dd b").innerText();
       await phone.look("withdraw-fast");
       await phone.tap(`Withdraw ${amount} USD`);
@@ -86,7 +92,7 @@ export function withdrawalJobs(app: App): void {
       await phone.see("is being sent on");
       return client.catalog.parseAmount(promised).units;
     }
-    await providerIsUp();
+    await providerIsUp(app);
     const promised = await withdrawUntilSold("400.00", first);
     await phone.page.reload();
     await phone.page.unrouteAll({ behavior: "ignoreErrors" });

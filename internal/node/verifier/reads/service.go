@@ -86,7 +86,7 @@ func readerTurns(staked bool) int {
 // Handler returns the API's path and handler.
 func (s *Service) Handler() (string, http.Handler) {
 	path, handler := apiconnect.NewVerifierServiceHandler(s, serve.HandlerOptions(maxRequestBytes), connect.WithConditionalHandlerOptions(roomForLists))
-	return path, s.callsAfterMoves(handler)
+	return path, s.callsAfterMoves(compressingCatalog(handler))
 }
 
 // StatusOnly returns those of a node that serves no reads.

@@ -24,10 +24,13 @@ export function Confirm({ title, operations, fast, label, onBack, onSent, childr
   const [id] = useState(() => crypto.randomUUID());
   const [twin, setTwin] = useState<Action>();
   const [besides, setBesides] = useState<string>();
+  const [signing, setSigning] = useState(false);
   const send = async () => {
+    setSigning(true); // going back would look like calling it off
     try {
       await act({ id, title, operations, fast: fast && { ...fast, offerUntil: Date.now() + LIFE_MS } }, { besides });
     } catch (error) {
+      setSigning(false);
       if (!(error instanceof TwinError) || error.twin.id === twin?.id) {
         throw new Error(`${plainly(error)} Nothing was sent now.`, { cause: error });
       }
@@ -41,7 +44,7 @@ export function Confirm({ title, operations, fast, label, onBack, onSent, childr
     }
   };
   return (
-    <Screen title="Check and confirm" back={onBack}>
+    <Screen title="Check and confirm" back={signing ? undefined : onBack}>
       {/* The second half of a double tap on the screen before must not confirm this one. */}
       <div onClickCapture={(event) => event.detail > 1 && event.preventDefault()}>
         <Form label={label} onSubmit={send}>

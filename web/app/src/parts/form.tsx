@@ -1,6 +1,7 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useId, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { useChain } from "../../../src/chain.js";
+import { typedNumber } from "../number.js";
 import { plainly } from "../words.js";
 import { Icon } from "./icon.js";
 
@@ -145,15 +146,23 @@ export function Choice<T>({ label, value, options, onInput }: ChoiceProps<T>) {
 export function useAmount(assets: readonly number[], start: { text?: string; symbol?: string } = {}) {
   const { catalog } = useChain();
   const [text, setText] = useState(start.text ?? "");
-  const [symbol, setSymbol] = useState(start.symbol ?? catalog.asset(0).symbol);
+  const [symbol, setSymbol] = useState(
+    () =>
+      catalog.assets.find((asset) => !start.symbol || asset.symbol.toUpperCase() === start.symbol.toUpperCase())
+        ?.symbol ?? "",
+  );
   const symbols = new Set([...[0, ...assets].map((id) => catalog.asset(id).symbol), symbol]);
   return {
     asset: catalog.assets.find((asset) => asset.symbol === symbol)?.id ?? 0,
     read() {
-      if (!/^\S+$/.test(text.trim())) {
+      if (!symbol) {
+        throw new Error("the link names no asset of this exchange. Ask its sender for a new one");
+      }
+      const number = typedNumber(text);
+      if (!/^\S+$/.test(number)) {
         throw new Error("enter the amount as one number, such as 1250.50");
       }
-      const amount = catalog.parseAmount(`${text} ${symbol}`);
+      const amount = catalog.parseAmount(`${number} ${symbol}`);
       if (amount.units === 0n) {
         throw new Error("the amount must be more than zero");
       }

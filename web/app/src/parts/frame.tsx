@@ -46,18 +46,22 @@ export function Tabs({ tabs, section }: { tabs: Tab[]; section: string }) {
 export function Connecting({ error, behind, actions }: { error?: Error; behind?: boolean; actions: Action[] }) {
   return (
     <Frame>
-      {error ? (
-        <Nothing title="No connection">{plainly(error)} The app keeps trying.</Nothing>
-      ) : behind ? (
-        <Nothing title="The exchange is catching up">Your account shows as soon as its records are up to date.</Nothing>
-      ) : (
-        <Loaded from={{}}>{() => null}</Loaded>
-      )}
-      {actions.filter(isUnderWay).map(({ title }) => (
-        <Notice tone="warn" title={`${title}:`}>
-          this may have gone through. Do not send it again.
-        </Notice>
-      ))}
+      <div class="stack connecting">
+        {error ? (
+          <Nothing title="No connection">{plainly(error)} The app keeps trying.</Nothing>
+        ) : behind ? (
+          <Nothing title="The exchange is catching up">
+            Your account shows as soon as its records are up to date.
+          </Nothing>
+        ) : (
+          <Loaded from={{}}>{() => null}</Loaded>
+        )}
+        {actions.filter(isUnderWay).map(({ title }) => (
+          <Notice tone="warn" title={`${title}:`}>
+            this may have gone through. Do not send it again.
+          </Notice>
+        ))}
+      </div>
     </Frame>
   );
 }

@@ -39,7 +39,7 @@ export function NewSpare({ account, label, onBack, onKept, children }: Props) {
     <Screen title="Keep your spare key" back={onBack}>
       <p>
         If you lose this phone or clear its browser, this key is the only way back to your money. Print it or write it
-        down.
+        down{account !== undefined && ", with the account number"}.
       </p>
       <section class="card paper" aria-label="Spare key">
         <h2>Quayside spare key</h2>

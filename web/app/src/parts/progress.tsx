@@ -7,7 +7,7 @@ import { usePoll } from "../../../src/poll.js";
 import { failureOf } from "../act.js";
 import { useSession } from "../session.js";
 import type { Action, Stage } from "../store.js";
-import { outcomeInWords } from "../words.js";
+import { inDays, outcomeInWords } from "../words.js";
 import { Icon } from "./icon.js";
 
 export interface Verdict {
@@ -97,7 +97,7 @@ export function Steps({ stage, transaction }: { stage: Stage; transaction?: bigi
       <Step done={reached >= 2} name="Final">
         {reached >= 2
           ? "The exchange’s sums have stood through the time for checking them."
-          : `First, anyone may check the exchange’s sums and have a wrong one thrown out.${blocks ? ` That takes at least ${chain.wait(blocks)} more.` : ""}`}
+          : `First, anyone may check the exchange’s sums and have a wrong one thrown out.${blocks ? ` That takes at least another ${inDays(chain.time(blocks))}.` : ""}`}
       </Step>
     </ol>
   );
@@ -105,6 +105,7 @@ export function Steps({ stage, transaction }: { stage: Stage; transaction?: bigi
 
 export function Progress({ action }: { action: Action }) {
   const chain = useChain();
+  const { status } = useSession();
   const { label, tone, why } = useVerdict(action);
   if (why) {
     return (
@@ -113,7 +114,8 @@ export function Progress({ action }: { action: Action }) {
       </Notice>
     );
   }
-  const left = action.lastBlock - chain.reader.verifiedHeight;
+  // While the ledger stands still, so does this time.
+  const left = status.freshness?.stale ? 0n : action.lastBlock - chain.reader.verifiedHeight;
   return (
     <>
       {action.stage === "sending" && (

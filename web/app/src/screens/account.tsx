@@ -11,6 +11,7 @@ import { NewSpare } from "../parts/paper.js";
 import { Share } from "../parts/share.js";
 import { useSession } from "../session.js";
 import { askFaucet, settings } from "../settings.js";
+import { liveKey } from "../standing.js";
 import { changeDevice } from "../store.js";
 
 /** The old spare is revoked only once the chain has the new one: see `keepKeys`. */
@@ -104,6 +105,9 @@ export function Account() {
     [device.phone.publicKey, "This phone"],
     [device.sparePublic, "Spare key, on paper"],
   ]);
+  const unnamed = liveKey(state, device.sparePublic)
+    ? "Another phone or program"
+    : "Another phone, program or spare key";
   const opener = state.keys.find((key) => key.openedAccount && !key.revoked);
   return (
     <Screen title="Account">
@@ -120,7 +124,7 @@ export function Account() {
             .map((key) => (
               <li>
                 <span>
-                  {names.get(key.publicKey) ?? (key.tradeOnly ? "A trading program" : "Another phone or program")}
+                  {names.get(key.publicKey) ?? (key.tradeOnly ? "A trading program" : unnamed)}
                   <small>
                     <Hash of={key.publicKey} />
                   </small>

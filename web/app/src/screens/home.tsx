@@ -97,7 +97,7 @@ export function Home() {
       <Screen title="Home">
         {!liveKey(state, device.sparePublic) && (
           <Notice tone="bad" title="Your spare key no longer works.">
-            <a href={href("spare")}>Make a new one</a>
+            Unless you replaced it on another phone, <a href={href("spare")}>make a new one</a>.
           </Notice>
         )}
         <section class="balance" aria-label="Balance">

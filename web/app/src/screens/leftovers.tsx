@@ -55,7 +55,7 @@ export function Leftovers() {
       return (await Promise.all(all)).filter(({ balance }) => balance > client.chain.ledgerFee);
     },
     [idle.length],
-    (found) => (found?.length ? 0 : LOOK_MS),
+    (found) => (found?.length === 0 ? LOOK_MS : 0),
   );
   return (
     <>

@@ -3,10 +3,12 @@ import { formatAccount, formatAddress, type verifier } from "@tidewell/quayside"
 import { Card, Hash } from "../../../src/parts/layout.js";
 import { Loaded, Notice } from "../../../src/parts/states.js";
 import { usePoll } from "../../../src/poll.js";
+import { isUnderWay } from "../act.js";
+import { awaitsPayout } from "../follow.js";
 import { Form, Screen } from "../parts/form.js";
 import { QrCode, Share } from "../parts/share.js";
 import { askFaucet, settings } from "../settings.js";
-import { type Device, erase } from "../store.js";
+import { type Device, signOut, type Stored } from "../store.js";
 
 const FAUCET_RETRY_MS = 5000;
 
@@ -47,7 +49,7 @@ export function NoAccount({ device }: { device: Device }) {
   );
 }
 
-export function NoAccess({ device, state }: { device: Device; state?: verifier.GetAccountResponse }) {
+export function NoAccess({ device, actions, state }: Required<Stored> & { state?: verifier.GetAccountResponse }) {
   const own = (device.spare ?? device.phone).publicKey;
   const revoked = state?.keys.some((key) => key.revoked && key.publicKey === own);
   const account = formatAccount(device.account ?? state?.account ?? 0n);
@@ -58,9 +60,21 @@ export function NoAccess({ device, state }: { device: Device; state?: verifier.G
           ? `Account ${account} was opened after the backup from which the exchange was restored, so it is gone. Your spare key can sign up again.`
           : revoked
             ? `Its key for account ${account} has been revoked, as when another phone takes over. If that was not you, use your spare key now.`
-            : `Account ${account} does not have its key, as after a restore of the exchange. Your spare key gets you back in.`}
+            : `Account ${account} does not have its key, as after a restore of the exchange. Use your spare key now, since a phone that you had revoked may work again.`}
       </p>
-      <Form label="Start again" onSubmit={erase} />
+      {actions.filter(isUnderWay).map(({ title }) => (
+        <Notice tone="warn" title={`${title}:`}>
+          this may have gone through. Check your activity before you send it again.
+        </Notice>
+      ))}
+      {actions
+        .filter((action) => action.fast && awaitsPayout(action))
+        .map(({ title }) => (
+          <Notice tone="warn" title={`${title}:`}>
+            this has not reached your address. Keep this browser’s data, and open the app here until it has.
+          </Notice>
+        ))}
+      <Form label="Start again" onSubmit={signOut} />
     </Screen>
   );
 }

@@ -5,13 +5,16 @@ import {
   parseAccount,
   transfer,
   transferUnlessSimilar,
+  type verifier,
 } from "@tidewell/quayside";
 import { useState } from "preact/hooks";
 import { useChain } from "../../../src/chain.js";
+import { moment } from "../../../src/format.js";
 import { Facts } from "../../../src/parts/layout.js";
 import { Notice } from "../../../src/parts/states.js";
 import { href } from "../../../src/route.js";
-import { qualified, readInvoice } from "../invoice.js";
+import { isRecent } from "../act.js";
+import { qualified, readInvoice, SEARCHED_LINES } from "../invoice.js";
 import { Confirm } from "../parts/confirm.js";
 import { Field, Form, Screen, useAmount } from "../parts/form.js";
 import { type Session, useSession } from "../session.js";
@@ -28,6 +31,7 @@ interface Plan extends Payment {
   fee: bigint;
   /** Another account that has been paid under this invoice number. */
   namesake?: bigint;
+  elsewhere?: verifier.StatementLine;
 }
 
 function readPayee(text: string): bigint {
@@ -51,13 +55,31 @@ async function planInvoice({ client, account }: Session, payment: Payment): Prom
   return { ...payment, operation, fee, namesake };
 }
 
+/** The same payment, made lately by another phone, or before this one lost its data. `act` knows of the rest. */
+async function paidElsewhere({ client, account, actions }: Session, { payee, amount, invoice }: Payment) {
+  const { lines } = await client.statement(account, { latest: true, limit: SEARCHED_LINES });
+  return lines
+    .reverse()
+    .find(
+      (line) =>
+        line.reason === "transfer" &&
+        line.counterparty === payee &&
+        line.asset === amount.asset &&
+        line.debit === amount.units &&
+        !(invoice && line.reference) &&
+        isRecent(client, line.height) &&
+        !actions.some(({ posted }) => posted?.number === line.transaction),
+    );
+}
+
 async function planPayment(session: Session, payment: Payment): Promise<Plan> {
   const { client, account, available } = session;
   const { payee, amount, invoice } = payment;
   if (payee === account) {
     throw new Error(`${formatAccount(payee)} is your own account`);
   }
-  if (!(await readAccount(client, payee))) {
+  const [exists, elsewhere] = await Promise.all([readAccount(client, payee), paidElsewhere(session, payment)]);
+  if (!exists) {
     throw new Error(`there is no account ${formatAccount(payee)}`);
   }
   const plan = invoice
@@ -66,7 +88,7 @@ async function planPayment(session: Session, payment: Payment): Promise<Plan> {
   if (amount.units > available(amount.asset)) {
     throw new Error(`you have only ${client.catalog.formatAmount(amount.asset, available(amount.asset))} available`);
   }
-  return plan;
+  return { ...plan, elsewhere };
 }
 
 /** A request's link fills the form in: #/pay/ACCOUNT/AMOUNT/ASSET/INVOICE. */
@@ -98,6 +120,11 @@ export function Pay({ route: [account = "", text, symbol, reference = ""] }: { r
         {plan.namesake !== undefined && (
           <Notice tone="warn" title={`You paid ${formatAccount(plan.namesake)} under this invoice number.`}>
             Go on only if this is another company’s invoice.
+          </Notice>
+        )}
+        {plan.elsewhere && (
+          <Notice tone="warn" title="You paid this account the same amount a short while ago.">
+            That was on {moment(plan.elsewhere.timeMs)}. Go on only if you owe it twice.
           </Notice>
         )}
         <p class="quiet">Check the account number with the payee. You cannot take a payment back.</p>

@@ -42,11 +42,15 @@ function Unsold({ action, payout, fast }: Props & { fast: Fast }) {
 
 export function Payout({ action, payout }: Props) {
   const chain = useChain();
+  const { device } = useSession();
   const { fast, paid } = action;
   if (fast ? fast.delivered : paid) {
     return (
       <Notice tone="good" title="Arrived.">
         {chain.amount(payout.asset, fast?.send?.amount ?? payout.amount)} has been paid to your ledger address.
+        {fast &&
+          action.publicKey !== device.phone.publicKey &&
+          " If another phone sent it on, that is the address which you gave there."}
       </Notice>
     );
   }

@@ -1,7 +1,7 @@
 /** Asking for a payment, and seeing it come. Whether one is paid is read from the chain each time, and never stored. */
 import { randomBytes } from "@noble/hashes/utils.js";
 import { base32crockford } from "@scure/base";
-import { formatAccount, referenceOf, verifier } from "@tidewell/quayside";
+import { formatAccount, isDropped, referenceOf, verifier } from "@tidewell/quayside";
 import { useMemo, useState } from "preact/hooks";
 import { useChain } from "../../../src/chain.js";
 import { bare, moment } from "../../../src/format.js";
@@ -9,7 +9,7 @@ import { Badge, Card, Facts } from "../../../src/parts/layout.js";
 import { Nothing, Notice, type Tone } from "../../../src/parts/states.js";
 import { usePoll } from "../../../src/poll.js";
 import { href } from "../../../src/route.js";
-import { qualified, readInvoice } from "../invoice.js";
+import { qualified, readInvoice, SEARCHED_LINES } from "../invoice.js";
 import { Field, Form, Screen, useAmount } from "../parts/form.js";
 import { Steps } from "../parts/progress.js";
 import { QrCode, Share } from "../parts/share.js";
@@ -22,38 +22,61 @@ type Line = verifier.StatementLine;
 const LISTED = 30;
 
 /** The payments with a reference that the account has received since a time. */
-function usePayments(sinceMs: number) {
+interface Income {
+  sinceMs: number;
+  lines: Line[];
+}
+
+/** Reads from the oldest of these requests that the verifiers' history reaches. They come newest first. */
+function useIncome(requests: PaymentRequest[]) {
   const { client, account } = useSession();
   const { blockMs } = useChain();
-  const read = useMemo((): { lines: Line[]; next?: bigint } => ({ lines: [] }), [sinceMs]);
+  const starts = requests.map(({ madeMs }) => madeMs);
+  const read = useMemo(
+    (): { starts: number[]; lines: Line[]; next?: bigint } => ({ starts, lines: [] }),
+    [starts.join()],
+  );
   return usePoll(
-    async (call) => {
-      for (let more = true; more;) {
-        const start = read.next === undefined ? { since: new Date(sinceMs) } : { from: read.next };
-        const page = await client.statement(account, { ...call, ...start });
-        read.lines = [...read.lines, ...page.lines.filter(({ credit, reference }) => credit > 0n && reference)];
-        read.next = page.next;
-        more = page.more;
+    async (call): Promise<Income> => {
+      for (let more = true; more && read.starts.length > 0;) {
+        const start = read.next === undefined ? { since: read.starts.at(-1) } : { from: read.next };
+        try {
+          const page = await client.statement(account, { ...call, ...start });
+          read.lines = [...read.lines, ...page.lines.filter(({ credit, reference }) => credit > 0n && reference)];
+          read.next = page.next;
+          more = page.more;
+        } catch (error) {
+          if (!isDropped(error) || read.next !== undefined) {
+            throw error;
+          }
+          read.starts.pop();
+        }
       }
-      return read.lines;
+      return { sinceMs: read.starts.at(-1) ?? Infinity, lines: read.lines };
     },
     [read],
     () => blockMs,
   );
 }
 
-function paymentsOf({ reference, account }: PaymentRequest, lines: Line[] = []): Line[] {
+function paymentsOf({ reference, account }: Pick<PaymentRequest, "reference" | "account">, lines: Line[] = []): Line[] {
   const names = [reference, qualified(reference, account)].map((name) => referenceOf(name).toLowerCase());
   return lines.filter((line) => names.includes(line.reference.toLowerCase()));
 }
 
-function standingOf(request: PaymentRequest, lines?: Line[]): { label: string; tone: Tone } {
-  const payments = paymentsOf(request, lines);
-  const sum = payments.reduce((total, { asset, credit }) => total + (asset === request.asset ? credit : 0n), 0n);
-  if (payments.length === 0) {
-    return { label: lines ? "Not paid yet" : "Checking", tone: "plain" };
+function standingOf(request: PaymentRequest, income?: Income): { label: string; tone: Tone } {
+  if (!income) {
+    return { label: "Checking", tone: "plain" };
   }
-  return sum >= request.units ? { label: "Paid", tone: "good" } : { label: "Not paid in full", tone: "warn" };
+  const payments = paymentsOf(request, income.lines).filter(({ timeMs }) => timeMs >= request.madeMs);
+  const sum = payments.reduce((total, { asset, credit }) => total + (asset === request.asset ? credit : 0n), 0n);
+  if (sum >= request.units) {
+    return { label: "Paid", tone: "good" };
+  }
+  if (request.madeMs < income.sinceMs) {
+    return { label: "Too old to check", tone: "plain" };
+  }
+  return payments.length > 0 ? { label: "Not paid in full", tone: "warn" } : { label: "Not paid yet", tone: "plain" };
 }
 
 function Payment({ line }: { line: Line }) {
@@ -75,7 +98,7 @@ function Payment({ line }: { line: Line }) {
 
 function Shown({ request }: { request: PaymentRequest }) {
   const chain = useChain();
-  const { data, error } = usePayments(request.madeMs);
+  const { data, error } = useIncome([request]);
   const { label, tone } = standingOf(request, data);
   const sum = chain.amount(request.asset, request.units);
   const account = formatAccount(request.account);
@@ -106,7 +129,7 @@ function Shown({ request }: { request: PaymentRequest }) {
           {plainly(error)}
         </Notice>
       )}
-      {paymentsOf(request, data).map((line) => (
+      {paymentsOf(request, data?.lines).map((line) => (
         <Payment key={`${line.transaction}/${line.operation}`} line={line} />
       ))}
     </>
@@ -131,15 +154,12 @@ export function Request({ reference }: { reference: string }) {
 
 function Earlier({ requests }: { requests: PaymentRequest[] }) {
   const chain = useChain();
-  const { data } = usePayments(requests.at(-1)?.madeMs ?? 0);
+  const { data } = useIncome(requests);
   return (
     <Card title="Your requests">
       <ul class="rows">
         {requests.map((request) => {
-          const { label, tone } = standingOf(
-            request,
-            data?.filter(({ timeMs }) => timeMs >= request.madeMs),
-          );
+          const { label, tone } = standingOf(request, data);
           return (
             <li>
               <a href={href("request", request.reference)}>
@@ -169,6 +189,14 @@ export function Requests() {
       throw new Error("you have a request with this invoice number already");
     }
     const madeMs = Number((await client.blocks({ limit: 1 })).blocks[0]?.timeMs ?? 0);
+    const { lines } = await client.statement(account, { latest: true, limit: SEARCHED_LINES });
+    const paid = paymentsOf({ reference, account }, lines).find(
+      ({ asset, credit }) => asset === asked.asset && credit >= asked.units,
+    );
+    if (paid) {
+      const sum = client.catalog.formatAmount(paid.asset, paid.credit);
+      throw new Error(`you were paid ${sum} under this invoice number on ${moment(paid.timeMs)}`);
+    }
     await change("requests", reference, () => ({ ...asked, reference, account, madeMs }));
     location.hash = href("request", reference);
   };

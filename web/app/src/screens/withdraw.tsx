@@ -8,6 +8,7 @@ import { Confirm } from "../parts/confirm.js";
 import { Choice, Field, Form, Screen, useAmount } from "../parts/form.js";
 import { type Session, useSession } from "../session.js";
 import type { Action } from "../store.js";
+import { inDays } from "../words.js";
 
 type Money = Amount & { units: bigint };
 
@@ -26,11 +27,16 @@ const HIGH_FEE = 1n;
 export const destinationOf = ({ fast, operations: [op] }: Action) =>
   fast?.to ?? (op?.kind === "withdraw" ? op.address : undefined);
 
-export async function readAddress({ client, device }: Session, text: string): Promise<string> {
+export async function readAddress({ client, device, state }: Session, text: string): Promise<string> {
   const address = parseChecksummed(text.replace(/\s/g, ""), "the ledger address");
   await checkOwner(client.chain, address);
   if (address === device.phone.publicKey) {
     throw new Error("that is this phone’s own key, which cannot spend on the ledger");
+  }
+  if (state.keys.some((key) => key.publicKey === address && (key.openedAccount || address === device.sparePublic))) {
+    throw new Error(
+      "that is your sign-up code or spare key, from which this app cannot spend. Ask whoever is to get the money for their ledger address",
+    );
   }
   return address;
 }
@@ -112,7 +118,9 @@ export function Withdraw() {
   const [plan, setPlan] = useState<Plan>();
   // Under a long window, the wait starts only at the end of a period.
   const { windowBlocks, periodBlocks } = chain.params;
-  const wait = chain.time(windowBlocks) + (periodBlocks ? ` to ${chain.time(windowBlocks + periodBlocks)}` : "");
+  const wait = inDays(
+    chain.time(windowBlocks) + (periodBlocks ? ` to ${chain.time(windowBlocks + periodBlocks)}` : ""),
+  );
   if (plan) {
     return <Review plan={plan} wait={wait} onBack={() => setPlan(undefined)} />;
   }

@@ -1,6 +1,7 @@
 /** Turns what was typed into an order, or says what is wrong with it. It draws nothing. */
 import { type Order, type Reader, type Side, verifier } from "@tidewell/quayside";
 import { spaced } from "../../../src/format.js";
+import { typedNumber } from "../number.js";
 import {
   bound,
   estimate,
@@ -28,7 +29,7 @@ interface Typed {
 export type Plan = Awaited<ReturnType<typeof planOrder>>;
 
 function positive(what: string, text: string, parse: (text: string) => bigint): bigint {
-  const value = text.trim() ? parse(text) : 0n;
+  const value = text.trim() ? parse(typedNumber(text)) : 0n;
   if (value === 0n) {
     throw new Error(`enter ${what} above zero`);
   }

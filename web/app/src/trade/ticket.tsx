@@ -77,7 +77,7 @@ export function Ticket({ market, side }: { market: verifier.Market; side: Side }
             hint={`The ${side === "buy" ? "most you will pay" : "least you will take"} for 1 ${base}.`}
           >
             {best && (
-              <button type="button" class="button" onClick={() => setPrice(best)}>
+              <button type="button" class="button" onClick={() => setPrice(best.replaceAll(",", ""))}>
                 Use {best}
               </button>
             )}
