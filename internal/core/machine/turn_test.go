@@ -87,7 +87,6 @@ func (d *turnDealer) frame() frame.Placed {
 	return frame.Placed{First: d.random.IntN(4) == 0, Bytes: frame.AppendTurn(nil, data, min(declared, frame.MaxFrameWork), turn, extras)}
 }
 
-// dealInTurns compares the guest, the native rules on one core and on several, and the model.
 func dealInTurns(t *testing.T, seed uint64, frames int) *exchange.Recorder {
 	setup := testSetup(exchange.Room{NewKeys: 40, Orders: []uint32{4, 7, 100, 1 << 16}[seed%4], CrowdFee: 5, Outbox: 1000})
 	setup.DayBlocks, setup.ReferenceRoom, setup.Width = 2, 24, 2+uint32(seed%(exchange.MaxWidth-1))
@@ -102,6 +101,11 @@ func dealInTurns(t *testing.T, seed uint64, frames int) *exchange.Recorder {
 			d.post(d.frame())
 		}
 	}
+	return d.requireAllAgree(t, setup)
+}
+
+// requireAllAgree compares the guest, the native rules on one core and on several, and the model.
+func (d *turnDealer) requireAllAgree(t *testing.T, setup exchange.Setup) *exchange.Recorder {
 	runs, did := d.replay(t)
 	requireModelAgrees(t, setup, d.venue)
 
