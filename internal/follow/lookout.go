@@ -43,7 +43,7 @@ type Lookout struct {
 	// seen is memory's header, decoded.
 	seen     era.Header
 	advanced time.Time // when that came
-	// recalled is the header that the node started with, until an honest validator must have been shown it.
+	// recalled is the header that the node started with, until an honest validator must have judged it.
 	// A snapshot can take the node past that block, and then only they can judge it.
 	recalled       []byte
 	recalledHeight uint64
@@ -225,37 +225,45 @@ func (l *Lookout) Run(ctx context.Context) error {
 func (l *Lookout) keepShown(ctx context.Context) {
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
 		pause = retryInterval
-		if header, due := l.due(); due && l.show(ctx, header) {
+		var shows sync.WaitGroup
+		var answered atomic.Bool
+		for _, header := range l.due() {
+			shows.Go(func() { l.show(ctx, header, &answered) })
+		}
+		shows.Wait()
+		if answered.Load() {
 			pause = lookInterval
 		}
 	}
 }
 
-// due returns the header to show, which may be nil, and whether it is time to.
-func (l *Lookout) due() ([]byte, bool) {
+// due returns the headers that it is time to show. A nil one only asks for news.
+func (l *Lookout) due() (headers [][]byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.recalled != nil && !l.told {
-		return l.recalled, true
-	} else if time.Since(l.advanced) > era.Quiet(l.blockTime) {
-		return l.header, true
+	if l.recalled != nil {
+		headers = append(headers, l.recalled)
 	}
-	return l.recalled, l.recalled != nil
+	if time.Since(l.advanced) > era.Quiet(l.blockTime) && (l.recalled == nil || !bytes.Equal(l.recalled, l.header)) {
+		headers = append(headers, l.header)
+	}
+	return headers
 }
 
-// show reports whether any node answered.
-func (l *Lookout) show(ctx context.Context, header []byte) bool {
+func (l *Lookout) show(ctx context.Context, header []byte, answered *atomic.Bool) {
 	ctx, cancel := context.WithTimeout(ctx, 2*lookInterval)
 	defer cancel()
-	var answers int
-	l.Show(ctx, header, func() {
+	var judges int
+	l.Show(ctx, header, func(judged bool) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.told = true
-		answers++
-		if answers > l.Validators().Faulty() && bytes.Equal(header, l.recalled) {
+		answered.Store(true)
+		if judged {
+			judges++
+		}
+		if judges > l.Validators().Faulty() && bytes.Equal(header, l.recalled) {
 			l.recalled = nil
 		}
 	})
-	return answers > 0
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -26,6 +27,7 @@ type keeper struct {
 	t      *testing.T
 	ledger *storytest.Node
 	config follow.LookoutConfig
+	others []string // more addresses of the ledger
 }
 
 func newKeeper(t *testing.T, signs bool) *keeper {
@@ -41,7 +43,7 @@ func (k *keeper) path(names ...string) string {
 }
 
 func (k *keeper) open() *follow.Lookout {
-	up, err := ledgerclient.New(k.ledger.Genesis, []string{k.ledger.Address})
+	up, err := ledgerclient.New(k.ledger.Genesis, append([]string{k.ledger.Address}, k.others...))
 	require.NoError(k.t, err)
 	k.t.Cleanup(up.Close)
 	l, err := follow.OpenLookout(k.t.Context(), k.ledger.Genesis, up, k.config)
@@ -270,4 +272,41 @@ func TestALedgerIsSuspectUntilItIsWithinABlockOfTheHeader(t *testing.T) { // RES
 		return errFarEnough
 	}), errFarEnough)
 	require.True(t, l.Suspects(4))
+}
+
+// watch runs a lookout that follows nothing, until the test ends.
+func (k *keeper) watch(l *follow.Lookout) {
+	var running sync.WaitGroup
+	k.t.Cleanup(running.Wait)
+	running.Go(func() { _ = l.Run(k.t.Context()) })
+}
+
+func TestPostingDoesNotWaitForAnArchiveThatHangsOverTheHeader(t *testing.T) { // RESTORE-1, ARCH-3
+	t.Parallel()
+	k := newKeeper(t, true)
+	k.readSix()
+	k.ledger.FailHeaders(func() error {
+		<-t.Context().Done()
+		return t.Context().Err()
+	})
+	l := k.open()
+	k.watch(l)
+	require.Eventually(t, func() bool { return !l.Suspects(6) }, 20*time.Second, time.Millisecond)
+}
+
+func TestAHeaderThatValidatorsCouldNotJudgeIsShownAgain(t *testing.T) { // RESTORE-1
+	t.Parallel()
+	k := newKeeper(t, false)
+	k.readSix()
+	k.ledger.RollBack(3)
+	k.ledger.Grow(9)
+	k.ledger.FailHeaders(func() error { return errors.New("the archive is away") })
+	k.others = []string{k.ledger.Listen(t)}
+	l := k.open()
+	require.ErrorIs(t, l.Follow(t.Context(), 10, func(b ledgerclient.Block) error { return until(12)(b.Height) }), errFarEnough)
+	k.ledger.Shown()
+	k.watch(l)
+	for range 3 { // one round can account for two
+		k.wantShown(6)
+	}
 }

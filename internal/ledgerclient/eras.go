@@ -60,8 +60,9 @@ func (c *Client) Validators() era.Set { return c.Eras.List().Newest().Validators
 func (c *Client) faulty() int { return c.Validators().Faulty() }
 
 // Show gives every node a signed header, if there is one, and learns of any newer era that a node has.
-// A validator that has lost that block stops. It waits for a silent node until ctx ends, and calls answered for each of the others at once.
-func (c *Client) Show(ctx context.Context, header []byte, answered func()) {
+// A validator that has lost that block stops. It waits for a silent node until ctx ends, and calls answered for each of the others.
+// One that is up may still not have judged the header: its archive can fail or hang, or others can keep it busy.
+func (c *Client) Show(ctx context.Context, header []byte, answered func(judged bool)) {
 	request := &api.LedgerShowHeaderRequest{SignedHeader: header}
 	for _, h := range c.Eras.List().Handovers() {
 		request.Handovers = append(request.Handovers, h.Encode())
@@ -69,14 +70,21 @@ func (c *Client) Show(ctx context.Context, header []byte, answered func()) {
 	var calls sync.WaitGroup
 	for _, n := range c.nodes() {
 		calls.Go(func() { // a node that is down is shown it the next time
+			up := make(chan bool, 1)
+			calls.Go(func() {
+				_, err := c.status(ctx, n)
+				up <- err == nil
+			})
 			var err error
 			if header != nil {
 				_, err = n.api.ShowHeader(ctx, request)
 			}
-			if err == nil || connect.IsWireError(err) || connect.CodeOf(err) == connect.CodeUnimplemented {
-				answered() // nobody is to wait for a node's archive, or for its upgrade
+			switch code := connect.CodeOf(err); {
+			case err == nil, code == connect.CodeUnimplemented: // nobody is to wait for its upgrade
+				answered(true)
+			case connect.IsWireError(err), code == connect.CodeDeadlineExceeded && <-up:
+				answered(false)
 			}
-			_, _ = c.status(ctx, n)
 		})
 	}
 	calls.Wait()

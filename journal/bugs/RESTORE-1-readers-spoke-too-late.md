@@ -21,4 +21,8 @@ after an outage the validators may be one block short, and need that block's chu
 
 **Tests.** `validator.TestAReaderThatOutlivesARollbackStopsTheLedger`, whose new case wants no signature at all; `follow.TestTheHeaderOfAnEarlierLifeIsShownThoughBlocksCome`; `sequencer.TestNothingIsPostedToALedgerThatLacksBlocksWhichWereSeen`.
 
+**Second reading.** A validator judges an old header from its archive. If that hung, no validator counted as shown, and a restarted sequencer posted nothing. If it failed, the refusal counted as a verdict,
+and the header was never shown again. Posting now waits only for a validator that is up, and the header is shown until enough have judged it:
+`follow.TestPostingDoesNotWaitForAnArchiveThatHangsOverTheHeader` and `TestAHeaderThatValidatorsCouldNotJudgeIsShownAgain`.
+
 **Cost.** A ledger whose validators all restart makes its next block 5 s later. One validator's restart is no slower. A reader that is down or cut off still speaks only when it is back, which is [OP24](OP24-a-whole-restore-left-roots-undefended.md).

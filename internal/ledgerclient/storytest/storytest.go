@@ -40,6 +40,7 @@ type Node struct {
 	blocks    []*signed.Record
 	Handovers []era.Handover
 	shown     [][]byte
+	weigh     func() error
 }
 
 // Keys are those of every story. The first four found it.
@@ -195,9 +196,20 @@ func (s *Node) Forget(cut uint64) {
 // ShowHeader implements the API.
 func (s *Node) ShowHeader(_ context.Context, r *api.LedgerShowHeaderRequest) (*api.LedgerShowHeaderResponse, error) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.shown = append(s.shown, r.SignedHeader)
+	weigh := s.weigh
+	s.mu.Unlock()
+	if weigh != nil {
+		return nil, weigh()
+	}
 	return new(api.LedgerShowHeaderResponse), nil
+}
+
+// FailHeaders makes the node answer each header with an error.
+func (s *Node) FailHeaders(with func() error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.weigh = with
 }
 
 // Shown returns the signed headers that readers have shown since the last call.

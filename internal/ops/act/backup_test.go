@@ -46,7 +46,7 @@ func TestEmptyDisksGiveUpTheWholeChainOnlyWhenToldTo(t *testing.T) { // ER84
 			if started {
 				s.runOn()
 				s.StartAll()
-				s.Client().Show(t.Context(), seen, func() {})
+				s.Client().Show(t.Context(), seen, func(bool) {})
 				s.StopAll()
 			}
 			_, err := act.All(t.Context(), s.homes, lossy)
