@@ -3,6 +3,8 @@ package validator_test
 import (
 	"testing"
 	"time"
+
+	"github.com/tidewell/quayside/internal/core/era"
 )
 
 func TestBlocksKeepTheirPaceAndDoNotBurstAfterAHalt(t *testing.T) {
@@ -16,7 +18,7 @@ func TestBlocksKeepTheirPaceAndDoNotBurstAfterAHalt(t *testing.T) {
 	w.Restart(0)
 	w.advance(20)
 	// A busy machine only makes this longer.
-	if took, least := time.Since(began), 14*w.Genesis.BlockTime(); took < least {
-		t.Errorf("20 blocks took %v, want at least %v", took, least)
+	if took, least := time.Since(began), era.Hearing(w.Genesis.BlockTime())+14*w.Genesis.BlockTime(); took < least {
+		t.Errorf("the wait for readers and 20 blocks took %v, want at least %v", took, least)
 	}
 }
