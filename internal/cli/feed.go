@@ -54,7 +54,7 @@ func followFeed[Message feedMessage](ctx context.Context, out *Output, feed iter
 			}
 		}
 		if err != nil {
-			return fmt.Errorf("%w; the feed stopped before transaction %d", err, at.next)
+			return fmt.Errorf("%w; the feed stopped at %s", err, at.flags())
 		}
 		at.next, at.signingID = update.GetNext(), update.GetSigningId()
 	}

@@ -32,6 +32,8 @@ func (t tradesCmd) Run(unhurried context.Context, out *Output) error {
 		return usage(errors.New("name a market, or give --account"))
 	case follows && q != client.TradeQuery{}:
 		return usage(errors.New("a feed starts at a transaction, with --from; it takes no date or id"))
+	case !follows && t.SigningID != "":
+		return usage(errors.New("--signing-id goes with --from; for a trade, give --after ID@SIGNING_ID"))
 	case t.Limit < 1 || t.Limit > maxTrades:
 		return usage(fmt.Errorf("--limit is from 1 to %d", maxTrades))
 	}
