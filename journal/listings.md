@@ -23,7 +23,8 @@ Each group first had a sixteenth of the room, 262,144 orders. A turn runs groups
 | top groups up as each block begins | A sequencer does not know where blocks will end. Its rooms would drift from the ledger's, and its provisional outcomes with them. This was my first choice, until I read the preview |
 | **a reserve, from which a full group takes a lot, outside turns** | |
 
-The bound is unchanged. `BenchmarkDeepestLane` rests 1,245,184 orders in one market and closes it in 2.7 s, in a state of 113 MB. That is 2,437 frames, so `market close` would need 77 rounds.
+The bound is unchanged. `BenchmarkDeepestLane` rests 1,245,184 orders in one market and closes it in 2.7 s, in a state of 113 MB.
+On a devnet with 500 ms blocks, the Go client rested as many in 33 s and got `state_full` for the next, and `market close` took 79 s.
 The price: the reserve is given out once, a stranger can use it up for about a million crowd fees, and filling another group then costs half as much as it did. Founding markets keep their fixed shares.
 
 ## What went wrong

@@ -15,6 +15,6 @@ Status: fixed, within a stated limit
 
 **Fix.** From edition 2 it does so once the last batch is final and 10,000 blocks old. That frame names no block from which orders trade, so it holds none up. A sequencer took any such frame for a shield against forced orders, and now looks at it.
 
-**Test.** `ledger.TestAnIdleChainsLastFinalBatchStaysRecent`.
+**Test.** `ledger.TestAnIdleChainsLastFinalBatchStaysRecent`. An idle devnet at block 10,724 had nine volumes in its archive, and 1,721 files of blocks.
 
 **The limit.** The batch must become final, so a chain with no verifier still keeps its blocks. So does an idle one of edition 1.

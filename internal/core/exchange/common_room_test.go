@@ -40,7 +40,7 @@ func TestABusyLaneTakesTheReserveAndLeavesOthersTheirOwnRoom(t *testing.T) {
 		require.Equal(t, own, x.fillBook(busy-1-other, 0))
 	}
 
-	raise := frame.UpgradeItem{DayBlocks: 1, ReferenceRoom: 1, Changes: frame.Changes{Orders: 2 * exchange.Groups * share}}
+	raise := frame.UpgradeItem{DayBlocks: 1, ReferenceRoom: 1, Orders: 2 * exchange.Groups * share}
 	x.apply(frame.Placed{Kind: frame.Upgrade, Bytes: raise.Append(nil)})
 	var more int
 	for lane := range uint16(exchange.Groups) {
