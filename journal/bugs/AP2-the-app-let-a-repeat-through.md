@@ -21,4 +21,4 @@ The tests are in `web/test/app/mishaps.ts`, unless a row names another.
 
 ## The catalog's download
 
-With 1,000 assets and markets, `GetChain` was 115 kB, and nodes compress nothing. It shared the link with a font of 48 kB. Verifiers now compress that one answer for browsers, and the font waits for the account.
+With 1,000 assets and markets, `GetChain` was 115 kB, and nodes compress nothing. It shared the link with a font of 48 kB. Verifiers now compress that one answer for browsers, and the font waits for the account. The answer is now 13 kB. At 1.6 Mbit/s and 150 ms, with nothing cached, the balance showed after 1.6 to 1.7 s in five loads, against 2.5 to 2.8 s in three before. The two changes were not timed apart.
