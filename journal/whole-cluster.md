@@ -53,3 +53,4 @@ If so, a stream should wait for the leader's queue as it now does for signatures
 2. Do the default caps hold 400,000 a second for 20 minutes, with kills and liars, so that batches become final under the load?
 
 The same 17 machines are the fewest that can say.
+The second question holds them for 20 minutes, so the first goes on meanwhile on 17 more.
