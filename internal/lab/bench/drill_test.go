@@ -94,6 +94,19 @@ func TestEachSizesMemoryHoldsTheLargestStateOfTheDrillsChain(t *testing.T) {
 	require.EqualValues(t, 208, unreachedMB(g, g.WorstCells(g.Room)-1<<20))
 }
 
+func TestThePaceIsTimedFromWhereARestartedVerifierResumes(t *testing.T) {
+	w := new(drillWatch)
+	w.read("quayside_verifier_height 425")
+	w.read("")
+	require.False(t, w.hasSettled(502, 77))
+	w.read("quayside_verifier_height 411")
+	require.False(t, w.hasSettled(505, 94))
+	w.read("quayside_verifier_height 451")
+	require.False(t, w.hasSettled(534, 83))
+	require.True(t, w.hasSettled(535, 84))
+	require.InDelta(t, 0.75, w.result.Pace, 0.001)
+}
+
 func TestCensorsAddTheirLongestWaitToEachMove(t *testing.T) {
 	require.EqualValues(t, 4*13, censorsDelay(game.DefaultParams(), 1))
 }

@@ -55,6 +55,7 @@ type drillWatch struct {
 	works    [][]int               // of each batch's frames
 	beaten   int                   // false roots of undecided batches whose backers are all out
 	height   uint64                // the verifier's, when it last answered
+	loaded   bool                  // it had a state at the last sample
 	rssMB    int64
 	shadowed uint64 // the last batch that the liars have replayed
 	started  float64
@@ -103,7 +104,9 @@ func (w *drillWatch) block(r *referee, v *ledgerView) {
 
 // hasSettled times the verifier once it has only blocks to replay. A bounded lag would not show one that is slowly losing ground.
 func (w *drillWatch) hasSettled(now, lag uint64) bool {
-	if w.overAt == 0 {
+	if w.overAt == 0 && !w.loaded { // it can win before that, and its last height is then from before the kill
+		return false
+	} else if w.overAt == 0 {
 		w.overAt, w.overHeight = now, w.height
 	}
 	blocks := now - w.overAt
@@ -181,8 +184,9 @@ func (w *drillWatch) read(metrics string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	r := &w.result
+	w.loaded = false
 	for _, height := range numbersIn(metrics, heightMetric) {
-		w.height = uint64(height[0])
+		w.height, w.loaded = uint64(height[0]), true
 	}
 	for _, rss := range numbersIn(metrics, rssMetric) {
 		w.rssMB = int64(rss[0]) >> 20
