@@ -49,6 +49,7 @@ type flight struct {
 // builder runs drafts to learn their work, and writes them as frames, chunks and entries.
 type builder struct {
 	writer  *writer
+	view    *posted.View
 	pen     *preview.Pen
 	replica *backlog.Replica
 	flights chan<- flight
@@ -86,7 +87,8 @@ type builder struct {
 func newBuilder(o *Options, w *writer, pen *preview.Pen, pace *pace, flights chan<- flight) *builder {
 	log, head, blockTime, limits := o.Replica.Log(), o.View.Head(), o.Genesis.BlockTime(), o.Genesis.Limits
 	return &builder{
-		writer: w, pen: pen, pace: pace, replica: o.Replica, flights: flights, log: o.Log, entry: w.begin(), tickets: log.Tickets, inbox: log.Inbox,
+		writer: w, view: o.View, pen: pen, pace: pace, replica: o.Replica, flights: flights, log: o.Log,
+		entry: w.begin(), tickets: log.Tickets, inbox: log.Inbox,
 		margins: margins{fading{span: blockTime}}, height: head.Height, room: head.Room, blockTime: blockTime,
 		// A forced order can be kept waiting for no longer than the inbox's blocks.
 		outage:  outage{patience: o.Patience, grace: min(o.Patience, time.Duration(limits.InboxBlocks)*blockTime), lastOpen: time.UnixMilli(log.Open)},
@@ -103,7 +105,9 @@ func (b *builder) run(batches <-chan batch) {
 			if !more {
 				return
 			}
-			next.hurry = next.hurry || len(batches) > 0
+			// Only one run of the rules hurries at a time, or their helpers would leave no core for the other stages.
+			// The posted state's goes first, since a leader that falls behind the ledger is replaced.
+			next.hurry = (next.hurry || len(batches) > 0) && !b.view.Hurries()
 			b.build(next)
 		case <-ringAt(timer, b.cutDue()):
 			b.build(batch{})

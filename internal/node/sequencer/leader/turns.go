@@ -2,6 +2,7 @@ package leader
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/execute"
@@ -16,30 +17,37 @@ func (b *builder) tryTurns(d *drafts, hurry bool) {
 		draft
 		order   []int // nil if it has not changed
 		results preview.Results
+		arrange func() // puts it in that order and aggregates it, once
 	}
 	done := make(chan []ran, len(d.frames))
 	d.completing.Go(func() {
 		for some := range done {
 			for _, f := range some {
 				if f.order != nil {
-					putOff(d.txs[f.first:f.end], f.order, f.turn)
-					putOff(d.parsed[f.first:f.end], f.order, f.turn)
 					b.moves = append(b.moves, newMove(b.tickets+1, f.order))
 				}
-				d.aggregate(f.draft)
+				f.arrange()
 				b.work = b.pen.Take(b.work, f.results, d.parsed[f.first:f.end])
 				b.writeDraft(d, f.draft, false)
 			}
 		}
 	})
 	var some []ran
+	var arrangers []func()
 	plan := execute.Plan{Tried: func(n int, order []int, turn int) {
 		f := ran{draft: d.frames[n], results: b.pen.Results(d.frames[n].first)}
 		f.turn = turn
 		if !slices.IsSorted(order) {
 			f.order = slices.Clone(order)
 		}
-		some = append(some, f)
+		f.arrange = sync.OnceFunc(func() {
+			if f.order != nil {
+				putOff(d.txs[f.first:f.end], f.order, f.turn)
+				putOff(d.parsed[f.first:f.end], f.order, f.turn)
+			}
+			d.aggregate(f.draft)
+		})
+		some, arrangers = append(some, f), append(arrangers, f.arrange)
 		// Waking that core takes a few percent of a draft's time, but it should have little left when the last is run.
 		if len(some) >= min(draftsPerCore, len(d.frames)-1-n) {
 			done <- some
@@ -51,6 +59,9 @@ func (b *builder) tryTurns(d *drafts, hurry bool) {
 	}
 	b.pen.TryTurns(d.parsed, plan, hurry)
 	close(done)
+	for _, arrange := range slices.Backward(arrangers) { // that core may have fallen behind, and this one is free now
+		arrange()
+	}
 	d.completing.Wait()
 }
 

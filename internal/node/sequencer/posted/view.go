@@ -172,6 +172,9 @@ func (v *View) Head() *Head { return v.head.Load() }
 // count until the next block has proved it, since it may be of blocks that the ledger has lost.
 func (v *View) Ran() *Head { return v.ran.Load() }
 
+// Hurries reports whether a block has come while the one before is still being run. Ran must not be nil.
+func (v *View) Hurries() bool { return v.Head().Height > v.Ran().Height+1 }
+
 // Recent returns the last blocks that were run, in order.
 func (v *View) Recent() []Block { return *v.recent.Load() }
 
@@ -398,16 +401,16 @@ func (v *View) execute(effects *ledger.Effects, doubted bool) []Fingerprint {
 	prints := make([]Fingerprint, 0, len(frames))
 	for len(prints) < len(frames) {
 		asked := time.Now()
-		// A helper that decodes costs next to nothing, so it comes first. Turns are shared out only if they would still be late.
-		due := v.Genesis.BlockTime()/16 + v.Genesis.BlockTime()*7/8*time.Duration(len(prints))/time.Duration(len(frames))
-		hurry := asked.Sub(began) > due || v.Head().Height > effects.Height
+		// A helper that decodes costs next to nothing, so it comes as soon as the block looks like taking half its time.
+		due := v.Genesis.BlockTime()/16 + v.Genesis.BlockTime()*7/16*time.Duration(len(prints))/time.Duration(len(frames))
+		hurry := v.Hurries()
 		v.cells.Lock()
 		// On a busy machine readers are slow to leave. Keeping the lock for as long
 		// as it took to get gives this side its half, and on an idle one is one round.
 		until := time.Now().Add(min(time.Since(asked), maxTurn))
 		for more := true; more; more = len(prints) < len(frames) && time.Now().Before(until) {
 			first, end := len(prints), len(prints)+1
-			if hurry || asked.Sub(began) > due/2 {
+			if hurry || asked.Sub(began) > due {
 				end = min(first+hurriedRound, len(frames))
 			}
 			prints = v.runner.Run(prints, frames[first:end], authentic[first:end], hurry)
