@@ -18,6 +18,8 @@ One thread's speed varied by half from minute to minute. The clock is without ce
 
 By the last run a new cluster's challengers kept no history, so the drill's keeps none either. One that does has not been drilled again.
 
+[A million](#a-million) and [its second attempt](#the-second-attempt) have the later runs.
+
 ## What each change gave
 
 | change | evidence | gain by itself |
@@ -48,6 +50,47 @@ A restart used to fetch every block since its checkpoint before it made a move, 
 Crossing takes 2.4 ns for a byte of journal. Prefetching each section's cells left that as it was, though it took piles of 2 MB from 3.9 to 2.9. It was not kept.
 
 Two million a second gained little. On 32 quiet cores without AVX-512, the slower of blocks 3 and 4 took 3.00, 2.69 and 2.84 s before, and 2.55, 2.47 and 2.81 after. Its 63 processor seconds are the limit.
+
+## The second attempt
+
+| caps; cores; attack | what had changed | clock: mob; apart; crowd | the crowd's sweeps; its restart | most behind | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 1m; 24; `combs` in turns | the mends above, and a real mob | 39; 32; **61** | 29 and 19; 12 | 88 | failed, with seed 1620679603 |
+| 110k; 8, without AVX-512; `lanes` | memory counts the largest state | 34; 16; 50 | 18 at most | 45 | **passed,** with seed 550503607 |
+| 1m; 24; `combs` in turns | the next table | 28; 23; 51 | 32 and 13; 5 | at least 88 | no verdict, with seed 3122083976 |
+
+The last run met our own limit of 21 minutes as it ended. It would have failed: it was 88 behind both 8 and 23 blocks after the last liar. The load average was up to 180.
+Two more were stopped as they founded their chains, to take a newer build.
+
+| change | evidence | gain by itself |
+| --- | --- | --- |
+| A restart plays from saved answers while its state loads | Loading took 12 s, mostly in page faults and reads, and the last moves need no state. | 12 blocks to 5, of which it is down for 3 |
+| A route prices a whole rehash at a third of an image, and not at two | The profile showed seven loads in two sweeps. The old price was that of four cores with files in memory. | With the next two rows, a sweep that has the machine fell from 19 blocks to 13. |
+| A short way home does not shorten the final state's rest | It went home in mid-sweep. | |
+| Reading runs on past a crossing's end | The disk was idle during the last piles. | It gives 2.1 GB/s in a sweep, from 1.6. |
+| A survey's upper rows take one core; an image is packed on eight | The mob kept 8 of 24 cores busy. | The mob's slowest move fell from 26 blocks to 22, which may be noise. It still keeps only 8 busy. |
+
+**The roofline.** A crowd's two sweeps read 55 GB each, so at 2.1 GB/s they take 26 blocks, and the clock comes to 32 of its 54. The rest is replay's.
+It was 60 behind as the crowd came, so it did not give way for 30 blocks, and the first sweep went at under half speed.
+
+**So replay's pace is the limit now.** With no liars it gained only 16 blocks in 135. Execution waits for each turn's busiest desk, and its helpers spin for 56% of their time.
+It also stops for 8 s at each image, every 60 to 75 blocks, since we had no memory for a copy. With the stated 64 GB it would not, but the drill's own spill took 45 of our 125.
+
+The spill is also slower than the disk that it stands for: `dd` reads 1.7 to 2.0 GB/s past the page cache, as the spill does, and 4.3 to 5.2 through it, as a verifier does. We left that as it is.
+
+**Net journals would pass the drill, and protect nobody.** One journal for a whole block would make a sweep of `combs` twenty times smaller, since that attack undoes itself.
+But `queues` writes as much and does not. So they were not built. These are one block at `1m` in turns, with no swelling:
+
+| attack | MiB of journal | net | processor seconds for both sweeps of 5 duels in 6 blocks |
+| --- | --- | --- | --- |
+| `combs` | 183 | 9 | 7.7 |
+| `queues` | 165 | 83 | 13.2 |
+| `cancels` | 102 | 91 | 10.8 |
+| `replaces` | 57 | 37 | 9.2 |
+| `transfers` | 30 | 23 | 9.5 |
+
+**Memory.** The largest state has 150 million cells, which needs 35 GB, and we had stated 32. Less room would have cost users, and made the drill easier. So the sizes say 36,
+and the drill counts the cells that it cannot reach. Under `lanes` it also raises `diverged`, rightly: that attack opens with balances that escrow does not hold.
 
 ## The attacks
 
