@@ -38,4 +38,14 @@ The price: the reserve is given out once, a stranger can use it up for about a m
 Replay with 1,000 markets first ran at 0.73 of the rate with 12, in one run. The scout skipped prices near the best, which stay in the cache only while books are few. With that changed, the medians of three give 0.79, within wide noise.
 The largest part of the remaining difference in the profile is hashing the state.
 
+A later profile had 8% of all time on one line of the survey, where each parent waited for its children's cache miss. Fetching 32 at a time took `climb` from 2.9 s to 2.2 s, of 17, in one profile each.
+End to end that is within the noise of a busy machine. These ran alternately on 6 cores, and a time limit cut off the third round:
+
+| thousands a second; µs of processor | 12 markets | 1,000 | ratio |
+| --- | --- | --- | --- |
+| before | 925, 1,041; 5.4, 4.6 | 776, 674; 6.6, 6.8 | 0.84, 0.65 |
+| after | 1,019, 1,135; 5.1, 4.6 | 701, 728; 6.4, 6.8 | 0.69, 0.64 |
+
+So the target is still missed, and 0.79 did not repeat. By processor time the ratio is 0.73. The 1,000 books use 21% more work for the same count of orders, so four fifths would need about the same cost for each unit on a larger state.
+
 [A patch](listings/chaos.patch) has `chaos` list, halt and close lanes. The audit passed with it, but the tests of `chaos` ran past 400 s once on a busy machine, and why is not known.

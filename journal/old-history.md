@@ -45,6 +45,9 @@ Bytes for a transaction of the exchange mix, 3 million accounts.
 - Shrinking costs 0.5 µs to write, with a check that it restores, and 36 µs more to read a page.
 - Orders have a term each, and not one for 16: a trader chooses its ids, so an old one could lie beside neighbours that are used for ever.
 - A statement searched each asset twice, for its opening and its closing balance, after its own lines had pushed the catalog's leaves out of the cache. One search and a 2Q cache took a year's worst page from 171 ms to 81. They were not timed apart.
+- A search decoded and cached every record of each chunk that it met. Decoding only those that it wants took a year's page, with its files in memory, from 29 MB of allocation to 18, and 12% off its processor time, in three alternating runs.
+  `bench age` then gave a cold p99 of 219 ms, where it had given 305. But the old code gave 228 in 30 rounds that day, so most of that is the machine. What is left is three reads for each volume, with no large part in the profile.
+- Taking closing balances from a page's own lines gained nothing that three runs could show, and was dropped. Reading a small volume whole would help the benchmark, and no real volume, so it was not tried.
 
 ## Joining
 
