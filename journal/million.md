@@ -60,7 +60,7 @@ Two million a second gained little. On 32 quiet cores without AVX-512, the slowe
 | 1m; 24; `combs` in turns | the next table | 28; 23; 51 | 32 and 13; 5 | at least 88 | no verdict, with seed 3122083976 |
 
 The last run met our own limit of 21 minutes as it ended. It would have failed: it was 88 behind both 8 and 23 blocks after the last liar. The load average was up to 180.
-Two more were stopped as they founded their chains, to take a newer build. One at `1m` without turns kept pace, but we stopped it before any liar came, for want of time.
+Two more were stopped as they founded their chains, to take a newer build. One at `1m` without turns kept pace, but we stopped it as the mob began, for want of time.
 
 | change | evidence | gain by itself |
 | --- | --- | --- |
