@@ -28,6 +28,13 @@ func (n *Node) bindHome() {
 	must(syscall.Mount(filepath.Join(n.disk(), "home"), n.Home, "", syscall.MS_BIND, ""))
 }
 
+func (n *Node) mountSmallDisk() {
+	must(os.Mkdir(n.disk(), 0o700))
+	must(syscall.Mount("tmpfs", n.disk(), "tmpfs", 0, fmt.Sprint("size=", n.diskBytes())))
+	copyFolder(n.Home, filepath.Join(n.disk(), "home"))
+	n.bindHome()
+}
+
 var fullDiskWords = regexp.MustCompile(`disk is full|no space left`)
 
 // prepareSmallDisks founds a chain whose nodes each have a tmpfs, if it can.
@@ -38,10 +45,7 @@ func (r *Run) prepareSmallDisks(f Founding) bool {
 	}
 	r.prepare(f)
 	for _, n := range r.Nodes {
-		must(os.Mkdir(n.disk(), 0o700))
-		must(syscall.Mount("tmpfs", n.disk(), "tmpfs", 0, fmt.Sprint("size=", n.diskBytes())))
-		copyFolder(n.Home, filepath.Join(n.disk(), "home"))
-		n.bindHome()
+		n.mountSmallDisk()
 	}
 	return true
 }

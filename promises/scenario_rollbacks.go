@@ -64,6 +64,7 @@ func (r *Run) goOnAfterLoss(act Act) {
 		})
 	})
 	r.rejoined("DATA-4", "an act that loses blocks", r.Nodes...)
+	r.tryLostCursors(old)
 }
 
 // lostStretch is what a stranger has kept of blocks that were lost.
@@ -224,12 +225,16 @@ func playRolledBack(r *Run) {
 		r.rejoined("NODE-1", "an image of every ledger node", r.Nodes...)
 	}
 	r.trade(func() {})
+	var first Act
+	var madeNoBlock func(Act)
 	r.lose(func() Act {
 		image()
-		r.trade(func() {})
+		r.trade(func() { time.Sleep(2 * time.Second); madeNoBlock = r.keepHeaders() })
 		r.strike("old disk", 0, r.ledgers()...)
-		return r.expectHalt("beside running verifiers")
+		first = r.expectHalt("beside running verifiers")
+		return first
 	})
+	madeNoBlock(first)
 	r.trade(func() {})
 	r.lose(func() Act {
 		outsider := r.watcher("outsider")
