@@ -107,6 +107,13 @@ func TestThePaceIsTimedFromWhereARestartedVerifierResumes(t *testing.T) {
 	require.InDelta(t, 0.75, w.result.Pace, 0.001)
 }
 
+func TestTheDrillEndsThoughARestartedVerifierNeverLoads(t *testing.T) {
+	w := new(drillWatch)
+	require.False(t, w.hasSettled(500, drillMaxLag+1))
+	require.True(t, w.hasSettled(500+2*drillAfterBlocks, drillMaxLag+1+2*drillAfterBlocks))
+	require.Greater(t, w.result.Pace, 1.0)
+}
+
 func TestCensorsAddTheirLongestWaitToEachMove(t *testing.T) {
 	require.EqualValues(t, 4*13, censorsDelay(game.DefaultParams(), 1))
 }

@@ -104,9 +104,11 @@ func (w *drillWatch) block(r *referee, v *ledgerView) {
 
 // hasSettled times the verifier once it has only blocks to replay. A bounded lag would not show one that is slowly losing ground.
 func (w *drillWatch) hasSettled(now, lag uint64) bool {
-	if w.overAt == 0 && !w.loaded { // it can win before that, and its last height is then from before the kill
-		return false
-	} else if w.overAt == 0 {
+	if w.overAt == 0 {
+		// A restarted verifier can win before it has loaded, and its last height is then from before the kill.
+		if !w.loaded && lag <= drillMaxLag {
+			return false
+		}
 		w.overAt, w.overHeight = now, w.height
 	}
 	blocks := now - w.overAt
