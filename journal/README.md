@@ -79,6 +79,7 @@ and [the manual](../docs/README.md) has the current ones. Entries use [the code'
 | | [marks](marks.md) | How do keys and accounts run on separate cores too, and what does a wrong guess cost? |
 | | [state-images](state-images.md) | How do a move, a restart and memory stay the same at any window? |
 | | [replay-pipeline](replay-pipeline.md) | Why had replay gained nothing, and how are its cores given out? |
+| | [rules-thread](rules-thread.md) | How much of replay's lost speed can one core win back? |
 | | [one-state](one-state.md) | How does a verifier keep four states in the memory of one? |
 | | [exchange-execution](exchange-execution.md) | What is left to gain in the one thread that executes? |
 | | [signature-checks](signature-checks.md) | How cheap can a signature check be, with IFMA and without? |
