@@ -5,7 +5,8 @@
 Without [speculation](marks.md), `bench replay --mix exchange` on 32 cores [is a quarter to 44% slower](../docs/evaluators/performance.md#replay) than a1dfb71. Those runs were of 89b71c87.
 We looked for what one thread could win back. **None of it is in 0.3.0:** two small gains were ready only after its code was frozen.
 
-All figures are from 32-core Zen 3 virtual machines, with 3 million accounts. The comparison with go-ethereum was not run again, and neither was that of whole clusters.
+All figures are from 32-core Zen 3 virtual machines, with 3 million accounts. [The comparison with go-ethereum](../docs/evaluators/performance.md#replay) was run again at 15a65b8b, on 8 of those cores.
+A transfer took 228, 170 and 175 µs of processor time in go-ethereum, and 6.1, 5.6 and 5.8 in Quayside. Whole clusters are not compared here.
 
 ## The roofline
 
