@@ -37,6 +37,8 @@ func playMoved(r *Run) {
 	notice := cut + 2*r.chain.WindowBlocks
 	r.rankedUntil = notice
 	r.rec.add(Event{Voided: &Voided{Cut: cut, Until: notice}})
+	// Nodes are ready before the act's own block.
+	r.ask("", r.verifiers()[0], "GetEscrow", Query{AtLeast: &Position{Height: cut + 1}})
 	r.recordSwitch(cut)
 	r.check("DATA-6", "the act begins the open game", r.chain.openGame(), lazy{r.chain})
 	r.askKeepsake("DATA-6", "during the notice", kept)
