@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
@@ -19,7 +20,9 @@ import (
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator"
 	"github.com/tidewell/quayside/internal/node/validator/comet"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // readAfresh replaces the reader with one that knows only the genesis.
@@ -130,8 +133,8 @@ func TestAfterAForkSignersGiveUpTheirOwnChainForTheOneThatIsChosen(t *testing.T)
 	}
 }
 
-func TestAHalfDecidedBlockIsFinishedBeforeAnActThatLosesNothing(t *testing.T) {
-	t.Parallel()
+// halfDecided stops five validators, of which four have precommitted to the block whose height it returns.
+func halfDecided(t *testing.T) (*world, uint64) {
 	w := newWorld(t, 5)
 	var deaf atomic.Int64
 	deaf.Store(math.MaxInt64)
@@ -146,12 +149,40 @@ func TestAHalfDecidedBlockIsFinishedBeforeAnActThatLosesNothing(t *testing.T) {
 	awaitProblem(t, w.Cluster, "stalled", 0, 1, 2, 3)
 	w.StopAll()
 	deaf.Store(math.MaxInt64)
+	return w, open
+}
+
+func (w *world) finish(t *testing.T, open uint64) {
 	for i := range 4 {
 		s := w.Open(i)
 		require.NoError(t, s.Finish(open))
 		s.Close()
 	}
 	w.restart(0, 1, 2, 3)
+}
+
+func TestABlockIsFinishedThoughAnActWasHalfSigned(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, knownbug.Bug{ID: "UP87", Symptom: "the abandoned act still binds its signer"}, func(t *testing.T) {
+		w, open := halfDecided(t)
+		s := w.Open(0)
+		require.NoError(t, s.Sign(must(s.Check(must(s.Draft(era.Resume)))), nil))
+		s.Close()
+		w.finish(t, open)
+		signer := w.Client(0)
+		var problem string
+		require.Eventually(t, func() bool {
+			problem = signer.Statuses(t.Context())[0].Status.GetProblem()
+			return strings.Contains(problem, ledgerclient.AwaitsAct) || strings.Contains(problem, ledgerclient.AwaitsSigners)
+		}, validatortest.Patience, 10*time.Millisecond)
+		require.Contains(t, problem, ledgerclient.AwaitsAct, "the abandoned act still binds its signer")
+	})
+}
+
+func TestAHalfDecidedBlockIsFinishedBeforeAnActThatLosesNothing(t *testing.T) {
+	t.Parallel()
+	w, open := halfDecided(t)
+	w.finish(t, open)
 	require.Equal(t, open, awaitProblem(t, w.Cluster, ledgerclient.AwaitsAct, 0, 1, 2, 3))
 	for i := range 4 {
 		s := w.Open(i)
