@@ -22,11 +22,15 @@ type feedPlace struct {
 }
 
 func (f feedFlags) start(c *client.Client, now *api.Position) feedPlace {
-	chain := c.Genesis().ID().String()
 	if f.From == nil {
-		return feedPlace{now.Transactions, c.SeenSigningID().String(), chain}
+		return placeRead(c, now.Transactions)
 	}
-	return feedPlace{*f.From, f.SigningID, chain}
+	return feedPlace{*f.From, f.SigningID, c.Genesis().ID().String()}
+}
+
+// placeRead returns the place of a number that one of the client's own reads has named.
+func placeRead(c *client.Client, number uint64) feedPlace {
+	return feedPlace{number, c.SeenSigningID().String(), c.Genesis().ID().String()}
 }
 
 func (p feedPlace) flags() string {

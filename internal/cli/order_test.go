@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/sys/net/call"
 	"github.com/tidewell/quayside/internal/user/network"
 )
@@ -24,22 +25,33 @@ func (endlessOrders) ListOrders(context.Context, *api.ListOrdersRequest) (*api.L
 	return &api.ListOrdersResponse{Position: &api.Position{}, Orders: []*api.Order{{Id: 1}}, More: true}, nil
 }
 
-func TestAListOfOrdersSaysThatItIsCutShort(t *testing.T) {
+// foundWithVerifier founds a chain in ./cluster whose only node is a stand-in. It returns that node's signing id, after so many restores.
+func foundWithVerifier(t *testing.T, verifier apiconnect.VerifierServiceHandler, restores uint64) string {
 	t.Chdir(t.TempDir())
 	succeed(t, found("cluster", "--no-tls")...)
 	n, err := network.Load("cluster")
 	require.NoError(t, err)
-	_, handler := apiconnect.NewVerifierServiceHandler(endlessOrders{})
+	signingID := n.Genesis.ID()
+	if restores > 0 {
+		signingID = signingID.Restored(restores, merkle.Hash{7})
+	}
+	_, handler := apiconnect.NewVerifierServiceHandler(verifier)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(call.ChainHeader, n.Genesis.ID().String())
+		w.Header().Set(call.SigningHeader, signingID.String())
 		handler.ServeHTTP(w, r)
 	}))
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()
-	defer server.Close()
+	t.Cleanup(server.Close)
 	only := []string{server.URL}
 	require.NoError(t, (&network.Network{Genesis: n.Genesis, Ledger: only, Sequencers: only, Verifiers: only}).Save("cluster"))
+	return signingID.String()
+}
+
+func TestAListOfOrdersSaysThatItIsCutShort(t *testing.T) {
+	foundWithVerifier(t, endlessOrders{}, 0)
 	require.Contains(t, succeed(t, "order", "list", "--network", "cluster", "--account", "0"), "there are more")
 }
 

@@ -17,8 +17,9 @@ import (
 
 type statementCmd struct {
 	accountFlags
-	Out  string  `short:"o" placeholder:"CSV" help:"Where to save it. By default, it goes to standard output."`
-	From *uint64 `help:"Start at the transaction with this number, such as the last statement's next. By default, at the first."`
+	Out       string          `short:"o" placeholder:"CSV" help:"Where to save it. By default, it goes to standard output."`
+	From      *uint64         `help:"Start at the transaction with this number, such as the last statement's next. By default, at the first."`
+	SigningID *client.ChainID `name:"signing-id" placeholder:"HEX" help:"The signing id under which that number was told. A chain that has been restored needs it."`
 	spanFlags
 }
 
@@ -32,6 +33,9 @@ func (s statementCmd) Run(ctx context.Context, out *Output) error {
 	if s.From != nil && span != (client.Span{}) {
 		return usage(errors.New("give --from or dates, and not both"))
 	}
+	if s.From == nil && s.SigningID != nil {
+		return usage(errors.New("--signing-id goes with --from"))
+	}
 	if s.Out == "" && out.JSON {
 		return usage(errors.New("with --json, name the CSV file with --out"))
 	} else if s.Out != "" {
@@ -44,6 +48,9 @@ func (s statementCmd) Run(ctx context.Context, out *Output) error {
 		if err == nil {
 			_, err = findAccount(ctx, c, account)
 		}
+		if err == nil {
+			err = s.checkHistory(c)
+		}
 		if err != nil {
 			return err
 		}
@@ -53,7 +60,7 @@ func (s statementCmd) Run(ctx context.Context, out *Output) error {
 		}
 		var summary statement.Summary
 		export := func(w io.Writer) (err error) {
-			summary, err = statement.Write(w, account, c, span.Before, whole(pages, span.Before))
+			summary, err = statement.Write(w, account, c, span.Before, whole(c, pages, span.Before))
 			return err
 		}
 		if s.Out == "" {
@@ -72,18 +79,33 @@ func (s statementCmd) Run(ctx context.Context, out *Output) error {
 		if !span.Before.IsZero() {
 			end = "before " + span.Before.Format(time.RFC3339)
 		}
-		return out.Result(summary, "%s has account %s's %s entries %s, and adds up. The next statement starts with --from %d.",
-			s.Out, client.FormatAccount(account), amount.Count(summary.Lines), end, summary.Next)
+		next := placeRead(c, summary.Next)
+		summary.SigningID = next.signingID
+		return out.Result(summary, "%s has account %s's %s entries %s, and adds up. The next statement starts with %s.",
+			s.Out, client.FormatAccount(account), amount.Count(summary.Lines), end, next.flags())
 	})
 }
 
+// checkHistory refuses a number from before a restore, as feeds do. The client must have read, which keeps it to one history.
+func (s statementCmd) checkHistory(c *client.Client) error {
+	told, now := c.Genesis().ID(), c.SeenSigningID()
+	if s.SigningID != nil {
+		told = *s.SigningID
+	}
+	if s.From == nil || *s.From == 0 || told == now {
+		return nil
+	}
+	return fmt.Errorf("%w: its signing id is %s, and not %s, so earlier statements may hold entries that no longer count. "+
+		"Export them again, and give --from the --signing-id that the last one names", client.ErrRestored, now, told)
+}
+
 // whole refuses a statement that may lack its first or last lines, which would add up all the same.
-func whole(pages iter.Seq2[*api.GetStatementResponse, error], before time.Time) iter.Seq2[*api.GetStatementResponse, error] {
+func whole(c *client.Client, pages iter.Seq2[*api.GetStatementResponse, error], before time.Time) iter.Seq2[*api.GetStatementResponse, error] {
 	return func(yield func(*api.GetStatementResponse, error) bool) {
 		for page, err := range pages {
 			if err == nil && page.Partial {
 				err = exitError{fmt.Errorf("no verifier keeps history before transaction %d, so earlier entries may be missing; "+
-					"for a statement that opens there, add --from %[1]d", page.From), exitShortHistory}
+					"for a statement that opens there, add %s", page.From, placeRead(c, page.From).flags()), exitShortHistory}
 			} else if err == nil && !before.IsZero() && page.TimeMs < before.UnixMilli() {
 				err = fmt.Errorf("the verifier's last block is of %s, so later entries could be missing; wait, or leave out --before", formatTime(page.TimeMs))
 			}

@@ -31,6 +31,7 @@ type Summary struct {
 	Lines     int               `json:"lines"`
 	From      uint64            `json:"from"`
 	Next      uint64            `json:"next"`
+	SigningID string            `json:"signing_id"` // under which those numbers hold
 	Height    uint64            `json:"height"`
 	Closing   map[string]string `json:"closing"` // by symbol
 	Freshness *api.Freshness    `json:"-"`
