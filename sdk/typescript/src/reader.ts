@@ -26,6 +26,17 @@ import { SigningPin } from "./signing.js";
 import type { OpenSocket } from "./socket.js";
 import { checkUnderstood, type Interval, type Span, timesOf, TRADE_OPTIONS, type TradeOptions } from "./spans.js";
 
+const FEES = [
+  "openAccountFee",
+  "addKeyFee",
+  "usualAddKeyFee",
+  "withdrawalFee",
+  "crowdFee",
+  "ledgerFee",
+  "inboxItemFee",
+  "depositToKeyFee",
+] as const;
+
 /** Two for a transaction to be posted, and one more in the book before its last. */
 const MIN_LIFE_BLOCKS = 4;
 
@@ -259,11 +270,24 @@ export class Reader {
   /** What `addKey` costs now, in units of asset 0. Once the key table is full, it doubles with each lot of spare keys. */
   async keyFee(options?: CallOptions): Promise<bigint> {
     checkCall(options);
-    const { addKeyFee } = await this.#read(options, async (node, atLeast, call) => ({
+    return (await this.#chainNow(options)).addKeyFee;
+  }
+
+  /** Brings the fees in {@link chain} up to date. They are otherwise those of the connection's start. */
+  async refreshFees(options?: CallOptions): Promise<void> {
+    checkCall(options);
+    const now = await this.#chainNow(options);
+    for (const fee of FEES) {
+      this.chain[fee] = now[fee];
+    }
+  }
+
+  async #chainNow(options?: CallOptions): Promise<GetChainResponse> {
+    const { chain } = await this.#read(options, async (node, atLeast, call) => ({
       ...(await node.getKey({ atLeast }, call)), // getChain does not say how fresh it is
-      addKeyFee: (await node.getChain({}, call)).addKeyFee,
+      chain: await node.getChain({}, call),
     }));
-    return addKeyFee;
+    return chain;
   }
 
   /** An account's balances and newest keys. If `moreKeys` is set, give the first key's index as `keysBefore` for older ones. */

@@ -17,10 +17,10 @@ export async function carryFast(client: Client, device: Device, action: Action):
     return;
   }
   if (fast.send) {
-    const { next, balance } = await ledgerAccount(client, purse.publicKey);
+    const { next, balance, fee } = await ledgerAccount(client, purse.publicKey);
     if (next > fast.send.sequence) {
       await advance(action, { fast: { ...fast, delivered: true } });
-    } else if (balance >= fast.send.amount && balance < fast.send.amount + client.chain.ledgerFee) {
+    } else if (balance >= fast.send.amount && balance < fast.send.amount + fee) {
       // The ledger's fee has risen. A smaller send takes the same nonce.
       await advance(action, { fast: { ...fast, send: undefined } });
     } else {
@@ -60,9 +60,9 @@ function signOnward(client: Client, purse: HeldKey, action: Action, fast: Fast, 
     if (actions.some(holdsNonce)) {
       return;
     }
-    const { balance, next } = await ledgerAccount(client, purse.publicKey);
+    const { balance, next, fee } = await ledgerAccount(client, purse.publicKey);
     const used = (other: Action) => withdrawalOf(other)?.to === purse.publicKey && other.fast?.send?.sequence === next;
-    const amount = (balance < arrived ? balance : arrived) - client.chain.ledgerFee;
+    const amount = (balance < arrived ? balance : arrived) - fee;
     if (amount > 0n && !actions.some(used)) {
       const bytes = await signSend(client, purse, next, fast.to, amount);
       await advance(action, { fast: { ...fast, send: { sequence: next, amount, bytes } } });

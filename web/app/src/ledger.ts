@@ -22,28 +22,30 @@ async function post<T>(node: string, method: string, request: object): Promise<T
 }
 
 /** Calls every node, since they pass no transaction on, and returns the first answer that is not from the past. */
-async function call<T>(client: Client, method: string, request: object): Promise<T> {
+async function call<T>(client: Client, method: string, request: object): Promise<T & { fee: bigint }> {
   const floor = client.verifiedHeight;
   const answers = settings.ledger.map(async (node) => {
-    // Unlike other nodes, a ledger node names its history only here.
-    const { signingId } = await post<{ signingId?: string }>(node, "GetCursors", {});
+    // Unlike other nodes, a ledger node names its history and its fee only here.
+    const { signingId, ledgerFee } = await post<{ signingId?: string; ledgerFee?: string }>(node, "GetCursors", {});
     const answer = await post<T & { height?: string }>(node, method, request);
     if (signingId !== base64.encode(hexToBytes(client.chain.signingId)) || BigInt(answer.height ?? 0) < floor) {
       throw new Error(`${node} is not up to date`);
     }
-    return answer;
+    return { ...answer, fee: BigInt(ledgerFee ?? 0) };
   });
   return Promise.any(answers).catch((cause: unknown) => {
     throw new DeadlineError("no ledger node answered", { cause });
   });
 }
 
-/** What an address has of asset 0, and its next nonce. */
-export async function ledgerAccount(client: Client, address: string): Promise<{ balance: bigint; next: bigint }> {
+export type LedgerAccount = Record<"balance" | "next" | "fee", bigint>;
+
+/** What an address has of asset 0, its next nonce, and what a send costs now. */
+export async function ledgerAccount(client: Client, address: string): Promise<LedgerAccount> {
   const told = await call<{ balances?: string[]; nextSequence?: string }>(client, "GetAccount", {
     address: base64.encode(hexToBytes(address)),
   });
-  return { balance: BigInt(told.balances?.[0] ?? 0), next: BigInt(told.nextSequence ?? 0) };
+  return { balance: BigInt(told.balances?.[0] ?? 0), next: BigInt(told.nextSequence ?? 0), fee: told.fee };
 }
 
 function u64(value: bigint): Uint8Array {

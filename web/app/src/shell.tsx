@@ -15,6 +15,8 @@ import { keepKeys, liveKey, readStanding, type Standing } from "./standing.js";
 import { changeDevice, type Stored } from "./store.js";
 
 const FOLLOW_MS = 1000;
+/** For what is shown or signed with no review. A review reads the fees itself. */
+const FEES_MS = 60_000;
 
 interface Props {
   client: Client;
@@ -117,6 +119,10 @@ export function Shell(props: Props) {
   useEffect(() => work.current?.(), [stored.actions]);
   useEffect(() => {
     const timer = setInterval(() => work.current?.(), FOLLOW_MS);
+    return () => clearInterval(timer);
+  }, []);
+  useEffect(() => {
+    const timer = setInterval(() => void (document.hidden || client.refreshFees().catch(console.warn)), FEES_MS);
     return () => clearInterval(timer);
   }, []);
 

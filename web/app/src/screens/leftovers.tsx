@@ -5,7 +5,7 @@ import { Card } from "../../../src/parts/layout.js";
 import { usePoll } from "../../../src/poll.js";
 import { failureOf, isUnderWay } from "../act.js";
 import type { HeldKey } from "../keys.js";
-import { ledgerAccount, signSend, submitSend } from "../ledger.js";
+import { type LedgerAccount, ledgerAccount, signSend, submitSend } from "../ledger.js";
 import { Field, Form } from "../parts/form.js";
 import { useSession } from "../session.js";
 import { liveKey } from "../standing.js";
@@ -13,12 +13,12 @@ import { readAddress } from "./withdraw.js";
 
 const LOOK_MS = 600_000;
 
-function Leftover({ purse, balance, next }: { purse: HeldKey; balance: bigint; next: bigint }) {
+function Leftover({ purse, balance, next, fee }: LedgerAccount & { purse: HeldKey }) {
   const chain = useChain();
   const session = useSession();
   const { client } = session;
   const [to, setTo] = useState("");
-  const amount = balance - client.chain.ledgerFee;
+  const amount = balance - fee;
   // It sends all that there is, under the nonce that came with the balance, so a second try cannot pay again.
   const send = async () => {
     const refusal = await submitSend(
@@ -52,7 +52,7 @@ export function Leftovers() {
   const { data = [] } = usePoll(
     async () => {
       const all = idle.map(async (purse) => ({ purse, ...(await ledgerAccount(client, purse.publicKey)) }));
-      return (await Promise.all(all)).filter(({ balance }) => balance > client.chain.ledgerFee);
+      return (await Promise.all(all)).filter(({ balance, fee }) => balance > fee);
     },
     [idle.length],
     (found) => (found?.length === 0 ? LOOK_MS : 0),

@@ -126,7 +126,9 @@ export function Withdraw() {
   }
   const review = async () => {
     const money = amount.read();
-    const planned = { amount: money, fee: feeFor(session, money), to: await readAddress(session, to) };
+    const address = await readAddress(session, to);
+    await session.client.refreshFees();
+    const planned = { amount: money, fee: feeFor(session, money), to: address };
     if (fast && money.asset !== 0) {
       throw new Error(`only ${chain.catalog.asset(0).symbol} can be withdrawn fast`);
     }

@@ -56,6 +56,7 @@ export async function planOrder(reader: Reader, account: bigint, typed: Typed) {
     reader.tradingFees(),
     reader.account(account),
     reader.orders(account, { market: id }),
+    reader.refreshFees(),
   ]);
   const market = catalog.market(id);
   if (book.freshness?.stale) {

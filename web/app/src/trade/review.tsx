@@ -48,7 +48,7 @@ export function Review({ plan, onBack }: { plan: Plan; onBack: () => void }) {
               ) : (
                 rate(rates.takerRate)
               )),
-            Fee: worst.fee > 0n ? `up to ${money(worst.fee)}` : "None",
+            "Trading fee": worst.fee > 0n ? `up to ${money(worst.fee)}` : "None",
             [words.total]: <b>{money(worst.total)}</b>,
           }}
         />
