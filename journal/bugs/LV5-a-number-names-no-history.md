@@ -17,6 +17,6 @@ So a program that knows nothing of restores is stopped by one, in any language a
 
 **Cost.** On a restored chain, a program that starts a feed from its own read must say so: `SinceRead` in Go, and the client's signing id in the others.
 
-**Left as it is.** A statement still starts at a bare number. It opens with that history's balances, so it does not join a lost one's unnoticed unless they are equal.
+**Statements.** At first they were left out, since opening balances that differ show a restore. Equal ones do not, so `statement --from` now makes the same check itself (`cli.TestAStatementDoesNotGoOnFromANumberOfBeforeARestore`). `GetStatement` still takes a bare number, and its caller compares the signing id.
 
 **Tests.** `verifier.TestAFeedIsNotResumedAtANumberThatARestoreDropped`, one in each client, and Python's on a real restore.
