@@ -29,7 +29,6 @@ interface Payment {
 interface Plan extends Payment {
   operation: Operation;
   fee: bigint;
-  crowdFee?: bigint;
   /** Another account that has been paid under this invoice number. */
   namesake?: bigint;
   elsewhere?: verifier.StatementLine;
@@ -73,27 +72,13 @@ async function paidElsewhere({ client, account, actions }: Session, { payee, amo
     );
 }
 
-/** What a payee's first balance of a listed asset may cost. No node says whether their room is half full. */
-async function crowdFeeFor({ client }: Session, asset: number): Promise<bigint> {
-  const { assets } = JSON.parse(client.chain.genesisJson) as { assets: unknown[] };
-  if (asset < assets.length) {
-    return 0n;
-  }
-  await client.refreshFees();
-  return client.chain.crowdFee;
-}
-
 async function planPayment(session: Session, payment: Payment): Promise<Plan> {
   const { client, account, available } = session;
   const { payee, amount, invoice } = payment;
   if (payee === account) {
     throw new Error(`${formatAccount(payee)} is your own account`);
   }
-  const [exists, elsewhere, crowdFee] = await Promise.all([
-    readAccount(client, payee),
-    paidElsewhere(session, payment),
-    crowdFeeFor(session, amount.asset),
-  ]);
+  const [exists, elsewhere] = await Promise.all([readAccount(client, payee), paidElsewhere(session, payment)]);
   if (!exists) {
     throw new Error(`there is no account ${formatAccount(payee)}`);
   }
@@ -103,7 +88,7 @@ async function planPayment(session: Session, payment: Payment): Promise<Plan> {
   if (amount.units > available(amount.asset)) {
     throw new Error(`you have only ${client.catalog.formatAmount(amount.asset, available(amount.asset))} available`);
   }
-  return { ...plan, elsewhere, crowdFee };
+  return { ...plan, elsewhere };
 }
 
 /** A request's link fills the form in: #/pay/ACCOUNT/AMOUNT/ASSET/INVOICE. */
@@ -119,8 +104,6 @@ export function Pay({ route: [account = "", text, symbol, reference = ""] }: { r
   const [plan, setPlan] = useState<Plan>();
   if (plan) {
     const sum = chain.amount(plan.amount.asset, plan.amount.units);
-    const { fee, crowdFee } = plan;
-    const sure = fee ? chain.amount(0, fee) : "None";
     return (
       <Confirm
         title={`Pay ${sum} to ${formatAccount(plan.payee)}`}
@@ -131,16 +114,9 @@ export function Pay({ route: [account = "", text, symbol, reference = ""] }: { r
         <Facts
           of={{
             Invoice: plan.invoice && <bdi>{plan.invoice}</bdi>,
-            Fee: crowdFee ? `up to ${chain.amount(0, fee + crowdFee)}` : sure,
+            Fee: plan.fee ? chain.amount(0, plan.fee) : "None",
           }}
         />
-        {crowdFee ? (
-          <p class="quiet">
-            You pay {chain.amount(0, crowdFee)}
-            {fee > 0n && " of that"} only if the exchange is crowded and the payee has no{" "}
-            {chain.catalog.asset(plan.amount.asset).symbol}.
-          </p>
-        ) : null}
         {plan.namesake !== undefined && (
           <Notice tone="warn" title={`You paid ${formatAccount(plan.namesake)} under this invoice number.`}>
             Go on only if this is another company’s invoice.
