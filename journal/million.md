@@ -128,3 +128,7 @@ We took the rules' thread to be waiting for memory, since the prefetcher has 45%
 - **The mob had been easy.** Its frames were the last few of each stretch, whose witnesses share their hashing. They now lie evenly over it.
 - **A window at a million is about 130 GB, and we had 55.** Deleting files that no liar disputes would set off the scrubber, and adding an estimate to the clock would be a guess.
   So files move to memory, and the kernel holds each opening until the disk has given as many bytes. The operator uses 256 nonces over and over, so frames pack to under a quarter there.
+
+## The default caps, for the release
+
+At 4a2e9bb, seed 511405526, `400k` passed with a clock of 76, where it had used 104, and fell at most 32 behind. A cluster at 40,000 a second had the machine's other 16 cores, and shared its disk.

@@ -32,6 +32,7 @@ func TestAnOpeningFileGivesTheSameState(t *testing.T) {
 		require.Equal(t, openPopulation(t, p).State.Root(), store.Root())
 		require.Equal(t, read.Totals, exchange.NewView(store).Totals())
 		require.Equal(t, workload.Setup(), exchange.NewView(store).Setup())
+		require.EqualValues(t, exchange.DefaultRoom().CrowdFee, exchange.NewView(store).CrowdFee())
 
 		_, err = exchange.Open(store, workload.Setup(), nil)
 		require.ErrorContains(t, err, "already")

@@ -50,6 +50,9 @@ func (v View) Setup() opening.Setup {
 	return setup
 }
 
+// CrowdFee is what resting in a crowded market costs now.
+func (v View) CrowdFee() uint64 { return uint64(read[params](v, paramsIndex).room.CrowdFee) }
+
 // Usage is how much of one kind of [Room] is taken.
 type Usage struct{ Used, Limit uint64 }
 

@@ -39,7 +39,7 @@ func (s *Service) GetChain(context.Context, *api.GetChainRequest) (*api.GetChain
 	h := s.ReadHead(func(v exchange.View) {
 		fees := v.Setup().Fees
 		out.RulesEdition, out.AddKeyFee, out.OpenAccountFee, out.WithdrawalFee = v.Edition(), v.KeyFee(), fees.OpenAccount, fees.Withdrawal
-		out.UsualAddKeyFee, out.CrowdFee = fees.AddKey, uint64(v.Setup().Room.CrowdFee)
+		out.UsualAddKeyFee, out.CrowdFee = fees.AddKey, v.CrowdFee()
 	})
 	out.CatalogRevision = h.Catalog.Revision
 	out.Assets, out.Markets = catalog.Assets(h.Catalog, 0, frame.MaxAssets), catalog.Markets(h.Catalog, 0, frame.MaxMarkets)
