@@ -112,3 +112,8 @@ On edf1d2b, once the rules ran on one core and eras were in. The whole cluster a
 
 All 12 million were posted, and none was refused. The p99 wait was 51 ms to `accepted` and 2.27 s to `posted`. Two leading sequencers, a validator and the only verifier were each killed for 30 s.
 All 200 false roots were removed by block 300 of their window. The audit held 22 promises and did not exercise 4. This is one run.
+
+## Twenty minutes at the default caps
+
+On 4a2e9bb, with seed 3912302218, on 16 cores of the machine that ran [the drill](million.md#the-default-caps-for-the-release). [Performance](../docs/evaluators/performance.md#tidewells-load-under-attack) has the result.
+Until then the manual gave [release 0.2.0's run](final-runs.md#the-days), at `110k` on Zen 3, which had 19 kills and the same p99.
