@@ -38,7 +38,11 @@ func (p *page) transaction(chain frame.ChainID, i int) *api.Transaction {
 			out.Operations = append(out.Operations, describeOp(&op))
 		}
 	}
-	for j, outcome := range tx.outcomes[:min(len(tx.outcomes), len(out.Operations))] {
+	// Decoding a page leaves its bodies unread, so one may have fewer operations than its outcomes.
+	for len(out.Operations) < tx.operations() {
+		out.Operations = append(out.Operations, new(api.Operation))
+	}
+	for j, outcome := range tx.outcomes {
 		out.Operations[j].Outcome = exchange.Outcome(outcome).String()
 	}
 	for _, e := range p.orderEvents(i) {
@@ -47,9 +51,6 @@ func (p *page) transaction(chain frame.ChainID, i int) *api.Transaction {
 	events := p.eventsOf(tx)
 	for j := range events {
 		v := &events[j]
-		if int(v.Op) >= len(out.Operations) {
-			continue
-		}
 		switch op := out.Operations[v.Op]; v.Kind {
 		case exchange.Filled:
 			op.Trades = append(op.Trades, p.trade(events[j:]))

@@ -173,21 +173,49 @@ func FuzzPage(f *testing.F) {
 	for _, r := range records {
 		f.Add(r.Payload, r.Count)
 	}
+	f.Add(pageOf([]byte{0}, exchange.Event{Kind: exchange.Cancelled}).Payload, uint32(1)) // FZ1
+	f.Add(pageOf(nil, exchange.Event{Kind: exchange.Withdrew}).Payload, uint32(1))
 	f.Fuzz(func(t *testing.T, payload []byte, count uint32) {
 		x := indexer{chain: testChain}
 		terms, err := x.terms(nil, &segmentlog.Record{Kind: pageRecord, Count: count, Payload: payload})
 		if err != nil {
 			return
 		}
-		for i := range x.page.txs {
-			x.page.transaction(testChain, i)
-		}
+		readAll(t, &x.page)
 		for _, term := range terms {
 			if term>>segmentlog.TermBits != 0 {
 				t.Errorf("term %x is too wide", term)
 			}
 		}
 	})
+}
+
+// readAll calls each reader of a page, and indexes as their callers do.
+func readAll(t *testing.T, p *page) {
+	p.appendFacts(nil, nil)
+	for i := range p.txs {
+		p.transaction(testChain, i)
+		for _, e := range p.orderEvents(i) {
+			status := api.GetOrderResponse{Order: new(api.Order)}
+			for _, step := range p.orderSteps(i, OrderName{e.Account, uint16(e.Market), e.OrderId}) {
+				step.applyTo(&status)
+			}
+		}
+	}
+	var last decodedTx
+	for i := range p.events {
+		v := &p.events[i]
+		require.Same(t, &p.eventsOf(&p.txs[v.tx])[0], &p.eventsFrom(p.number(v))[0])
+		switch v.Kind {
+		case exchange.Credited, exchange.Debited:
+			p.line(testChain, v, &last)
+		case exchange.Filled:
+			p.trade(p.events[i:])
+			candleOf(&v.Event)
+		case exchange.Withdrew:
+			require.NotNil(t, p.transaction(testChain, v.tx).Operations[v.Op].Withdrawal)
+		}
+	}
 }
 
 // BenchmarkHistory appends blocks of 80,000 transactions among 3 million

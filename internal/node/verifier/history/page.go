@@ -80,23 +80,31 @@ func (v *event) changesBook() bool {
 	return v.Kind == exchange.Filled || v.Kind == exchange.Rested || v.Kind == exchange.Cancelled || v.Kind == exchange.Reduced
 }
 
-// decode fills p from a record, reusing its memory.
+// operations returns how many the entry's outcomes and events can name. A frame of the ledger's may have events and no outcome.
+func (e *entry) operations() int { return max(len(e.outcomes), min(1, e.endEvent)) }
+
+// decode fills p from a record, reusing its memory. Readers index by what it accepts: events are in the order of
+// their transactions, and each names one of the page's transactions and one of that one's [entry.operations].
 func (p *page) decode(r *segmentlog.Record) error {
 	if err := p.decodeTransactions(r); err != nil {
 		return err
 	}
 	in := cursor{data: p.undecoded}
-	for p.undecoded = nil; len(in.data) > 0; {
+	p.undecoded = nil
+	for last := 0; len(in.data) > 0; {
 		p.events = append(p.events, event{})
 		v := &p.events[len(p.events)-1]
 		in.event(v)
 		p.countFills()
-		if v.tx >= len(p.txs) {
-			in.fail()
-		} else if tx := &p.txs[v.tx]; tx.endEvent == 0 {
-			tx.firstEvent, tx.endEvent = len(p.events)-1, len(p.events)
-		} else {
-			tx.endEvent = len(p.events)
+		if v.tx < last || v.tx >= len(p.txs) {
+			return errPage(r)
+		}
+		tx := &p.txs[v.tx]
+		if tx.endEvent == 0 {
+			tx.firstEvent = len(p.events) - 1
+		}
+		if last, tx.endEvent = v.tx, len(p.events); int(v.Op) >= tx.operations() {
+			return errPage(r)
 		}
 	}
 	if in.bad {

@@ -1,10 +1,12 @@
 package history
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
 // Holdings is what an account owns, held or not, before transaction number At.
@@ -27,7 +29,7 @@ func (v View) StatementUpTo(h Holdings, from, to uint64, limit int) (*api.GetSta
 	to = max(from, min(to, h.At))
 	out := &api.GetStatementResponse{From: from, Next: to}
 	var last decodedTx
-	err := v.balanceEvents(h.Account, 0, assetSlots-1, from, func(p *page, e *event) bool {
+	err := v.balanceEvents(h, 0, assetSlots-1, from, func(p *page, e *event) bool {
 		if p.number(e) >= to {
 			return false
 		}
@@ -91,10 +93,7 @@ func describeAmounts(owned []uint64) (amounts []*api.AssetAmount) {
 // windBack takes the amounts of one slot's assets back to before transaction number.
 func (v View) windBack(h Holdings, slot uint8, number uint64, owned []uint64) error {
 	met, sharing := map[uint16]bool{}, (len(owned)-1-int(slot))/assetSlots+1
-	return v.balanceEvents(h.Account, slot, slot, number, func(p *page, e *event) bool {
-		if p.number(e) >= h.At {
-			return false
-		}
+	return v.balanceEvents(h, slot, slot, number, func(_ *page, e *event) bool {
 		if !met[e.Asset] {
 			met[e.Asset], owned[e.Asset] = true, e.After+e.Amount
 			if e.Kind == exchange.Credited {
@@ -105,16 +104,22 @@ func (v View) windBack(h Holdings, slot uint8, number uint64, owned []uint64) er
 	})
 }
 
-// balanceEvents visits the changes to an account's assets in slots low to high, in order, until visit returns false.
-func (v View) balanceEvents(account uint64, low, high uint8, from uint64, visit func(*page, *event) bool) error {
-	for p, err := range pages(v.Find(accountTerm(account, low), accountTerm(account, high), from)) {
+// balanceEvents visits the changes to an account's assets in slots low to high, in order, up to h.At or until visit returns false.
+func (v View) balanceEvents(h Holdings, low, high uint8, from uint64, visit func(*page, *event) bool) error {
+	for p, err := range pages(v.Find(accountTerm(h.Account, low), accountTerm(h.Account, high), from)) {
 		if err != nil {
 			return err
 		}
 		events := p.eventsFrom(from)
 		for i := range events {
 			e := &events[i]
-			if e.changesBalance() && e.Account == account && low <= slotOf(e.Asset) && slotOf(e.Asset) <= high && !visit(p, e) {
+			switch {
+			case !e.changesBalance() || e.Account != h.Account || slotOf(e.Asset) < low || slotOf(e.Asset) > high:
+			case p.number(e) >= h.At:
+				return nil
+			case int(e.Asset) >= len(h.Amounts):
+				return fmt.Errorf("history: %w: transaction %d moves asset %d, and there are %d", disk.ErrDamaged, p.number(e), e.Asset, len(h.Amounts))
+			case !visit(p, e):
 				return nil
 			}
 		}
