@@ -26,7 +26,7 @@ type benchDisputeCmd struct {
 	Spread   bool         `group:"The attack" help:"Give each liar one of the batches."`
 	Crowd    bool         `group:"The attack" help:"Fill the queue of backings with every other bond in the supply, just before a --late verifier comes."`
 
-	Late           uint64 `group:"The verifier" help:"Start it only this many blocks into the window."`
+	Late           uint64 `group:"The verifier" placeholder:"BLOCKS" help:"Start it only this many blocks into the window."`
 	Censors        int    `group:"The verifier" help:"Validators that leave its moves out."`
 	Restart        bool   `group:"The verifier" help:"Kill it in the middle of its bisection games, and start it again."`
 	Wipe           bool   `group:"The verifier" help:"With --restart: empty its disk too."`

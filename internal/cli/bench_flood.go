@@ -13,7 +13,7 @@ type benchFloodCmd struct {
 	networkFlag
 	Duration    time.Duration `default:"1m" help:"How long the flood lasts."`
 	Connections int           `default:"576" help:"Idle connections to each node, beside those that misbehave."`
-	Account     uint64        `help:"An account with many orders, which the strangers ask verifiers to list."`
+	Account     uint64        `placeholder:"ACCOUNT" help:"An account with many orders, which the strangers ask verifiers to list."`
 }
 
 func (benchFloodCmd) Help() string {

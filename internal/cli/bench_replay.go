@@ -74,6 +74,10 @@ func setParameters(g *genesis.Genesis, values map[string]uint64) error {
 	return nil
 }
 
+func (benchReplayCmd) Help() string {
+	return "Example:\n\n  quayside bench replay --mix exchange"
+}
+
 func (c *benchReplayCmd) Run(ctx context.Context, out *Output) error {
 	gctune.Keep(ctx) // as a verifier does
 	seed := seedOrDraw(c.Seed)

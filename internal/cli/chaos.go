@@ -24,7 +24,7 @@ type chaosCmd struct {
 	Ledger      int           `default:"5" help:"Ledger nodes."`
 	Gateways    int           `help:"Gateways. If there are any, the load goes through them, and they are struck too."`
 	BlockTime   time.Duration `default:"200ms" help:"Time between ledger blocks."`
-	Window      uint64        `help:"Blocks in the challenge window, if not 300. The game's other terms follow from it."`
+	Window      uint64        `placeholder:"BLOCKS" help:"Blocks in the challenge window, if not 300. The game's other terms follow from it."`
 	UpgradeFrom string        `type:"existingfile" help:"Found and start the chain with this earlier quayside command, and move some nodes to this one before each round."`
 	Keep        string        `type:"path" help:"Put the logs and the record in this new folder. Otherwise they are kept only if the run fails."`
 

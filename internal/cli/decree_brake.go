@@ -19,11 +19,11 @@ type decreeCapsCmd struct {
 	draftFlags
 	At   uint64            `placeholder:"BLOCK" help:"The block in which it takes effect. By default, three windows from now."`
 	Caps string            `placeholder:"NAME" help:"Take the caps and safe limit of this name, such as 400k. docs/operators/sizing.md lists them."`
-	Set  map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Change a limit in force, such as limits.floor.work=1200000. With neither flag, the chain gets the largest named caps that its own cover, or else 110k."`
+	Set  map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Change a limit in force, such as limits.floor.work=1200000. With neither flag, the chain gets the largest named caps that are within its present ones, or else 110k."`
 }
 
 func (decreeCapsCmd) Help() string {
-	return "Every verifier must be large enough for the floor before it takes effect. See docs/watchers/brake.md.\n\n" +
+	return "Every challenger must be large enough for the safe limit before it takes effect. See docs/watchers/brake.md.\n\n" +
 		"Example:\n\n  quayside decree caps caps.json --set limits.block_signatures=200000"
 }
 
@@ -119,7 +119,7 @@ type debtorFlags struct {
 type decreeForgiveCmd struct{ debtorFlags }
 
 func (decreeForgiveCmd) Help() string {
-	return "It is for a verifier that had to brake because the blocks were hostile.\n\nExample:\n\n  quayside decree forgive forgive.json --stake 1"
+	return "It is for a challenger that had to throttle because the blocks were hostile.\n\nExample:\n\n  quayside decree forgive forgive.json --stake 1"
 }
 
 func (c decreeForgiveCmd) Run(ctx context.Context, out *Output) error {
@@ -129,7 +129,7 @@ func (c decreeForgiveCmd) Run(ctx context.Context, out *Output) error {
 type decreeBarCmd struct{ debtorFlags }
 
 func (decreeBarCmd) Help() string {
-	return "Replay the blocks first: a verifier that is barred while it needs the brake can fall a window behind.\n\n" +
+	return "Replay the blocks first: a challenger that is barred while it needs to throttle can fall a window behind.\n\n" +
 		"Example:\n\n  quayside decree bar bar.json --stake 7"
 }
 

@@ -87,7 +87,7 @@ type decreeCmd struct {
 	Issuer    decreeIssuerCmd    `cmd:"" help:"Draft a decree that names or replaces an issuer."`
 	Validator decreeValidatorCmd `cmd:"" help:"Draft a decree that adds, removes or replaces one validator."`
 	Upgrade   decreeUpgradeCmd   `cmd:"" help:"Draft a decree that schedules this release's rules."`
-	Game      decreeGameCmd      `cmd:"" help:"Draft a decree that moves the chain to the open game, or changes its bond or clock."`
+	Game      decreeGameCmd      `cmd:"" help:"Draft a decree that changes the bond, the clock or the challenge window."`
 	Caps      decreeCapsCmd      `cmd:"" help:"Draft a decree that sets a block's caps, and the safe limit (floor) that a throttle holds it to."`
 	Room      decreeRoomCmd      `cmd:"" help:"Draft a decree that raises the state limits on keys, orders or withdrawals, or changes fees."`
 	Debts     decreeDebtsCmd     `cmd:"" help:"List the stakes that owe for throttling."`

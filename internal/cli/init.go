@@ -93,11 +93,11 @@ func (c *initCmd) Run(ctx context.Context, out *Output) error {
 	return out.Result(describeNetwork(n, map[string]any{
 		"dir": c.Dir, "devnet": g.Devnet, "accounts": g.Opening.Accounts, "bond": g.Game.MinBond, "memory_gb": g.MemoryUnder(g.Terms()),
 		"window_blocks": g.Game.Window, "challenger_disk_gb": challengerGB, "ledger_disk_gb": ledgerGB,
-	}), "Founded chain %s in %s, with %d accounts. A stake is %s, which covers the %s in use.\n"+
+	}), "Founded chain %s in %s, with %s. A stake is %s, which covers the %s in use.\n"+
 		"A verifier with %d GB of memory can defend the largest state that anyone could make.\n"+
 		"%sNodes that may be down at once: %d of the ledger's, and %d of the sequencers.\n"+
 		"Copy each node's folder to its machine. Keep this folder safe and off them: it holds every key.",
-		g.ID(), c.Dir, g.Opening.Accounts, assets.Format(genesis.BondAsset, g.Game.MinBond), assets.Format(genesis.BondAsset, g.InUse()),
+		g.ID(), c.Dir, amount.Counted(g.Opening.Accounts, "account"), assets.Format(genesis.BondAsset, g.Game.MinBond), assets.Format(genesis.BondAsset, g.InUse()),
 		g.MemoryUnder(g.Terms()), shared+describeWindow(g, g.Terms())+listHomes(plan.Nodes), len(n.Ledger)-g.Quorum(), (len(n.Sequencers)-1)/2)
 }
 

@@ -26,7 +26,7 @@ type liarCmd struct {
 	Richer  int          `help:"How many of them stake a second bond on their root."`
 	Style   []cast.Style `help:"How they play, dealt out in turn. By default, prompt."`
 	Arrival cast.Arrival `default:"first" help:"When they come."`
-	Batch   uint64       `help:"The first batch to lie about. By default, the first fresh one that the lie fits."`
+	Batch   uint64       `placeholder:"N" help:"The first batch to lie about. By default, the first fresh one that the lie fits."`
 	Batches int          `default:"1" help:"Batches in a row to assert roots for."`
 	Chained bool         `help:"Build each false root on the one before. Lies about money always do."`
 	Spread  bool         `help:"Give each liar just one of the batches."`

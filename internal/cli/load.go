@@ -39,7 +39,7 @@ type loadCmd struct {
 	Verifiers  []string `help:"Addresses of verifiers."`
 
 	trafficFlags
-	Seed      uint64    `required:"" help:"The seed of the accounts with which the chain opened."`
+	Seed      uint64    `required:"" placeholder:"SEED" help:"The seed of the accounts with which the chain opened."`
 	Shard     int       `help:"Which of the load processes this is, from 0."`
 	Shards    int       `default:"1" help:"How many run at once, with the same flags. Each has its own keys."`
 	StartAt   time.Time `placeholder:"TIME" help:"When to begin, such as 2027-01-05T10:30:00Z, so that shards begin together. By default, once ready."`

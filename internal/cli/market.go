@@ -146,7 +146,7 @@ type marketFeesCmd struct {
 	marketsArg
 	Maker   feeRate `required:"" placeholder:"RATE%" help:"What a resting order pays of each trade."`
 	Taker   feeRate `required:"" placeholder:"RATE%" help:"What an incoming order pays."`
-	Account uint64  `required:"" type:"account" help:"The account that gets the fees."`
+	Account uint64  `required:"" type:"account" placeholder:"ACCOUNT" help:"The account that gets the fees."`
 }
 
 func (marketFeesCmd) Help() string {

@@ -74,7 +74,7 @@ type candlesCmd struct {
 	clusterFlags
 	Market   string `arg:"" help:"The market's name."`
 	Interval string `default:"1h" enum:"1m,5m,15m,30m,1h,4h,1d" help:"One of ${enum}."`
-	Limit    uint32 `help:"Intervals to cover: 300 by default, 1,000 at most."`
+	Limit    uint32 `placeholder:"N" help:"Intervals to cover: 300 by default, 1,000 at most."`
 	spanFlags
 }
 

@@ -149,7 +149,7 @@ func accountFromEnvironment(ctx context.Context, c *client.Client, public client
 type transferCmd struct {
 	signerFlags
 	amountArg
-	To        uint64  `required:"" type:"account" help:"The account to pay. Give its check letter too, as in 1234Y, to catch a typing error."`
+	To        uint64  `required:"" type:"account" placeholder:"ACCOUNT" help:"The account to pay. Give its check letter too, as in 1234Y, to catch a typing error."`
 	Reference *string `help:"Such as an invoice's number. It is public, both statements show it, and your account can pay under it only once."`
 	// It lets a payment go on where the command would stop to ask. It is off because a wrong
 	// answer pays twice. Give it only when transfer asks for it. See journal/aliases.md.

@@ -31,7 +31,7 @@ type orderPlaceCmd struct {
 	Slippage string  `help:"Make it a market order, which trades only this near to the best price that it finds, such as 0.5%."`
 	Expires  string  `help:"End it after a time, such as 90s or 8h, or with a block, such as block:500."`
 	ID       *uint32 `help:"Your number for the order. By default, a random one."`
-	Type     string  `enum:"gtc,ioc,fok,post-only," default:"" help:"Good till cancelled (gtc), immediate or cancel (ioc), fill or kill (fok), or post-only. By default gtc, or ioc for a market order."`
+	Type     string  `enum:"gtc,ioc,fok,post-only," default:"" placeholder:"TYPE" help:"Good till cancelled (gtc), immediate or cancel (ioc), fill or kill (fok), or post-only. By default gtc, or ioc for a market order."`
 }
 
 func (orderPlaceCmd) Help() string {

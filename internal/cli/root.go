@@ -41,7 +41,7 @@ type root struct {
 	Verifier  verifierCmd  `cmd:"" group:"Run" help:"Run a verifier."`
 
 	Init         initCmd         `cmd:"" group:"Operate" help:"Create a chain, and write each machine's folder."`
-	Configure    configureCmd    `cmd:"" group:"Operate" help:"Move a node to another host, or renew the certificates."`
+	Configure    configureCmd    `cmd:"" group:"Operate" help:"Add, move or remove nodes, or renew the certificates."`
 	Status       statusCmd       `cmd:"" group:"Operate" help:"Show the whole cluster, and what is stuck and why."`
 	Asset        assetCmd        `cmd:"" group:"Operate" help:"List an asset, issue it or redeem it."`
 	Market       marketCmd       `cmd:"" group:"Operate" help:"List a market, halt, reopen or close it, or set its fees."`
@@ -50,7 +50,7 @@ type root struct {
 	CheckArchive checkArchiveCmd `cmd:"" group:"Operate" help:"Read all of a ledger node's or a verifier's archive, and repair it."`
 	Act          actCmd          `cmd:"" group:"Operate" help:"Let a stopped ledger go on: after a restore, a lost block or a lost key."`
 	Rotate       rotateCmd       `cmd:"" group:"Operate" help:"Replace the key with which the sequencers post."`
-	Decree       decreeCmd       `cmd:"" group:"Operate" help:"Have the validators change the rules, the game, the caps or the posting key."`
+	Decree       decreeCmd       `cmd:"" group:"Operate" help:"Have the validators change the chain's rules, parameters or keys."`
 	Version      versionCmd      `cmd:"" group:"Operate" help:"Print the release, and the hash of its guest image."`
 
 	Liar  liarCmd  `cmd:"" group:"Measure" help:"Assert false roots on a devnet, and defend them."`
@@ -59,7 +59,7 @@ type root struct {
 	Crowd crowdCmd `cmd:"" hidden:"" help:"Be the clients of a storm, for chaos."`
 	Rogue rogueCmd `cmd:"" hidden:"" help:"Run a devnet's validator that lies when it is told to, for chaos."`
 	Audit auditCmd `cmd:"" group:"Measure" help:"Judge a record of a run against each promise."`
-	Bench benchCmd `cmd:"" group:"Measure" help:"Measure a cluster, a verifier's replay or a dispute."`
+	Bench benchCmd `cmd:"" group:"Measure" help:"Measure a cluster or one of its parts, or drill a challenger."`
 }
 
 type benchCmd struct {

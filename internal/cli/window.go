@@ -21,7 +21,7 @@ const maxWindow = 365 * 43_200
 // windowFlag is a challenge window, as a time or in blocks.
 type windowFlag struct {
 	// Short by default: see game.Params.Long for what a long one gains and when, and journal/long-window.md.
-	Window string `placeholder:"7d" help:"The challenge window: a time such as 7d or 36h, or a number of blocks. The game's other terms, and the caps, follow from it. A new chain has 300 blocks by default."`
+	Window string `placeholder:"TIME|BLOCKS" help:"The challenge window: a time such as 7d or 36h, or a number of blocks. The game's other terms, and the caps, follow from it. A new chain has 300 blocks by default."`
 }
 
 func (f windowFlag) blocks(blockTime time.Duration) (uint64, error) {
