@@ -113,6 +113,7 @@ var errBeaten = errors.New("the liar is out")
 
 // wantAnOldBatchDefended lies about the first undecided batch as soon as the notice is over. Package liar needs blocks that are pruned,
 // so this one makes its hashes up. With two stakes it splits first, which leaves the step's proof to the verifier.
+// A stake that lands behind the verifier's and a block before its twin splits second. It has no proof to give, and loses on the clock.
 func (c *cluster) wantAnOldBatchDefended() {
 	up, err := ledgerclient.New(c.Genesis, c.Ledger)
 	c.check(err)
@@ -123,14 +124,17 @@ func (c *cluster) wantAnOldBatchDefended() {
 	entries := []game.Entry{{Batch: state.Final().Batch + 1, Parent: state.Final().Root, Root: lie}}
 	c.check(c.client.LedgerSend(c.ctx, c.Faucet, client.AddressOf(liar), usd, 2*g.Params().MinBond))
 	play := func(tx game.Tx) { _ = up.Submit(c.ctx, ledger.Sign(liar, state.SigningID(), &ledger.Play{Tx: tx})) } // only blocks count
-	beaten := 0
+	beaten, proved, fates := 0, false, map[game.StakeID]game.Reason{}
 	err = up.FollowState(c.ctx, state, func(_ ledgerclient.Block, e *ledger.Effects) error {
 		for _, event := range e.Game {
 			switch event := event.(type) {
 			case game.Backed:
 				require.GreaterOrEqual(c.t, event.At, state.BackingFrom())
+			case game.DuelStarted:
+				fates[event.Duel.Mover().Stake], fates[event.Duel.Splitter().Stake] = game.ByProof, game.ByClock
 			case game.Out:
-				require.Equal(c.t, []any{game.Key(client.AddressOf(liar)), game.ByProof}, []any{event.Stake.Owner, event.Stake.Out})
+				require.Equal(c.t, []any{game.Key(client.AddressOf(liar)), fates[event.Stake.ID]}, []any{event.Stake.Owner, event.Stake.Out})
+				proved = proved || event.Stake.Out == game.ByProof
 				beaten++
 			}
 		}
@@ -146,6 +150,7 @@ func (c *cluster) wantAnOldBatchDefended() {
 		return nil
 	})
 	require.ErrorIs(c.t, err, errBeaten)
+	require.True(c.t, proved, "no step of the old batch was proved")
 	require.Zero(c.t, state.Edition())
 }
 

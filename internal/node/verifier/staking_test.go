@@ -2,12 +2,18 @@ package verifier
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/dispute/player"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/ledgerclient"
@@ -46,51 +52,58 @@ func TestANodeThatStaysBehindStillBacks(t *testing.T) {
 	}
 }
 
-// A key once lost by a step proof, say on a damaged state. Its owner deletes data/ and starts again.
-func TestARebuiltVerifierStakesAgain(t *testing.T) {
-	w := newWorld(t, setup{genesis: slower})
-	key := validatortest.Key("honest")
-	other := w.watcher()
-	other.config.Stake = w.g.Game.MinBond
-	check(t, keyfile.Write(filepath.Join(other.home, "node.key"), validatortest.Key("rich")))
-	other.start()
+// loseByProof has a key back a made-up root for batch 1, and defend it with made-up hashes until a step proof puts it out.
+// Those hashes have no proof, so the last move must be its rival's. The first to back is the first to split, and never the last to move.
+func (w *world) loseByProof(key ed25519.PrivateKey) {
+	var lied atomic.Bool
+	rival := w.watcher()
+	rival.config.Stake, rival.config.Key, rival.config.MayBack = w.g.Game.MinBond, validatortest.Key("rich"), func(uint64) bool { return lied.Load() }
+	rival.start()
 	w.trade(1)
 
-	wrong, beaten := merkle.Hash{7}, errors.New("beaten")
-	play := func(tx game.Tx) { _ = w.up.Submit(t.Context(), ledger.Sign(key, w.g.ID(), &ledger.Play{Tx: tx})) }
-	base := must(ledger.New(w.g))
-	ctx, cancel := context.WithTimeout(t.Context(), validatortest.Patience)
+	wrong, owner, beaten := merkle.Hash{7}, game.Key(keyfile.Public(key)), errors.New("beaten")
+	ctx, cancel := context.WithTimeout(w.t.Context(), validatortest.Patience)
 	defer cancel()
+	base := must(ledger.New(w.g))
+	play := func(tx game.Tx) {
+		if err := w.up.Submit(ctx, ledger.Sign(key, w.g.ID(), &ledger.Play{Tx: tx})); err != nil {
+			w.t.Logf("after block %d: %v", base.Height(), err) // the node may not have run that block yet; the next brings another try
+		}
+	}
 	err := w.up.FollowState(ctx, base, func(_ ledgerclient.Block, e *ledger.Effects) error {
 		for _, event := range e.Game {
-			if out, ok := event.(game.Out); ok && out.Stake.Out == game.ByProof {
+			switch event := event.(type) {
+			case game.Backed:
+				lied.Store(true)
+			case game.DuelStarted:
+				require.Equal(w.t, owner, event.Duel.Mover().Owner, "the first to split")
+			case game.Out:
+				require.Equal(w.t, []any{owner, game.ByProof}, []any{event.Stake.Owner, event.Stake.Out})
 				return beaten
 			}
 		}
-		if base.Sealed() > 0 && len(base.Game().StakesOf(game.Key(keyfile.Public(key)))) == 0 {
+		if base.Sealed() > 0 && !lied.Load() {
 			play(&game.Back{Amount: w.g.Game.MinBond, Until: base.Height() + 100, Entries: []game.Entry{{Batch: 1, Parent: w.g.Opening.Root, Root: wrong}}})
 		}
-		for d := range base.Game().Duels() {
-			if d.Mover().Root == wrong {
-				hashes := make([]merkle.Hash, w.g.Game.Parts)
-				for i := range hashes {
-					hashes[i] = wrong
-				}
-				play(&game.Move{Duel: d.ID, Depth: d.Depth, Hashes: hashes})
-			}
+		for _, d := range player.Due(base.Game(), owner) {
+			play(&game.Move{Duel: d.ID, Depth: d.Depth, Hashes: slices.Repeat([]merkle.Hash{wrong}, w.g.Game.Parts)})
 		}
 		return nil
 	})
-	if !errors.Is(err, beaten) {
-		t.Fatal(err)
-	}
+	require.ErrorIs(w.t, err, beaten)
+}
 
-	rebuilt := w.challenger().start() // an empty disk, and a sound state
-	at := w.trade(3)
-	s := rebuilt.until("it has checked the new batches", func(s *status) bool { return s.FollowedHeight > at.Height+3*w.g.Limits.BatchBlocks })
-	if s.Challenger.GetStaked() == 0 {
-		t.Errorf("it checked batch %d, has funds, and backs nothing: %q", s.CheckedBatch, s.Alerts)
-	}
+// A key once lost by a step proof, say on a damaged state. Its owner deletes data/ and starts again.
+func TestARebuiltVerifierStakesAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{genesis: slower})
+	w.loseByProof(validatortest.Key("honest"))
+
+	rebuilt, bond := w.challenger().start(), w.g.Game.MinBond // an empty disk, and a sound state
+	w.trade(3)
+	rebuilt.until("it has locked a second bond", func(s *status) bool {
+		return s.Challenger.GetStaked() == bond && w.balance("honest") == honestFunds-2*bond
+	})
 }
 
 func TestMoneyThatArrivesIsNotLocked(t *testing.T) {
