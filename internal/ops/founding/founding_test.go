@@ -107,6 +107,7 @@ func TestAccountNumbersAreHonouredOrRefused(t *testing.T) {
 		"0,ANN,USD,1,\n0,BOB,USD,5,\n":   "row 3: account 0 is given to another key in row 2",
 		"0,ANN,USD,1,\n1,ANN,LAX,5,\n":   "row 3: row 2 gives this key another account number",
 		",ANN,USD,1,\n0,BOB,USD,5,\n":    "row 2: it has no account number",
+		"0,ANN,LAX,1,\nTotal,,,1.5,\n":   "row 3: the total names no asset, so it is read in LAX",
 		"0,ANN,USD,1,\nTotal,,USD,5,\n":  "row 3: the total is given as 5.00 USD, but the rows above it come to 1.00 USD",
 	} {
 		_, err := ReadBalances(file(t, top+rows), 0, assets)

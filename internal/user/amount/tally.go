@@ -34,12 +34,14 @@ func (t *Tally) Add(asset uint16, units uint64) error {
 // Check reads a total as [Assets.Cell] reads an amount. It must be the sum of all rows above it,
 // or of those since the last total. One that names no asset is in that of the row above.
 func (t *Tally) Check(n *Notation, text, symbol string) error {
+	what := "the total"
 	if _, label := cutLabel(text); symbol == "" && (label == "" || signs[label] != "") {
 		symbol = t.assets.Symbol(t.last)
+		what = fmt.Sprintf("the total names no asset, so it is read in %s, as the row above is", symbol)
 	}
 	asset, stated, err := t.assets.Cell(n, text, symbol)
 	if err != nil {
-		return fmt.Errorf("the total: %w", err)
+		return fmt.Errorf("%s: %w", what, err)
 	}
 	sums := []uint64{t.Totals[asset], t.Totals[asset] - t.checked[asset]}
 	t.checked[asset] = t.Totals[asset]
