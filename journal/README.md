@@ -3,6 +3,8 @@
 One entry for each design decision: the problem, what was tried, with its numbers, and why one option won. Figures are those of their day,
 and [the manual](../docs/README.md) has the current ones. Entries use [the code's words](../docs/glossary.md#names-in-commands-settings-and-code), such as duel for a bisection game. [Each bug](bugs/README.md) has an entry of its own, and so has [each check of the promises](promise-checks/README.md).
 
+The developers, testers and reviewers in these entries are all models, and "by hand" means without a script. "The brief" is Tidewell's requirements: [its load](../docs/how-it-works.md), and [the five main promises](../docs/watchers/promises.md).
+
 | area | entry | question |
 | --- | --- | --- |
 | disputes | [dispute-designs](dispute-designs.md) | Which of four games keeps a fixed bound in 200 slots a block? |

@@ -4,7 +4,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 ## Not wholly fixed
 
-[The README](../../docs/known-issues.md) says what is left of them.
+[The known issues](../../docs/known-issues.md) say what is left of them.
 
 | id | what went wrong | status |
 | --- | --- | --- |
