@@ -397,6 +397,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [Flake i](flake-i-an-image-not-yet-written.md) | two tests took a state before its image was written | fixed |
 | [Flake j](flake-j-a-dead-sequencers-last-chunk.md) | `chaos` panicked on a dead sequencer's last chunk | fixed |
 | [Flake k](flake-k-a-thin-link-grew-thinner.md) | on busy cores, a test's thin link grew thinner | fixed |
+| [Flake l](flake-l-a-liar-with-no-last-move.md) | a test's liar was dealt a last move that it could not make | fixed |
 
 ## Reported, and not in this code
 
