@@ -194,11 +194,17 @@ func (s Survey) closed(r Report, cursors *api.LedgerGetCursorsResponse) string {
 		return fmt.Sprintf("Nothing is posted: no sequencer has the posting key that the ledger names, %.8s. "+
 			"Give it to them, or replace it with `quayside rotate` or a decree.", r.Operator)
 	}
+	const what = "No transaction is accepted: "
 	all := s.names(deploy.Sequencer, func(*Answer) bool { return true })
+	// A frozen disk stops no heartbeat, so the others go on calling themselves ready.
+	frozen := func(a *Answer) bool { return a.Vitals.Disk != "" }
+	unable := s.names(deploy.Sequencer, func(a *Answer) bool { return down(a) || frozen(a) })
+	if len(s.names(deploy.Sequencer, frozen)) > 0 && 2*len(unable) >= len(all) {
+		return fmt.Sprintf(what+"most sequencers must write it to disk, and %s cannot; each says why below.", strings.Join(unable, ", "))
+	}
 	if len(all) == 0 || len(s.names(deploy.Sequencer, (*Answer).working)) > 0 { // a watcher's folder lists none
 		return ""
 	}
-	const what = "No transaction is accepted: "
 	lost := s.names(deploy.Sequencer, down)
 	switch {
 	case r.UpgradeHeight != 0 && r.Height+pauseLead >= r.UpgradeHeight:
