@@ -10,4 +10,4 @@ Status: fixed
 Second reading: the checker froze both challengers, and they lost on the clock, since a duel waited for its batch's journal to be written. [Stalls](../stalls.md) has that fix, and the wrong root that its first form caused.
 
 Third reading: with two of three sequencers' disks frozen nothing was accepted, but `status` said that the cluster works, and exited with 6. It went by any one ready sequencer, and the third still heard its leader.
-It now exits with 7 unless most can write (`health.TestDiagnosisNamesTheFirstCause`).
+It now exits with 7 unless most can write (`health.TestAClusterIsStuckOnceMostSequencersCannotWrite`).

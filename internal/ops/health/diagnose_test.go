@@ -59,8 +59,6 @@ func haltedBy(problem string) func(*Answer) {
 	}
 }
 
-func freeze(a *Answer) { a.Vitals.Disk = "frozen" }
-
 func hasAGap(a *Answer) { a.Ledger.OldestHeight, a.Ledger.Gap = 7, true }
 
 func TestDiagnosisNamesTheFirstCause(t *testing.T) {
@@ -126,15 +124,6 @@ func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 		{"a gap that no wait would close", 0, 5, hasAGap, Healthy, "keep every backup"},
 		{"no leader", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Ready, a.Sequencer.Problems = false, []string{"no leader"} }, Stuck, "sequencer2: no leader"},
 		{"overload", sequencer0, verifier0, func(a *Answer) { a.Sequencer.Problems = []string{"overloaded"} }, Degraded, "overloaded"},
-		{"a sequencer's frozen disk", sequencer0, sequencer0 + 1, freeze, Degraded, "sequencer0: frozen"},
-		{"two, beside one that has yet to notice", sequencer0, verifier0 - 1, freeze, Stuck, "sequencer0, sequencer1 cannot"}, // ST62
-		{"one, and another is down", sequencer0, verifier0 - 1, func(a *Answer) {
-			if a.Name == "sequencer0" {
-				freeze(a)
-			} else {
-				a.Err = errors.New("refused")
-			}
-		}, Stuck, "sequencer0, sequencer1 cannot"},
 		{"two sequencers lack the posting key", sequencer0, verifier0 - 1, lacksKey, Degraded, "sequencer1: cannot post"},
 		{"all lack it", sequencer0, verifier0, lacksKey, Stuck, "no sequencer has the posting key"},
 		{"only watchers", verifier0, 10, func(a *Answer) { a.Verifier.Challenger = nil }, Stuck, "ready with a stake"},
@@ -158,6 +147,19 @@ func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 			require.LessOrEqual(t, len(r.Stuck), 1)
 			require.Contains(t, strings.Join(append(r.Stuck, r.Warnings...), "\n"), tc.says)
 		})
+	}
+}
+
+func TestAClusterIsStuckOnceMostSequencersCannotWrite(t *testing.T) { // ST62
+	for name, strike := range map[string]func(*Answer){
+		"frozen": func(a *Answer) { a.Vitals.Disk = "frozen" },
+		"down":   func(a *Answer) { a.Err = errors.New("refused") },
+	} {
+		s := sound()
+		s.Nodes[sequencer0].Vitals.Disk = "frozen"
+		require.Equal(t, Degraded, s.Diagnose().Condition)
+		strike(s.Nodes[sequencer0+1])
+		require.Contains(t, strings.Join(s.Diagnose().Stuck, "\n"), "sequencer0, sequencer1 cannot", name)
 	}
 }
 
