@@ -71,10 +71,11 @@ func (b *books) advance(t *topic, reason string, at time.Time) []byte {
 	return t.draft("update", at).levels(changes).checksum(top).done()
 }
 
-// appendUpdates advances a market's topics of one pace.
-func (b *books) appendUpdates(posts []post, on *board, market uint32, p pace, at time.Time) []post {
+// appendUpdates advances a market's topics of one pace and cohort, at every depth.
+func (b *books) appendUpdates(posts []post, on *board, c channel, at time.Time) []post {
 	for _, depth := range depths {
-		if t := on.topics[channel{kind: book, pace: p, depth: uint16(depth), number: market}]; t != nil {
+		c.kind, c.depth = book, uint16(depth)
+		if t := on.topics[c]; t != nil {
 			if update := b.advance(t, "", at); update != nil {
 				posts = append(posts, t.post(update))
 			}

@@ -50,12 +50,22 @@ const (
 type channel struct {
 	kind    kind
 	pace    pace
+	cohort  uint8 // if it is paced
 	depth   uint16
 	number  uint32 // of the market or the account
 	seconds uint32 // of a candle
 }
 
 func (c channel) provisional() bool { return c.pace != eachBlock }
+
+// channel returns the one that a name means to this reader.
+func (r *reader) channel(name string) (channel, error) {
+	c, err := parseChannel(name)
+	if c.pace == paced {
+		c.cohort = r.cohort
+	}
+	return c, err
+}
 
 // parseChannel takes only one spelling of each channel, since messages repeat the name and clients match on it.
 func parseChannel(name string) (c channel, err error) {

@@ -147,7 +147,7 @@ func (p *posted) eventPosts(b *block, at time.Time) []post {
 		}
 	}
 	posts := make([]post, len(topics))
-	parallel.For(len(topics), func(i int) {
+	parallel.ForOn(busyCores(), len(topics), func(i int) {
 		t := topics[i]
 		posts[i] = t.post()
 		for items := b.items(t.channel); len(items) > 0; {
@@ -179,7 +179,7 @@ func (p *posted) bookPosts(n *news) (posts []post) {
 	p.books.position = n.height
 	for market, changed := range changes.markets {
 		p.books.of(market).Apply(*changed)
-		posts = p.books.appendUpdates(posts, &p.board, market, eachBlock, n.arrived)
+		posts = p.books.appendUpdates(posts, &p.board, channel{number: market}, n.arrived)
 	}
 	return posts
 }

@@ -13,8 +13,16 @@ import (
 	"github.com/tidewell/quayside/internal/sys/ladder"
 )
 
-// pacedEvery is how often the channels that end in /100ms are sent.
-const pacedEvery = 100 * time.Millisecond
+const (
+	// pacedEvery is how often the channels that end in /100ms are sent.
+	pacedEvery = 100 * time.Millisecond
+	// Their readers are in cohorts, which are sent the books at different moments. Otherwise the last reader's
+	// would have aged by all the others' writes. So many that come in a row share a cohort, and its messages.
+	cohorts, cohortRun = 10, 256
+)
+
+// cohortSet has a bit for each.
+type cohortSet uint16
 
 // provisional serves the books of a following sequencer.
 //
@@ -22,9 +30,10 @@ const pacedEvery = 100 * time.Millisecond
 // they gather, so that a loaded relay sends fewer messages, and not older ones.
 type provisional struct {
 	board
-	books books           // its markets are nil while no source keeps them up
-	stall string          // and then, why
-	due   map[uint32]bool // the markets that have changed since the paced channels were sent
+	writers *writers
+	books   books                // its markets are nil while no source keeps them up
+	stall   string               // and then, why
+	due     map[uint32]cohortSet // for each market, those that have yet to be sent its last change
 
 	partial levelChanges // of the receiving goroutine: not yet of one moment
 	arrived clock.Signal
@@ -81,35 +90,51 @@ func (p *provisional) take(m *api.WatchLevelsResponse, first bool) error {
 
 // run sends changes on until ctx ends.
 func (p *provisional) run(ctx context.Context) {
-	var due time.Time
-	for tick := time.Tick(pacedEvery); ctx.Err() == nil; {
+	due, cohort, tick := time.Now(), uint8(0), time.NewTimer(0)
+	for ctx.Err() == nil {
 		arrived := p.arrived.Next()
-		p.publish(due)
-		due = time.Time{}
+		p.publish()
 		select {
 		case <-arrived:
-		case due = <-tick:
+		case <-tick.C:
+			p.publishTo(cohort, due)
+			missed := time.Since(due).Truncate(pacedEvery) // whole rounds are not made up for
+			due, cohort = due.Add(missed+pacedEvery/cohorts), (cohort+1)%cohorts
+			tick.Reset(time.Until(due))
 		case <-ctx.Done():
 		}
 	}
 }
 
-// publish sends the instant channels what is waiting, and the paced ones too unless due is zero.
-func (p *provisional) publish(due time.Time) {
+// publish sends the instant channels what is waiting, and all of them any reset.
+func (p *provisional) publish() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	changes, in := p.takeWaiting(), express
+	if changes.reset != "" {
+		in = ordinary
+	}
+	if !changes.since.IsZero() {
+		p.writers.deliver(in, p.apply(changes), changes.since)
+	}
+}
+
+// publishTo sends one cohort its paced channels.
+func (p *provisional) publishTo(cohort uint8, due time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var posts []post
-	changes := p.takeWaiting()
-	if !changes.since.IsZero() {
-		posts = p.apply(changes)
-	}
-	if !due.IsZero() {
-		for market := range p.due {
-			posts = p.books.appendUpdates(posts, &p.board, market, paced, due)
+	for market, waiting := range p.due {
+		others := waiting &^ (1 << cohort)
+		if others != waiting {
+			posts = p.books.appendUpdates(posts, &p.board, channel{pace: paced, cohort: cohort, number: market}, due)
 		}
-		clear(p.due)
+		p.due[market] = others
+		if others == 0 {
+			delete(p.due, market)
+		}
 	}
-	deliver(posts, cmp.Or(due, changes.since))
+	p.writers.deliver(ordinary, posts, due)
 }
 
 func (p *provisional) apply(c levelChanges) (posts []post) {
@@ -120,8 +145,8 @@ func (p *provisional) apply(c levelChanges) (posts []post) {
 	for market, changes := range c.markets {
 		p.books.of(market).Apply(*changes)
 		if c.reset == "" {
-			posts = p.books.appendUpdates(posts, &p.board, market, instant, c.since)
-			p.due[market] = true
+			posts = p.books.appendUpdates(posts, &p.board, channel{pace: instant, number: market}, c.since)
+			p.due[market] = 1<<cohorts - 1
 		}
 	}
 	if c.reset != "" {
@@ -160,7 +185,7 @@ func (p *provisional) forget(why string) {
 	for _, t := range p.topics {
 		posts = append(posts, t.post(p.stalled(t)))
 	}
-	deliver(posts, time.Now())
+	p.writers.deliver(ordinary, posts, time.Now())
 }
 
 func (p *provisional) stalled(t *topic) []byte {

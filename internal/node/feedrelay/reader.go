@@ -3,6 +3,7 @@ package feedrelay
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gorilla/websocket"
@@ -29,8 +30,10 @@ type reader struct {
 	life    context.Context // ends once it is dropped
 	end     context.CancelFunc
 	metrics *metrics
+	writers *writers
+	cohort  uint8
 	topics  map[channel]*topic // only for the goroutine that reads its requests
-	woken   chan struct{}
+	lined   [lanes]atomic.Bool
 	drained clock.Signal
 
 	mu           sync.Mutex
@@ -39,6 +42,11 @@ type reader struct {
 	queuedSince  time.Time
 	writingSince time.Time // when the oldest message that is being written was queued, or zero
 	farewell     *refused
+	spare        [][]byte    // the memory of the last batch
+	writing      bool        // it stays set after the last write
+	missed       [lanes]bool // a writer has come meanwhile
+	flowing      bool        // a write that has to wait will say so, and none does now
+	onWriter     bool        // the goroutine that is writing counts as one of the writers
 }
 
 // add queues a message, which must not change. It may wait there until the next wake.
@@ -60,12 +68,7 @@ func (r *reader) add(message []byte, now time.Time) {
 	}
 }
 
-func (r *reader) wake() {
-	select {
-	case r.woken <- struct{}{}:
-	default:
-	}
-}
+func (r *reader) wake() { r.writers.wake(ordinary, r) }
 
 func (r *reader) send(message []byte) {
 	r.add(message, time.Now())
@@ -111,29 +114,57 @@ func (r *reader) hangUpIn(d time.Duration) {
 	_ = r.socket.SetDeadline(time.Now().Add(d)) // it fails only if the socket is closed already
 }
 
-// write sends what is queued, with one system call for all that came together, until closed is.
-func (r *reader) write(closed <-chan struct{}) error {
-	var batch [][]byte
-	for {
-		select {
-		case <-r.woken:
-		case <-closed:
-			return nil
-		}
-		r.mu.Lock()
-		batch, r.queue = r.queue, batch[:0]
-		bytes, since, farewell := r.queuedBytes, r.queuedSince, r.farewell
-		r.queuedBytes, r.writingSince, r.queuedSince = 0, since, time.Time{}
+// flush is for a writer. It reports whether the socket was full, so that another writer has taken that one's place.
+func (r *reader) flush(in lane) (replaced bool) {
+	r.mu.Lock()
+	if r.writing || len(r.queue) == 0 {
+		r.missed[in] = r.writing
 		r.mu.Unlock()
-		r.drained.Notify()
-		if err := r.writeBatch(batch, farewell); err != nil || farewell != nil {
-			return err
-		}
+		return false
+	}
+	batch, bytes, since, farewell, flowing := r.queue, r.queuedBytes, r.queuedSince, r.farewell, r.flowing
+	r.queue, r.spare, r.queuedBytes, r.queuedSince = r.spare, nil, 0, time.Time{}
+	r.writing, r.writingSince, r.onWriter = true, since, flowing
+	r.mu.Unlock()
+	r.drained.Notify()
+	if !flowing {
+		go r.write(batch, bytes, since, farewell)
+		return false
+	}
+	return !r.write(batch, bytes, since, farewell)
+}
+
+// write sends a batch, with one system call for all that came together. It reports whether its goroutine is still a writer.
+func (r *reader) write(batch [][]byte, bytes int, since time.Time, farewell *refused) (onWriter bool) {
+	err := r.writeBatch(batch, farewell)
+	if err != nil {
+		r.hangUpIn(0)
+		r.end()
+	} else if farewell == nil {
 		r.metrics.wrote(len(batch), bytes, since)
-		clear(batch)
-		r.mu.Lock()
-		r.writingSince = time.Time{}
-		r.mu.Unlock()
+	}
+	clear(batch)
+	r.mu.Lock()
+	onWriter, missed := r.onWriter, r.missed
+	r.writing, r.writingSince, r.spare = err != nil || farewell != nil, time.Time{}, batch[:0]
+	r.onWriter, r.missed = false, [lanes]bool{}
+	r.mu.Unlock()
+	for in := range lanes {
+		if missed[in] {
+			r.writers.wake(in, r)
+		}
+	}
+	return onWriter
+}
+
+// setFlowing is told when any write waits for the socket, even the answer to a ping, since the next would wait for that.
+func (r *reader) setFlowing(flowing bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.flowing = flowing
+	if !flowing && r.onWriter {
+		r.onWriter = false
+		go r.writers.work()
 	}
 }
 

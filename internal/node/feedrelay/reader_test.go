@@ -26,23 +26,35 @@ func (h hijackable) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	return h.conn, bufio.NewReadWriter(bufio.NewReader(h.conn), bufio.NewWriter(h.conn)), nil
 }
 
+func withOneWriter() *node {
+	n := &node{writers: writers{most: 1}}
+	n.metrics = n.newMetrics(prometheus.NewRegistry())
+	return n
+}
+
 // piped returns both ends of a connection that buffers nothing.
 func piped(t *testing.T, client string) (*reader, *visitor) {
 	t.Helper()
 	near, far := net.Pipe()
-	t.Cleanup(func() { far.Close() })
+	r, v := joined(t, withOneWriter(), near, far)
+	r.client = client
+	return r, v
+}
+
+func joined(t *testing.T, n *node, near, far net.Conn) (*reader, *visitor) {
+	t.Helper()
+	t.Cleanup(func() { near.Close(); far.Close() })
 	upgraded := make(chan *reader)
 	go func() {
 		request, _ := http.ReadRequest(bufio.NewReader(near))
-		r, _ := upgrade(hijackable{httptest.NewRecorder(), near}, request, new(node).newMetrics(prometheus.NewRegistry()))
-		r.client = client
+		r, _ := n.upgrade(hijackable{httptest.NewRecorder(), near}, request)
 		upgraded <- r
-		_ = r.write(t.Context().Done())
 	}()
 	dialer := websocket.Dialer{NetDialContext: func(context.Context, string, string) (net.Conn, error) { return far, nil }}
 	ws, response, err := dialer.Dial("ws://relay"+Path, nil)
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
+	require.NoError(t, ws.SetReadDeadline(time.Now().Add(patience)))
 	return <-upgraded, &visitor{t, ws}
 }
 

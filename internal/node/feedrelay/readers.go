@@ -2,6 +2,7 @@ package feedrelay
 
 import (
 	"context"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -30,15 +31,15 @@ var upgrader = websocket.Upgrader{
 
 // admit upgrades even a connection that it refuses, since a browser hides any other answer from its page.
 func (n *node) admit(w http.ResponseWriter, request *http.Request) {
-	r, err := upgrade(w, request, n.metrics)
+	r, err := n.upgrade(w, request)
 	if err != nil {
 		return // it has been answered
 	}
 	go n.hub.Load().serve(r) // so that the call's buffers and deep stack are freed
 }
 
-func upgrade(w http.ResponseWriter, request *http.Request, m *metrics) (r *reader, err error) {
-	r = &reader{socket: new(corked), client: budget.ClientAt(request.RemoteAddr), metrics: m, topics: map[channel]*topic{}, woken: make(chan struct{}, 1)}
+func (n *node) upgrade(w http.ResponseWriter, request *http.Request) (r *reader, err error) {
+	r = &reader{socket: new(corked), client: budget.ClientAt(request.RemoteAddr), metrics: n.metrics, writers: &n.writers, topics: map[channel]*topic{}}
 	r.life, r.end = context.WithCancel(context.WithoutCancel(request.Context()))
 	r.ws, err = upgrader.Upgrade(corking{w, r.socket}, request, w.Header())
 	return r, err
@@ -46,15 +47,8 @@ func upgrade(w http.ResponseWriter, request *http.Request, m *metrics) (r *reade
 
 // serve returns when the connection has ended.
 func (h *hub) serve(r *reader) {
-	closed := make(chan struct{})
-	defer close(closed)
+	defer r.end()
 	defer r.socket.Close()
-	go func() {
-		defer r.end()
-		if r.write(closed) != nil {
-			r.hangUpIn(0)
-		}
-	}()
 	if why := h.greet(r); why != nil {
 		r.drop(why)
 		r.hangUpIn(partingTime)
@@ -76,12 +70,24 @@ func (h *hub) greet(r *reader) *refused {
 	if why := h.readers.enter(r, h.maxReaders); why != nil {
 		return why
 	}
-	if accepted, ok := budget.Upgrade(r.life).(*net.TCPConn); ok {
-		_ = accepted.SetWriteBuffer(socketBytes) // it fails only if the socket is closed already
-	}
+	budget.Upgrade(r.life, r.adopt)
 	hello := newDraft("hello", "").text("chainId", h.chain.String()).text("signingId", h.pin.Seen().String())
 	r.send(h.posted.told.add(hello.long("height", h.posted.height)).done())
 	return nil
+}
+
+// adopt returns what is to write to the reader's socket.
+func (r *reader) adopt(accepted net.Conn) io.Writer {
+	socket, ok := accepted.(*net.TCPConn)
+	if !ok {
+		return accepted
+	}
+	out, err := newOutlet(r, socket)
+	if err != nil || socket.SetWriteBuffer(socketBytes) != nil {
+		return accepted // which is closed already
+	}
+	r.setFlowing(true)
+	return out
 }
 
 // readers is all of a hub's.
@@ -89,6 +95,7 @@ type readers struct {
 	mu sync.Mutex
 	crowd
 	ofClient  map[string]int
+	entered   uint64
 	dismissed bool
 	present   sync.WaitGroup
 }
@@ -109,6 +116,8 @@ func (all *readers) enter(r *reader, limit int) *refused {
 		victim.hangUpIn(partingTime)
 		all.remove(victim)
 	}
+	r.cohort = uint8(all.entered / cohortRun % cohorts)
+	all.entered++
 	all.join(r)
 	all.ofClient[r.client]++
 	all.present.Add(1)
@@ -149,7 +158,7 @@ func (all *readers) count() int {
 	return len(all.list)
 }
 
-func (all *readers) each(do func(*reader)) {
+func (all *readers) each(do func(some []*reader)) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.crowd.each(do)
@@ -160,9 +169,11 @@ func (all *readers) dismiss(why *refused) {
 	all.mu.Lock()
 	all.dismissed = true
 	all.mu.Unlock()
-	all.each(func(r *reader) {
-		r.drop(why)
-		r.hangUpIn(partingTime)
+	all.each(func(some []*reader) {
+		for _, r := range some {
+			r.drop(why)
+			r.hangUpIn(partingTime)
+		}
 	})
 	all.present.Wait()
 }

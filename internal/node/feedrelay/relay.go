@@ -9,7 +9,7 @@
 //
 // Say that block 7 pays account 3. If anyone reads payments/3, the relay encodes that account's lines
 // once, and puts the same bytes in each reader's queue. Every reader then gets a heartbeat that names
-// block 7, and its goroutine writes all that it has in one call. A reader that loses the relay asks
+// block 7, and one of a few writers sends all that it has in one call. A reader that loses the relay asks
 // another for what came after 7. That one has the last blocks in memory, and asks a verifier for older ones.
 package feedrelay
 
@@ -61,6 +61,7 @@ type node struct {
 	http       connect.HTTPClient
 	metrics    *metrics
 	maxReaders int
+	writers    writers
 	// Clients take turns at work that is for one reader alone.
 	working, backfilling *budget.Turns
 
@@ -96,7 +97,7 @@ func Serve(ctx context.Context, chain frame.ChainID, cfg Config, log *slog.Logge
 	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, defaultConnections)
 	client := call.NewClient()
 	defer client.CloseIdleConnections()
-	n := &node{cfg: cfg, chain: chain, log: log, http: call.Pin(client, chain),
+	n := &node{cfg: cfg, chain: chain, log: log, http: call.Pin(client, chain), writers: writers{most: busyCores()},
 		working: budget.NewTurns(parallel.Cores() / 2), backfilling: budget.NewTurns(backfills)}
 	n.hub.Store(n.newHub())
 	server := serve.New(chain, n.ready)
@@ -127,7 +128,8 @@ func (n *node) newHub() *hub {
 	h := &hub{node: n, warmed: make(chan struct{})}
 	h.pin.Chain, h.sequencersPin.Chain, h.sequencersPin.Seed = n.chain, n.chain, &h.pin
 	h.posted.topics = map[channel]*topic{}
-	h.provisional.topics, h.provisional.due = map[channel]*topic{}, map[uint32]bool{}
+	h.provisional.topics, h.provisional.due = map[channel]*topic{}, map[uint32]cohortSet{}
+	h.provisional.writers = &n.writers
 	h.readers.ofClient = map[string]int{}
 	h.health.stalls = stalls{unheard + "verifier", unheard + "sequencer"}
 	return h
@@ -180,8 +182,10 @@ func (h *hub) heartbeat() {
 	now := time.Now()
 	h.posted.told, h.posted.toldAt = h.health.get(), now
 	message := h.posted.told.add(newDraft("heartbeat", "").stamp(now).long("height", h.posted.height)).done()
-	h.readers.each(func(r *reader) {
-		r.add(message, now)
-		r.wake()
+	h.readers.each(func(some []*reader) {
+		for _, r := range some {
+			r.add(message, now)
+		}
+		h.writers.wake(ordinary, some...)
 	})
 }

@@ -90,7 +90,7 @@ var errRestored = refusal(restored, "the ledger was restored and has lost its la
 
 func (h *hub) serveRequest(r *reader, request *api.RelayRequest) {
 	for _, name := range request.Unsubscribe {
-		if c, err := parseChannel(name); err == nil {
+		if c, err := r.channel(name); err == nil {
 			h.unsubscribe(r, c)
 		}
 		if r.awaitRoom() == nil {
@@ -111,7 +111,7 @@ func (h *hub) serveRequest(r *reader, request *api.RelayRequest) {
 }
 
 func (h *hub) subscribe(r *reader, name string, after *uint64) error {
-	c, err := parseChannel(name)
+	c, err := r.channel(name)
 	if err == nil && !c.kind.ofAccount() {
 		err = h.posted.checkMarket(c.number, after)
 	}

@@ -47,13 +47,9 @@ func (c *crowd) leave(r *reader) (found bool) {
 	return true
 }
 
-func (c *crowd) each(do func(*reader)) {
+func (c *crowd) each(do func(some []*reader)) {
 	parts := slices.Collect(slices.Chunk(c.list, readersPerTask))
-	parallel.For(len(parts), func(i int) {
-		for _, r := range parts[i] {
-			do(r)
-		}
-	})
+	parallel.ForOn(busyCores(), len(parts), func(i int) { do(parts[i]) })
 }
 
 // topic is a channel that has readers.
@@ -116,7 +112,7 @@ func visit(posts []post, do func(r *reader, messages [][]byte)) {
 			room -= len(some)
 		}
 	}
-	parallel.For(len(tasks), func(i int) {
+	parallel.ForOn(busyCores(), len(tasks), func(i int) {
 		for _, p := range tasks[i] {
 			for _, r := range p.to {
 				do(r, p.messages)
@@ -134,7 +130,9 @@ func queue(posts []post, arrived time.Time) {
 	})
 }
 
-func deliver(posts []post, arrived time.Time) {
+func (w *writers) deliver(in lane, posts []post, arrived time.Time) {
 	queue(posts, arrived)
-	visit(posts, func(r *reader, _ [][]byte) { r.wake() })
+	for _, p := range posts {
+		w.wake(in, p.to...)
+	}
 }

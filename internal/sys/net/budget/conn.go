@@ -2,6 +2,7 @@ package budget
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/netip"
 	"time"
@@ -13,6 +14,7 @@ const Window = 1 << 20
 // conn is a client's connection. The budget's lock guards its fields.
 type conn struct {
 	net.Conn
+	out     io.Writer // set by [Upgrade], and not guarded
 	budget  *Budget
 	client  *client
 	pass    Pass
@@ -117,6 +119,13 @@ func (c *conn) Read(p []byte) (int, error) {
 		}
 	}
 	return n, err
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	if c.out != nil {
+		return c.out.Write(p)
+	}
+	return c.Conn.Write(p)
 }
 
 func (c *conn) Close() error {
