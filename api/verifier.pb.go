@@ -1870,6 +1870,128 @@ func (x *GetAccountResponse) GetCancelAfter() uint64 {
 	return 0
 }
 
+type GetAccountsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Accounts      []uint64               `protobuf:"varint,1,rep,packed,name=accounts,proto3" json:"accounts,omitempty"`
+	AtLeast       *Position              `protobuf:"bytes,2,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAccountsRequest) Reset() {
+	*x = GetAccountsRequest{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAccountsRequest) ProtoMessage() {}
+
+func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
+func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetAccountsRequest) GetAccounts() []uint64 {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *GetAccountsRequest) GetAtLeast() *Position {
+	if x != nil {
+		return x.AtLeast
+	}
+	return nil
+}
+
+type GetAccountsResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Freshness *Freshness             `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	// What GetAccount says of each, in the request's order. One that does not exist is left out.
+	Accounts []*GetAccountResponse `protobuf:"bytes,3,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// So many at the end of the request were not read, since the answer had 4,096 balances and keys. Ask again for them.
+	Unread        uint32 `protobuf:"varint,4,opt,name=unread,proto3" json:"unread,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAccountsResponse) Reset() {
+	*x = GetAccountsResponse{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAccountsResponse) ProtoMessage() {}
+
+func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
+func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetAccountsResponse) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *GetAccountsResponse) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *GetAccountsResponse) GetAccounts() []*GetAccountResponse {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *GetAccountsResponse) GetUnread() uint32 {
+	if x != nil {
+		return x.Unread
+	}
+	return 0
+}
+
 type Balance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Asset uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
@@ -1883,7 +2005,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[13]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +2017,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[13]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +2030,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{13}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Balance) GetAsset() uint32 {
@@ -1955,7 +2077,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[14]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2089,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[14]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2102,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{14}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Key) GetIndex() uint64 {
@@ -2068,7 +2190,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[15]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2202,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[15]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2215,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{15}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Grant) GetMarket() uint32 {
@@ -2162,7 +2284,7 @@ type GetKeyRequest struct {
 
 func (x *GetKeyRequest) Reset() {
 	*x = GetKeyRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[16]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2296,7 @@ func (x *GetKeyRequest) String() string {
 func (*GetKeyRequest) ProtoMessage() {}
 
 func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[16]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2309,7 @@ func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{16}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetKeyRequest) GetIndex() uint64 {
@@ -2217,7 +2339,7 @@ type GetKeyResponse struct {
 
 func (x *GetKeyResponse) Reset() {
 	*x = GetKeyResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[17]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2351,7 @@ func (x *GetKeyResponse) String() string {
 func (*GetKeyResponse) ProtoMessage() {}
 
 func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[17]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2364,7 @@ func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyResponse.ProtoReflect.Descriptor instead.
 func (*GetKeyResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{17}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetKeyResponse) GetPosition() *Position {
@@ -2287,7 +2409,7 @@ type FindKeysRequest struct {
 
 func (x *FindKeysRequest) Reset() {
 	*x = FindKeysRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[18]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2421,7 @@ func (x *FindKeysRequest) String() string {
 func (*FindKeysRequest) ProtoMessage() {}
 
 func (x *FindKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[18]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2434,7 @@ func (x *FindKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindKeysRequest.ProtoReflect.Descriptor instead.
 func (*FindKeysRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{18}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FindKeysRequest) GetPublicKey() string {
@@ -2356,7 +2478,7 @@ type FindKeysResponse struct {
 
 func (x *FindKeysResponse) Reset() {
 	*x = FindKeysResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[19]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2490,7 @@ func (x *FindKeysResponse) String() string {
 func (*FindKeysResponse) ProtoMessage() {}
 
 func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[19]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2503,7 @@ func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindKeysResponse.ProtoReflect.Descriptor instead.
 func (*FindKeysResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{19}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FindKeysResponse) GetPosition() *Position {
@@ -2425,7 +2547,7 @@ type FindReferencesRequest struct {
 
 func (x *FindReferencesRequest) Reset() {
 	*x = FindReferencesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[20]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2559,7 @@ func (x *FindReferencesRequest) String() string {
 func (*FindReferencesRequest) ProtoMessage() {}
 
 func (x *FindReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[20]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2572,7 @@ func (x *FindReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindReferencesRequest.ProtoReflect.Descriptor instead.
 func (*FindReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{20}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FindReferencesRequest) GetAccount() uint64 {
@@ -2499,7 +2621,7 @@ type FindReferencesResponse struct {
 
 func (x *FindReferencesResponse) Reset() {
 	*x = FindReferencesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[21]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2633,7 @@ func (x *FindReferencesResponse) String() string {
 func (*FindReferencesResponse) ProtoMessage() {}
 
 func (x *FindReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[21]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2646,7 @@ func (x *FindReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindReferencesResponse.ProtoReflect.Descriptor instead.
 func (*FindReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{21}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FindReferencesResponse) GetPosition() *Position {
@@ -2613,7 +2735,7 @@ type UsedReference struct {
 
 func (x *UsedReference) Reset() {
 	*x = UsedReference{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2747,7 @@ func (x *UsedReference) String() string {
 func (*UsedReference) ProtoMessage() {}
 
 func (x *UsedReference) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2760,7 @@ func (x *UsedReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedReference.ProtoReflect.Descriptor instead.
 func (*UsedReference) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{22}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UsedReference) GetIndex() uint32 {
@@ -2691,7 +2813,7 @@ type ListReferencesRequest struct {
 
 func (x *ListReferencesRequest) Reset() {
 	*x = ListReferencesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2825,7 @@ func (x *ListReferencesRequest) String() string {
 func (*ListReferencesRequest) ProtoMessage() {}
 
 func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2838,7 @@ func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ListReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{23}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListReferencesRequest) GetAccount() uint64 {
@@ -2762,7 +2884,7 @@ type ListReferencesResponse struct {
 
 func (x *ListReferencesResponse) Reset() {
 	*x = ListReferencesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2896,7 @@ func (x *ListReferencesResponse) String() string {
 func (*ListReferencesResponse) ProtoMessage() {}
 
 func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2909,7 @@ func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ListReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{24}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListReferencesResponse) GetPosition() *Position {
@@ -2836,7 +2958,7 @@ type RememberedReference struct {
 
 func (x *RememberedReference) Reset() {
 	*x = RememberedReference{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +2970,7 @@ func (x *RememberedReference) String() string {
 func (*RememberedReference) ProtoMessage() {}
 
 func (x *RememberedReference) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +2983,7 @@ func (x *RememberedReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RememberedReference.ProtoReflect.Descriptor instead.
 func (*RememberedReference) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{25}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RememberedReference) GetName() string {
@@ -2920,7 +3042,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +3054,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +3067,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{26}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListOrdersRequest) GetAccount() uint64 {
@@ -2989,7 +3111,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3123,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3136,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{27}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListOrdersResponse) GetPosition() *Position {
@@ -3066,7 +3188,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3200,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3213,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{28}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Order) GetId() uint32 {
@@ -3189,7 +3311,7 @@ type OrderEvent struct {
 
 func (x *OrderEvent) Reset() {
 	*x = OrderEvent{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3323,7 @@ func (x *OrderEvent) String() string {
 func (*OrderEvent) ProtoMessage() {}
 
 func (x *OrderEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3336,7 @@ func (x *OrderEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderEvent.ProtoReflect.Descriptor instead.
 func (*OrderEvent) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{29}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OrderEvent) GetTransaction() uint64 {
@@ -3338,7 +3460,7 @@ type ListTradingFeesRequest struct {
 
 func (x *ListTradingFeesRequest) Reset() {
 	*x = ListTradingFeesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3350,7 +3472,7 @@ func (x *ListTradingFeesRequest) String() string {
 func (*ListTradingFeesRequest) ProtoMessage() {}
 
 func (x *ListTradingFeesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +3485,7 @@ func (x *ListTradingFeesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradingFeesRequest.ProtoReflect.Descriptor instead.
 func (*ListTradingFeesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{30}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListTradingFeesRequest) GetAtLeast() *Position {
@@ -3385,7 +3507,7 @@ type ListTradingFeesResponse struct {
 
 func (x *ListTradingFeesResponse) Reset() {
 	*x = ListTradingFeesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3397,7 +3519,7 @@ func (x *ListTradingFeesResponse) String() string {
 func (*ListTradingFeesResponse) ProtoMessage() {}
 
 func (x *ListTradingFeesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3410,7 +3532,7 @@ func (x *ListTradingFeesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradingFeesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradingFeesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{31}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListTradingFeesResponse) GetPosition() *Position {
@@ -3450,7 +3572,7 @@ type TradingFees struct {
 
 func (x *TradingFees) Reset() {
 	*x = TradingFees{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3462,7 +3584,7 @@ func (x *TradingFees) String() string {
 func (*TradingFees) ProtoMessage() {}
 
 func (x *TradingFees) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3475,7 +3597,7 @@ func (x *TradingFees) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TradingFees.ProtoReflect.Descriptor instead.
 func (*TradingFees) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{32}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TradingFees) GetMarket() uint32 {
@@ -3525,7 +3647,7 @@ type GetBookRequest struct {
 
 func (x *GetBookRequest) Reset() {
 	*x = GetBookRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3659,7 @@ func (x *GetBookRequest) String() string {
 func (*GetBookRequest) ProtoMessage() {}
 
 func (x *GetBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3672,7 @@ func (x *GetBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBookRequest.ProtoReflect.Descriptor instead.
 func (*GetBookRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{33}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetBookRequest) GetMarket() uint32 {
@@ -3590,7 +3712,7 @@ type GetBookResponse struct {
 
 func (x *GetBookResponse) Reset() {
 	*x = GetBookResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +3724,7 @@ func (x *GetBookResponse) String() string {
 func (*GetBookResponse) ProtoMessage() {}
 
 func (x *GetBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +3737,7 @@ func (x *GetBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBookResponse.ProtoReflect.Descriptor instead.
 func (*GetBookResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{34}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetBookResponse) GetPosition() *Position {
@@ -3670,7 +3792,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3682,7 +3804,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3695,7 +3817,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{35}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Level) GetPrice() uint64 {
@@ -3727,7 +3849,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3739,7 +3861,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3752,7 +3874,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{36}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -3807,7 +3929,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3819,7 +3941,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3832,7 +3954,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{37}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetWithdrawalResponse) GetPosition() *Position {
@@ -3940,7 +4062,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3952,7 +4074,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3965,7 +4087,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{38}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Payout) GetNumber() uint64 {
@@ -4011,7 +4133,7 @@ type Sale struct {
 
 func (x *Sale) Reset() {
 	*x = Sale{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4023,7 +4145,7 @@ func (x *Sale) String() string {
 func (*Sale) ProtoMessage() {}
 
 func (x *Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4036,7 +4158,7 @@ func (x *Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sale.ProtoReflect.Descriptor instead.
 func (*Sale) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{39}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Sale) GetBuyer() string {
@@ -4071,7 +4193,7 @@ type QuoteWithdrawalRequest struct {
 
 func (x *QuoteWithdrawalRequest) Reset() {
 	*x = QuoteWithdrawalRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4205,7 @@ func (x *QuoteWithdrawalRequest) String() string {
 func (*QuoteWithdrawalRequest) ProtoMessage() {}
 
 func (x *QuoteWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4218,7 @@ func (x *QuoteWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*QuoteWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{40}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *QuoteWithdrawalRequest) GetAsset() uint32 {
@@ -4136,7 +4258,7 @@ type QuoteWithdrawalResponse struct {
 
 func (x *QuoteWithdrawalResponse) Reset() {
 	*x = QuoteWithdrawalResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4148,7 +4270,7 @@ func (x *QuoteWithdrawalResponse) String() string {
 func (*QuoteWithdrawalResponse) ProtoMessage() {}
 
 func (x *QuoteWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4161,7 +4283,7 @@ func (x *QuoteWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*QuoteWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{41}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *QuoteWithdrawalResponse) GetPosition() *Position {
@@ -4213,7 +4335,7 @@ type WithdrawalQuote struct {
 
 func (x *WithdrawalQuote) Reset() {
 	*x = WithdrawalQuote{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4225,7 +4347,7 @@ func (x *WithdrawalQuote) String() string {
 func (*WithdrawalQuote) ProtoMessage() {}
 
 func (x *WithdrawalQuote) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4238,7 +4360,7 @@ func (x *WithdrawalQuote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalQuote.ProtoReflect.Descriptor instead.
 func (*WithdrawalQuote) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{42}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WithdrawalQuote) GetProvider() string {
@@ -4273,7 +4395,7 @@ type OfferSaleRequest struct {
 
 func (x *OfferSaleRequest) Reset() {
 	*x = OfferSaleRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4285,7 +4407,7 @@ func (x *OfferSaleRequest) String() string {
 func (*OfferSaleRequest) ProtoMessage() {}
 
 func (x *OfferSaleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4298,7 +4420,7 @@ func (x *OfferSaleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferSaleRequest.ProtoReflect.Descriptor instead.
 func (*OfferSaleRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{43}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *OfferSaleRequest) GetSale() []byte {
@@ -4331,7 +4453,7 @@ type OfferSaleResponse struct {
 
 func (x *OfferSaleResponse) Reset() {
 	*x = OfferSaleResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4343,7 +4465,7 @@ func (x *OfferSaleResponse) String() string {
 func (*OfferSaleResponse) ProtoMessage() {}
 
 func (x *OfferSaleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4356,7 +4478,7 @@ func (x *OfferSaleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferSaleResponse.ProtoReflect.Descriptor instead.
 func (*OfferSaleResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{44}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *OfferSaleResponse) GetPosition() *Position {
@@ -4409,7 +4531,7 @@ type ProviderTerms struct {
 
 func (x *ProviderTerms) Reset() {
 	*x = ProviderTerms{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4421,7 +4543,7 @@ func (x *ProviderTerms) String() string {
 func (*ProviderTerms) ProtoMessage() {}
 
 func (x *ProviderTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4434,7 +4556,7 @@ func (x *ProviderTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProviderTerms.ProtoReflect.Descriptor instead.
 func (*ProviderTerms) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{45}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ProviderTerms) GetHeight() uint64 {
@@ -4470,7 +4592,7 @@ type ProviderAsset struct {
 
 func (x *ProviderAsset) Reset() {
 	*x = ProviderAsset{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4482,7 +4604,7 @@ func (x *ProviderAsset) String() string {
 func (*ProviderAsset) ProtoMessage() {}
 
 func (x *ProviderAsset) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4495,7 +4617,7 @@ func (x *ProviderAsset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProviderAsset.ProtoReflect.Descriptor instead.
 func (*ProviderAsset) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{46}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ProviderAsset) GetAsset() uint32 {
@@ -4533,7 +4655,7 @@ type PostTermsRequest struct {
 
 func (x *PostTermsRequest) Reset() {
 	*x = PostTermsRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4545,7 +4667,7 @@ func (x *PostTermsRequest) String() string {
 func (*PostTermsRequest) ProtoMessage() {}
 
 func (x *PostTermsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4558,7 +4680,7 @@ func (x *PostTermsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostTermsRequest.ProtoReflect.Descriptor instead.
 func (*PostTermsRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{47}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PostTermsRequest) GetProvider() []byte {
@@ -4592,7 +4714,7 @@ type PostTermsResponse struct {
 
 func (x *PostTermsResponse) Reset() {
 	*x = PostTermsResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4604,7 +4726,7 @@ func (x *PostTermsResponse) String() string {
 func (*PostTermsResponse) ProtoMessage() {}
 
 func (x *PostTermsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4617,7 +4739,7 @@ func (x *PostTermsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostTermsResponse.ProtoReflect.Descriptor instead.
 func (*PostTermsResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{48}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *PostTermsResponse) GetSales() [][]byte {
@@ -4641,7 +4763,7 @@ type CheckPurchaseRequest struct {
 
 func (x *CheckPurchaseRequest) Reset() {
 	*x = CheckPurchaseRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4653,7 +4775,7 @@ func (x *CheckPurchaseRequest) String() string {
 func (*CheckPurchaseRequest) ProtoMessage() {}
 
 func (x *CheckPurchaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4666,7 +4788,7 @@ func (x *CheckPurchaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPurchaseRequest.ProtoReflect.Descriptor instead.
 func (*CheckPurchaseRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{49}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CheckPurchaseRequest) GetBuyer() []byte {
@@ -4711,7 +4833,7 @@ type CheckPurchaseResponse struct {
 
 func (x *CheckPurchaseResponse) Reset() {
 	*x = CheckPurchaseResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4723,7 +4845,7 @@ func (x *CheckPurchaseResponse) String() string {
 func (*CheckPurchaseResponse) ProtoMessage() {}
 
 func (x *CheckPurchaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4736,7 +4858,7 @@ func (x *CheckPurchaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPurchaseResponse.ProtoReflect.Descriptor instead.
 func (*CheckPurchaseResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{50}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CheckPurchaseResponse) GetHeight() uint64 {
@@ -4799,7 +4921,7 @@ type ProviderFunds struct {
 
 func (x *ProviderFunds) Reset() {
 	*x = ProviderFunds{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4811,7 +4933,7 @@ func (x *ProviderFunds) String() string {
 func (*ProviderFunds) ProtoMessage() {}
 
 func (x *ProviderFunds) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4824,7 +4946,7 @@ func (x *ProviderFunds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProviderFunds.ProtoReflect.Descriptor instead.
 func (*ProviderFunds) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{51}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ProviderFunds) GetBalance() uint64 {
@@ -4852,7 +4974,7 @@ type ProveBalanceRequest struct {
 
 func (x *ProveBalanceRequest) Reset() {
 	*x = ProveBalanceRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4864,7 +4986,7 @@ func (x *ProveBalanceRequest) String() string {
 func (*ProveBalanceRequest) ProtoMessage() {}
 
 func (x *ProveBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4877,7 +4999,7 @@ func (x *ProveBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveBalanceRequest.ProtoReflect.Descriptor instead.
 func (*ProveBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{52}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ProveBalanceRequest) GetAccount() uint64 {
@@ -4920,7 +5042,7 @@ type ProveBalanceResponse struct {
 
 func (x *ProveBalanceResponse) Reset() {
 	*x = ProveBalanceResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4932,7 +5054,7 @@ func (x *ProveBalanceResponse) String() string {
 func (*ProveBalanceResponse) ProtoMessage() {}
 
 func (x *ProveBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4945,7 +5067,7 @@ func (x *ProveBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveBalanceResponse.ProtoReflect.Descriptor instead.
 func (*ProveBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{53}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ProveBalanceResponse) GetPosition() *Position {
@@ -5012,7 +5134,7 @@ type CellProof struct {
 
 func (x *CellProof) Reset() {
 	*x = CellProof{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5024,7 +5146,7 @@ func (x *CellProof) String() string {
 func (*CellProof) ProtoMessage() {}
 
 func (x *CellProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5037,7 +5159,7 @@ func (x *CellProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellProof.ProtoReflect.Descriptor instead.
 func (*CellProof) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{54}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CellProof) GetIndex() uint64 {
@@ -5080,7 +5202,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5092,7 +5214,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5105,7 +5227,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{55}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetTransactionRequest) GetBy() isGetTransactionRequest_By {
@@ -5206,7 +5328,7 @@ type KeySequence struct {
 
 func (x *KeySequence) Reset() {
 	*x = KeySequence{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5218,7 +5340,7 @@ func (x *KeySequence) String() string {
 func (*KeySequence) ProtoMessage() {}
 
 func (x *KeySequence) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5231,7 +5353,7 @@ func (x *KeySequence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySequence.ProtoReflect.Descriptor instead.
 func (*KeySequence) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{56}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *KeySequence) GetKey() uint64 {
@@ -5270,7 +5392,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5282,7 +5404,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5295,7 +5417,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{57}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetTransactionResponse) GetPosition() *Position {
@@ -5361,7 +5483,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5373,7 +5495,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5386,7 +5508,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{58}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Transaction) GetNumber() uint64 {
@@ -5533,7 +5655,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5545,7 +5667,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5558,7 +5680,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{59}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Operation) GetKind() string {
@@ -5783,7 +5905,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5795,7 +5917,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5808,7 +5930,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{60}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Trade) GetTransaction() uint64 {
@@ -5934,7 +6056,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5946,7 +6068,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5959,7 +6081,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{61}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetStatementRequest) GetAccount() uint64 {
@@ -6043,7 +6165,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6055,7 +6177,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6068,7 +6190,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{62}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetStatementResponse) GetPosition() *Position {
@@ -6151,7 +6273,7 @@ type AssetAmount struct {
 
 func (x *AssetAmount) Reset() {
 	*x = AssetAmount{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6163,7 +6285,7 @@ func (x *AssetAmount) String() string {
 func (*AssetAmount) ProtoMessage() {}
 
 func (x *AssetAmount) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6176,7 +6298,7 @@ func (x *AssetAmount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetAmount.ProtoReflect.Descriptor instead.
 func (*AssetAmount) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{63}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *AssetAmount) GetAsset() uint32 {
@@ -6222,7 +6344,7 @@ type StatementLine struct {
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6234,7 +6356,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6247,7 +6369,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{64}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *StatementLine) GetTransaction() uint64 {
@@ -6360,7 +6482,7 @@ type Fill struct {
 
 func (x *Fill) Reset() {
 	*x = Fill{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6372,7 +6494,7 @@ func (x *Fill) String() string {
 func (*Fill) ProtoMessage() {}
 
 func (x *Fill) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6385,7 +6507,7 @@ func (x *Fill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fill.ProtoReflect.Descriptor instead.
 func (*Fill) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{65}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Fill) GetTradeId() string {
@@ -6473,7 +6595,7 @@ type ListTradesRequest struct {
 
 func (x *ListTradesRequest) Reset() {
 	*x = ListTradesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6485,7 +6607,7 @@ func (x *ListTradesRequest) String() string {
 func (*ListTradesRequest) ProtoMessage() {}
 
 func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6498,7 +6620,7 @@ func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesRequest.ProtoReflect.Descriptor instead.
 func (*ListTradesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{66}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListTradesRequest) GetMarket() uint32 {
@@ -6588,7 +6710,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6600,7 +6722,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6613,7 +6735,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{67}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListTradesResponse) GetPosition() *Position {
@@ -6675,7 +6797,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6687,7 +6809,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6700,7 +6822,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{68}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *GetOrderRequest) GetAccount() uint64 {
@@ -6770,7 +6892,7 @@ type GetOrderResponse struct {
 
 func (x *GetOrderResponse) Reset() {
 	*x = GetOrderResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6782,7 +6904,7 @@ func (x *GetOrderResponse) String() string {
 func (*GetOrderResponse) ProtoMessage() {}
 
 func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6795,7 +6917,7 @@ func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
 func (*GetOrderResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{69}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GetOrderResponse) GetPosition() *Position {
@@ -6881,7 +7003,7 @@ type Candle struct {
 
 func (x *Candle) Reset() {
 	*x = Candle{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6893,7 +7015,7 @@ func (x *Candle) String() string {
 func (*Candle) ProtoMessage() {}
 
 func (x *Candle) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6906,7 +7028,7 @@ func (x *Candle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candle.ProtoReflect.Descriptor instead.
 func (*Candle) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{70}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Candle) GetTimeMs() int64 {
@@ -6985,7 +7107,7 @@ type ListCandlesRequest struct {
 
 func (x *ListCandlesRequest) Reset() {
 	*x = ListCandlesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6997,7 +7119,7 @@ func (x *ListCandlesRequest) String() string {
 func (*ListCandlesRequest) ProtoMessage() {}
 
 func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7010,7 +7132,7 @@ func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesRequest.ProtoReflect.Descriptor instead.
 func (*ListCandlesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{71}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListCandlesRequest) GetMarket() uint32 {
@@ -7081,7 +7203,7 @@ type ListCandlesResponse struct {
 
 func (x *ListCandlesResponse) Reset() {
 	*x = ListCandlesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7093,7 +7215,7 @@ func (x *ListCandlesResponse) String() string {
 func (*ListCandlesResponse) ProtoMessage() {}
 
 func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7106,7 +7228,7 @@ func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesResponse.ProtoReflect.Descriptor instead.
 func (*ListCandlesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{72}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ListCandlesResponse) GetPosition() *Position {
@@ -7171,7 +7293,7 @@ type ListTickersRequest struct {
 
 func (x *ListTickersRequest) Reset() {
 	*x = ListTickersRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7183,7 +7305,7 @@ func (x *ListTickersRequest) String() string {
 func (*ListTickersRequest) ProtoMessage() {}
 
 func (x *ListTickersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7196,7 +7318,7 @@ func (x *ListTickersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTickersRequest.ProtoReflect.Descriptor instead.
 func (*ListTickersRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{73}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListTickersRequest) GetAtLeast() *Position {
@@ -7236,7 +7358,7 @@ type ListTickersResponse struct {
 
 func (x *ListTickersResponse) Reset() {
 	*x = ListTickersResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7248,7 +7370,7 @@ func (x *ListTickersResponse) String() string {
 func (*ListTickersResponse) ProtoMessage() {}
 
 func (x *ListTickersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7261,7 +7383,7 @@ func (x *ListTickersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTickersResponse.ProtoReflect.Descriptor instead.
 func (*ListTickersResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{74}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListTickersResponse) GetPosition() *Position {
@@ -7316,7 +7438,7 @@ type Ticker struct {
 
 func (x *Ticker) Reset() {
 	*x = Ticker{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7328,7 +7450,7 @@ func (x *Ticker) String() string {
 func (*Ticker) ProtoMessage() {}
 
 func (x *Ticker) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7341,7 +7463,7 @@ func (x *Ticker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticker.ProtoReflect.Descriptor instead.
 func (*Ticker) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{75}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Ticker) GetMarket() uint32 {
@@ -7399,7 +7521,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7411,7 +7533,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7424,7 +7546,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{76}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ListBlocksRequest) GetFrom() uint64 {
@@ -7460,7 +7582,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7472,7 +7594,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7485,7 +7607,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{77}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ListBlocksResponse) GetPosition() *Position {
@@ -7547,7 +7669,7 @@ type BlockSummary struct {
 
 func (x *BlockSummary) Reset() {
 	*x = BlockSummary{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7559,7 +7681,7 @@ func (x *BlockSummary) String() string {
 func (*BlockSummary) ProtoMessage() {}
 
 func (x *BlockSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7572,7 +7694,7 @@ func (x *BlockSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockSummary.ProtoReflect.Descriptor instead.
 func (*BlockSummary) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{78}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *BlockSummary) GetHeight() uint64 {
@@ -7729,7 +7851,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7741,7 +7863,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7754,7 +7876,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{79}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListBatchesRequest) GetFrom() uint64 {
@@ -7816,7 +7938,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7828,7 +7950,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7841,7 +7963,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{80}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListBatchesResponse) GetPosition() *Position {
@@ -7919,7 +8041,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7931,7 +8053,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7944,7 +8066,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{81}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Batch) GetNumber() uint64 {
@@ -8104,7 +8226,7 @@ type RootClaim struct {
 
 func (x *RootClaim) Reset() {
 	*x = RootClaim{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8116,7 +8238,7 @@ func (x *RootClaim) String() string {
 func (*RootClaim) ProtoMessage() {}
 
 func (x *RootClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8129,7 +8251,7 @@ func (x *RootClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootClaim.ProtoReflect.Descriptor instead.
 func (*RootClaim) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{82}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *RootClaim) GetRoot() string {
@@ -8195,7 +8317,7 @@ type GetDisputeRequest struct {
 
 func (x *GetDisputeRequest) Reset() {
 	*x = GetDisputeRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8207,7 +8329,7 @@ func (x *GetDisputeRequest) String() string {
 func (*GetDisputeRequest) ProtoMessage() {}
 
 func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8220,7 +8342,7 @@ func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeRequest.ProtoReflect.Descriptor instead.
 func (*GetDisputeRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{83}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *GetDisputeRequest) GetBatch() uint64 {
@@ -8291,7 +8413,7 @@ type GetDisputeResponse struct {
 
 func (x *GetDisputeResponse) Reset() {
 	*x = GetDisputeResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8303,7 +8425,7 @@ func (x *GetDisputeResponse) String() string {
 func (*GetDisputeResponse) ProtoMessage() {}
 
 func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8316,7 +8438,7 @@ func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeResponse.ProtoReflect.Descriptor instead.
 func (*GetDisputeResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{84}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *GetDisputeResponse) GetPosition() *Position {
@@ -8484,7 +8606,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8496,7 +8618,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8509,7 +8631,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{85}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -8574,7 +8696,7 @@ type Rival struct {
 
 func (x *Rival) Reset() {
 	*x = Rival{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8586,7 +8708,7 @@ func (x *Rival) String() string {
 func (*Rival) ProtoMessage() {}
 
 func (x *Rival) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8599,7 +8721,7 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rival.ProtoReflect.Descriptor instead.
 func (*Rival) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{86}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Rival) GetStake() uint64 {
@@ -8733,7 +8855,7 @@ type Duel struct {
 
 func (x *Duel) Reset() {
 	*x = Duel{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8745,7 +8867,7 @@ func (x *Duel) String() string {
 func (*Duel) ProtoMessage() {}
 
 func (x *Duel) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8758,7 +8880,7 @@ func (x *Duel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duel.ProtoReflect.Descriptor instead.
 func (*Duel) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{87}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Duel) GetNumber() uint64 {
@@ -8895,7 +9017,7 @@ type Narrowing struct {
 
 func (x *Narrowing) Reset() {
 	*x = Narrowing{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8907,7 +9029,7 @@ func (x *Narrowing) String() string {
 func (*Narrowing) ProtoMessage() {}
 
 func (x *Narrowing) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8920,7 +9042,7 @@ func (x *Narrowing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Narrowing.ProtoReflect.Descriptor instead.
 func (*Narrowing) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{88}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Narrowing) GetHeight() uint64 {
@@ -8984,7 +9106,7 @@ type DecidingStep struct {
 
 func (x *DecidingStep) Reset() {
 	*x = DecidingStep{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8996,7 +9118,7 @@ func (x *DecidingStep) String() string {
 func (*DecidingStep) ProtoMessage() {}
 
 func (x *DecidingStep) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9009,7 +9131,7 @@ func (x *DecidingStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidingStep.ProtoReflect.Descriptor instead.
 func (*DecidingStep) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{89}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *DecidingStep) GetPosition() uint64 {
@@ -9098,7 +9220,7 @@ type GetEscrowRequest struct {
 
 func (x *GetEscrowRequest) Reset() {
 	*x = GetEscrowRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9110,7 +9232,7 @@ func (x *GetEscrowRequest) String() string {
 func (*GetEscrowRequest) ProtoMessage() {}
 
 func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9123,7 +9245,7 @@ func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowRequest.ProtoReflect.Descriptor instead.
 func (*GetEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{90}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *GetEscrowRequest) GetAtLeast() *Position {
@@ -9148,7 +9270,7 @@ type GetEscrowResponse struct {
 
 func (x *GetEscrowResponse) Reset() {
 	*x = GetEscrowResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9160,7 +9282,7 @@ func (x *GetEscrowResponse) String() string {
 func (*GetEscrowResponse) ProtoMessage() {}
 
 func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9173,7 +9295,7 @@ func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowResponse.ProtoReflect.Descriptor instead.
 func (*GetEscrowResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{91}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *GetEscrowResponse) GetPosition() *Position {
@@ -9231,7 +9353,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9243,7 +9365,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9256,7 +9378,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{92}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Escrow) GetAsset() uint32 {
@@ -9302,7 +9424,7 @@ type WatchTransactionsRequest struct {
 
 func (x *WatchTransactionsRequest) Reset() {
 	*x = WatchTransactionsRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9314,7 +9436,7 @@ func (x *WatchTransactionsRequest) String() string {
 func (*WatchTransactionsRequest) ProtoMessage() {}
 
 func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9327,7 +9449,7 @@ func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{93}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *WatchTransactionsRequest) GetFrom() uint64 {
@@ -9367,7 +9489,7 @@ type WatchTransactionsResponse struct {
 
 func (x *WatchTransactionsResponse) Reset() {
 	*x = WatchTransactionsResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9379,7 +9501,7 @@ func (x *WatchTransactionsResponse) String() string {
 func (*WatchTransactionsResponse) ProtoMessage() {}
 
 func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9392,7 +9514,7 @@ func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{94}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *WatchTransactionsResponse) GetNext() uint64 {
@@ -9442,7 +9564,7 @@ type WatchOutcomesRequest struct {
 
 func (x *WatchOutcomesRequest) Reset() {
 	*x = WatchOutcomesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9454,7 +9576,7 @@ func (x *WatchOutcomesRequest) String() string {
 func (*WatchOutcomesRequest) ProtoMessage() {}
 
 func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9467,7 +9589,7 @@ func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{95}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *WatchOutcomesRequest) GetFrom() uint64 {
@@ -9523,7 +9645,7 @@ type WatchOutcomesResponse struct {
 
 func (x *WatchOutcomesResponse) Reset() {
 	*x = WatchOutcomesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9535,7 +9657,7 @@ func (x *WatchOutcomesResponse) String() string {
 func (*WatchOutcomesResponse) ProtoMessage() {}
 
 func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9548,7 +9670,7 @@ func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{96}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *WatchOutcomesResponse) GetNext() uint64 {
@@ -9662,7 +9784,7 @@ type WatchTradesRequest struct {
 
 func (x *WatchTradesRequest) Reset() {
 	*x = WatchTradesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[97]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9674,7 +9796,7 @@ func (x *WatchTradesRequest) String() string {
 func (*WatchTradesRequest) ProtoMessage() {}
 
 func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[97]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9687,7 +9809,7 @@ func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesRequest.ProtoReflect.Descriptor instead.
 func (*WatchTradesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{97}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *WatchTradesRequest) GetFrom() uint64 {
@@ -9731,7 +9853,7 @@ type WatchTradesResponse struct {
 
 func (x *WatchTradesResponse) Reset() {
 	*x = WatchTradesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[98]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9743,7 +9865,7 @@ func (x *WatchTradesResponse) String() string {
 func (*WatchTradesResponse) ProtoMessage() {}
 
 func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[98]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9756,7 +9878,7 @@ func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesResponse.ProtoReflect.Descriptor instead.
 func (*WatchTradesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{98}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *WatchTradesResponse) GetNext() uint64 {
@@ -9808,7 +9930,7 @@ type WatchOrdersRequest struct {
 
 func (x *WatchOrdersRequest) Reset() {
 	*x = WatchOrdersRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[99]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9820,7 +9942,7 @@ func (x *WatchOrdersRequest) String() string {
 func (*WatchOrdersRequest) ProtoMessage() {}
 
 func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[99]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9833,7 +9955,7 @@ func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersRequest.ProtoReflect.Descriptor instead.
 func (*WatchOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{99}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *WatchOrdersRequest) GetFrom() uint64 {
@@ -9882,7 +10004,7 @@ type WatchOrdersResponse struct {
 
 func (x *WatchOrdersResponse) Reset() {
 	*x = WatchOrdersResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[100]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9894,7 +10016,7 @@ func (x *WatchOrdersResponse) String() string {
 func (*WatchOrdersResponse) ProtoMessage() {}
 
 func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[100]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9907,7 +10029,7 @@ func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersResponse.ProtoReflect.Descriptor instead.
 func (*WatchOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{100}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *WatchOrdersResponse) GetNext() uint64 {
@@ -9968,7 +10090,7 @@ type WatchBookRequest struct {
 
 func (x *WatchBookRequest) Reset() {
 	*x = WatchBookRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[101]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9980,7 +10102,7 @@ func (x *WatchBookRequest) String() string {
 func (*WatchBookRequest) ProtoMessage() {}
 
 func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[101]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9993,7 +10115,7 @@ func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookRequest.ProtoReflect.Descriptor instead.
 func (*WatchBookRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{101}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *WatchBookRequest) GetFrom() uint64 {
@@ -10047,7 +10169,7 @@ type WatchBookResponse struct {
 
 func (x *WatchBookResponse) Reset() {
 	*x = WatchBookResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[102]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10059,7 +10181,7 @@ func (x *WatchBookResponse) String() string {
 func (*WatchBookResponse) ProtoMessage() {}
 
 func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[102]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10072,7 +10194,7 @@ func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookResponse.ProtoReflect.Descriptor instead.
 func (*WatchBookResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{102}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *WatchBookResponse) GetNext() uint64 {
@@ -10129,7 +10251,7 @@ type LevelChange struct {
 
 func (x *LevelChange) Reset() {
 	*x = LevelChange{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[103]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10141,7 +10263,7 @@ func (x *LevelChange) String() string {
 func (*LevelChange) ProtoMessage() {}
 
 func (x *LevelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[103]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10154,7 +10276,7 @@ func (x *LevelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LevelChange.ProtoReflect.Descriptor instead.
 func (*LevelChange) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{103}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *LevelChange) GetSide() OrderSide {
@@ -10189,7 +10311,7 @@ type WatchPaymentsRequest struct {
 
 func (x *WatchPaymentsRequest) Reset() {
 	*x = WatchPaymentsRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[104]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10201,7 +10323,7 @@ func (x *WatchPaymentsRequest) String() string {
 func (*WatchPaymentsRequest) ProtoMessage() {}
 
 func (x *WatchPaymentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[104]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10214,7 +10336,7 @@ func (x *WatchPaymentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPaymentsRequest.ProtoReflect.Descriptor instead.
 func (*WatchPaymentsRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{104}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *WatchPaymentsRequest) GetFrom() uint64 {
@@ -10252,7 +10374,7 @@ type WatchPaymentsResponse struct {
 
 func (x *WatchPaymentsResponse) Reset() {
 	*x = WatchPaymentsResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[105]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10264,7 +10386,7 @@ func (x *WatchPaymentsResponse) String() string {
 func (*WatchPaymentsResponse) ProtoMessage() {}
 
 func (x *WatchPaymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[105]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10277,7 +10399,7 @@ func (x *WatchPaymentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPaymentsResponse.ProtoReflect.Descriptor instead.
 func (*WatchPaymentsResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{105}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *WatchPaymentsResponse) GetNext() uint64 {
@@ -10331,7 +10453,7 @@ type WatchBlocksRequest struct {
 
 func (x *WatchBlocksRequest) Reset() {
 	*x = WatchBlocksRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[106]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10343,7 +10465,7 @@ func (x *WatchBlocksRequest) String() string {
 func (*WatchBlocksRequest) ProtoMessage() {}
 
 func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[106]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10356,7 +10478,7 @@ func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksRequest.ProtoReflect.Descriptor instead.
 func (*WatchBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{106}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *WatchBlocksRequest) GetAfterHeight() uint64 {
@@ -10419,7 +10541,7 @@ type WatchBlocksResponse struct {
 
 func (x *WatchBlocksResponse) Reset() {
 	*x = WatchBlocksResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[107]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10431,7 +10553,7 @@ func (x *WatchBlocksResponse) String() string {
 func (*WatchBlocksResponse) ProtoMessage() {}
 
 func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[107]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10444,7 +10566,7 @@ func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksResponse.ProtoReflect.Descriptor instead.
 func (*WatchBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{107}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *WatchBlocksResponse) GetNext() uint64 {
@@ -10550,7 +10672,7 @@ type BlockEvents struct {
 
 func (x *BlockEvents) Reset() {
 	*x = BlockEvents{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[108]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10562,7 +10684,7 @@ func (x *BlockEvents) String() string {
 func (*BlockEvents) ProtoMessage() {}
 
 func (x *BlockEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[108]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10575,7 +10697,7 @@ func (x *BlockEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockEvents.ProtoReflect.Descriptor instead.
 func (*BlockEvents) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{108}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *BlockEvents) GetTrades() []*Trade {
@@ -10603,7 +10725,7 @@ type EncodedAccountEvents struct {
 
 func (x *EncodedAccountEvents) Reset() {
 	*x = EncodedAccountEvents{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[109]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10615,7 +10737,7 @@ func (x *EncodedAccountEvents) String() string {
 func (*EncodedAccountEvents) ProtoMessage() {}
 
 func (x *EncodedAccountEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[109]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10628,7 +10750,7 @@ func (x *EncodedAccountEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedAccountEvents.ProtoReflect.Descriptor instead.
 func (*EncodedAccountEvents) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{109}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *EncodedAccountEvents) GetAccount() uint64 {
@@ -10657,7 +10779,7 @@ type AccountEvents struct {
 
 func (x *AccountEvents) Reset() {
 	*x = AccountEvents{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[110]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10669,7 +10791,7 @@ func (x *AccountEvents) String() string {
 func (*AccountEvents) ProtoMessage() {}
 
 func (x *AccountEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[110]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10682,7 +10804,7 @@ func (x *AccountEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountEvents.ProtoReflect.Descriptor instead.
 func (*AccountEvents) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{110}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *AccountEvents) GetOrderEvents() []*OrderEvent {
@@ -10709,7 +10831,7 @@ type BookChanges struct {
 
 func (x *BookChanges) Reset() {
 	*x = BookChanges{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[111]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10721,7 +10843,7 @@ func (x *BookChanges) String() string {
 func (*BookChanges) ProtoMessage() {}
 
 func (x *BookChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[111]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10734,7 +10856,7 @@ func (x *BookChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookChanges.ProtoReflect.Descriptor instead.
 func (*BookChanges) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{111}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *BookChanges) GetMarket() uint32 {
@@ -10764,7 +10886,7 @@ type MarketCandle struct {
 
 func (x *MarketCandle) Reset() {
 	*x = MarketCandle{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[112]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10776,7 +10898,7 @@ func (x *MarketCandle) String() string {
 func (*MarketCandle) ProtoMessage() {}
 
 func (x *MarketCandle) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[112]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10789,7 +10911,7 @@ func (x *MarketCandle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketCandle.ProtoReflect.Descriptor instead.
 func (*MarketCandle) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{112}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *MarketCandle) GetMarket() uint32 {
@@ -10823,7 +10945,7 @@ type DownloadSnapshotRequest struct {
 
 func (x *DownloadSnapshotRequest) Reset() {
 	*x = DownloadSnapshotRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[113]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10835,7 +10957,7 @@ func (x *DownloadSnapshotRequest) String() string {
 func (*DownloadSnapshotRequest) ProtoMessage() {}
 
 func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[113]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10848,7 +10970,7 @@ func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{113}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *DownloadSnapshotRequest) GetRecent() bool {
@@ -10868,7 +10990,7 @@ type DownloadSnapshotResponse struct {
 
 func (x *DownloadSnapshotResponse) Reset() {
 	*x = DownloadSnapshotResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[114]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10880,7 +11002,7 @@ func (x *DownloadSnapshotResponse) String() string {
 func (*DownloadSnapshotResponse) ProtoMessage() {}
 
 func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[114]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10893,7 +11015,7 @@ func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{114}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *DownloadSnapshotResponse) GetData() []byte {
@@ -11047,7 +11169,15 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\vopen_orders\x18\a \x01(\x04R\n" +
 	"openOrders\x12!\n" +
 	"\fended_orders\x18\x14 \x01(\x04R\vendedOrders\x12!\n" +
-	"\fcancel_after\x18\x15 \x01(\x04R\vcancelAfter\"Q\n" +
+	"\fcancel_after\x18\x15 \x01(\x04R\vcancelAfter\"b\n" +
+	"\x12GetAccountsRequest\x12\x1a\n" +
+	"\baccounts\x18\x01 \x03(\x04R\baccounts\x120\n" +
+	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\"\xd3\x01\n" +
+	"\x13GetAccountsResponse\x121\n" +
+	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
+	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12;\n" +
+	"\baccounts\x18\x03 \x03(\v2\x1f.quayside.v1.GetAccountResponseR\baccounts\x12\x16\n" +
+	"\x06unread\x18\x04 \x01(\rR\x06unread\"Q\n" +
 	"\aBalance\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x1c\n" +
 	"\tavailable\x18\x02 \x01(\x04R\tavailable\x12\x12\n" +
@@ -11940,12 +12070,13 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\fDEFEAT_CLOCK\x10\x02\x12\x0f\n" +
 	"\vDEFEAT_RANK\x10\x03\x12\x12\n" +
 	"\x0eDEFEAT_DROPPED\x10\x04\x12\x11\n" +
-	"\rDEFEAT_PARENT\x10\x052\xa4\x17\n" +
+	"\rDEFEAT_PARENT\x10\x052\xfb\x17\n" +
 	"\x0fVerifierService\x12g\n" +
 	"\x11GetVerifierStatus\x12%.quayside.v1.GetVerifierStatusRequest\x1a&.quayside.v1.GetVerifierStatusResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\bGetChain\x12\x1c.quayside.v1.GetChainRequest\x1a\x1d.quayside.v1.GetChainResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\n" +
-	"GetAccount\x12\x1e.quayside.v1.GetAccountRequest\x1a\x1f.quayside.v1.GetAccountResponse\"\x03\x90\x02\x01\x12F\n" +
+	"GetAccount\x12\x1e.quayside.v1.GetAccountRequest\x1a\x1f.quayside.v1.GetAccountResponse\"\x03\x90\x02\x01\x12U\n" +
+	"\vGetAccounts\x12\x1f.quayside.v1.GetAccountsRequest\x1a .quayside.v1.GetAccountsResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\x06GetKey\x12\x1a.quayside.v1.GetKeyRequest\x1a\x1b.quayside.v1.GetKeyResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\bFindKeys\x12\x1c.quayside.v1.FindKeysRequest\x1a\x1d.quayside.v1.FindKeysResponse\"\x03\x90\x02\x01\x12^\n" +
 	"\x0eFindReferences\x12\".quayside.v1.FindReferencesRequest\x1a#.quayside.v1.FindReferencesResponse\"\x03\x90\x02\x01\x12^\n" +
@@ -11996,7 +12127,7 @@ func file_quayside_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_quayside_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 115)
+var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 117)
 var file_quayside_v1_verifier_proto_goTypes = []any{
 	(PostedState)(0),                  // 0: quayside.v1.PostedState
 	(Verdict)(0),                      // 1: quayside.v1.Verdict
@@ -12019,108 +12150,110 @@ var file_quayside_v1_verifier_proto_goTypes = []any{
 	(*Market)(nil),                    // 18: quayside.v1.Market
 	(*GetAccountRequest)(nil),         // 19: quayside.v1.GetAccountRequest
 	(*GetAccountResponse)(nil),        // 20: quayside.v1.GetAccountResponse
-	(*Balance)(nil),                   // 21: quayside.v1.Balance
-	(*Key)(nil),                       // 22: quayside.v1.Key
-	(*Grant)(nil),                     // 23: quayside.v1.Grant
-	(*GetKeyRequest)(nil),             // 24: quayside.v1.GetKeyRequest
-	(*GetKeyResponse)(nil),            // 25: quayside.v1.GetKeyResponse
-	(*FindKeysRequest)(nil),           // 26: quayside.v1.FindKeysRequest
-	(*FindKeysResponse)(nil),          // 27: quayside.v1.FindKeysResponse
-	(*FindReferencesRequest)(nil),     // 28: quayside.v1.FindReferencesRequest
-	(*FindReferencesResponse)(nil),    // 29: quayside.v1.FindReferencesResponse
-	(*UsedReference)(nil),             // 30: quayside.v1.UsedReference
-	(*ListReferencesRequest)(nil),     // 31: quayside.v1.ListReferencesRequest
-	(*ListReferencesResponse)(nil),    // 32: quayside.v1.ListReferencesResponse
-	(*RememberedReference)(nil),       // 33: quayside.v1.RememberedReference
-	(*ListOrdersRequest)(nil),         // 34: quayside.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),        // 35: quayside.v1.ListOrdersResponse
-	(*Order)(nil),                     // 36: quayside.v1.Order
-	(*OrderEvent)(nil),                // 37: quayside.v1.OrderEvent
-	(*ListTradingFeesRequest)(nil),    // 38: quayside.v1.ListTradingFeesRequest
-	(*ListTradingFeesResponse)(nil),   // 39: quayside.v1.ListTradingFeesResponse
-	(*TradingFees)(nil),               // 40: quayside.v1.TradingFees
-	(*GetBookRequest)(nil),            // 41: quayside.v1.GetBookRequest
-	(*GetBookResponse)(nil),           // 42: quayside.v1.GetBookResponse
-	(*Level)(nil),                     // 43: quayside.v1.Level
-	(*GetWithdrawalRequest)(nil),      // 44: quayside.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),     // 45: quayside.v1.GetWithdrawalResponse
-	(*Payout)(nil),                    // 46: quayside.v1.Payout
-	(*Sale)(nil),                      // 47: quayside.v1.Sale
-	(*QuoteWithdrawalRequest)(nil),    // 48: quayside.v1.QuoteWithdrawalRequest
-	(*QuoteWithdrawalResponse)(nil),   // 49: quayside.v1.QuoteWithdrawalResponse
-	(*WithdrawalQuote)(nil),           // 50: quayside.v1.WithdrawalQuote
-	(*OfferSaleRequest)(nil),          // 51: quayside.v1.OfferSaleRequest
-	(*OfferSaleResponse)(nil),         // 52: quayside.v1.OfferSaleResponse
-	(*ProviderTerms)(nil),             // 53: quayside.v1.ProviderTerms
-	(*ProviderAsset)(nil),             // 54: quayside.v1.ProviderAsset
-	(*PostTermsRequest)(nil),          // 55: quayside.v1.PostTermsRequest
-	(*PostTermsResponse)(nil),         // 56: quayside.v1.PostTermsResponse
-	(*CheckPurchaseRequest)(nil),      // 57: quayside.v1.CheckPurchaseRequest
-	(*CheckPurchaseResponse)(nil),     // 58: quayside.v1.CheckPurchaseResponse
-	(*ProviderFunds)(nil),             // 59: quayside.v1.ProviderFunds
-	(*ProveBalanceRequest)(nil),       // 60: quayside.v1.ProveBalanceRequest
-	(*ProveBalanceResponse)(nil),      // 61: quayside.v1.ProveBalanceResponse
-	(*CellProof)(nil),                 // 62: quayside.v1.CellProof
-	(*GetTransactionRequest)(nil),     // 63: quayside.v1.GetTransactionRequest
-	(*KeySequence)(nil),               // 64: quayside.v1.KeySequence
-	(*GetTransactionResponse)(nil),    // 65: quayside.v1.GetTransactionResponse
-	(*Transaction)(nil),               // 66: quayside.v1.Transaction
-	(*Operation)(nil),                 // 67: quayside.v1.Operation
-	(*Trade)(nil),                     // 68: quayside.v1.Trade
-	(*GetStatementRequest)(nil),       // 69: quayside.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),      // 70: quayside.v1.GetStatementResponse
-	(*AssetAmount)(nil),               // 71: quayside.v1.AssetAmount
-	(*StatementLine)(nil),             // 72: quayside.v1.StatementLine
-	(*Fill)(nil),                      // 73: quayside.v1.Fill
-	(*ListTradesRequest)(nil),         // 74: quayside.v1.ListTradesRequest
-	(*ListTradesResponse)(nil),        // 75: quayside.v1.ListTradesResponse
-	(*GetOrderRequest)(nil),           // 76: quayside.v1.GetOrderRequest
-	(*GetOrderResponse)(nil),          // 77: quayside.v1.GetOrderResponse
-	(*Candle)(nil),                    // 78: quayside.v1.Candle
-	(*ListCandlesRequest)(nil),        // 79: quayside.v1.ListCandlesRequest
-	(*ListCandlesResponse)(nil),       // 80: quayside.v1.ListCandlesResponse
-	(*ListTickersRequest)(nil),        // 81: quayside.v1.ListTickersRequest
-	(*ListTickersResponse)(nil),       // 82: quayside.v1.ListTickersResponse
-	(*Ticker)(nil),                    // 83: quayside.v1.Ticker
-	(*ListBlocksRequest)(nil),         // 84: quayside.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),        // 85: quayside.v1.ListBlocksResponse
-	(*BlockSummary)(nil),              // 86: quayside.v1.BlockSummary
-	(*ListBatchesRequest)(nil),        // 87: quayside.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),       // 88: quayside.v1.ListBatchesResponse
-	(*Batch)(nil),                     // 89: quayside.v1.Batch
-	(*RootClaim)(nil),                 // 90: quayside.v1.RootClaim
-	(*GetDisputeRequest)(nil),         // 91: quayside.v1.GetDisputeRequest
-	(*GetDisputeResponse)(nil),        // 92: quayside.v1.GetDisputeResponse
-	(*Round)(nil),                     // 93: quayside.v1.Round
-	(*Rival)(nil),                     // 94: quayside.v1.Rival
-	(*Duel)(nil),                      // 95: quayside.v1.Duel
-	(*Narrowing)(nil),                 // 96: quayside.v1.Narrowing
-	(*DecidingStep)(nil),              // 97: quayside.v1.DecidingStep
-	(*GetEscrowRequest)(nil),          // 98: quayside.v1.GetEscrowRequest
-	(*GetEscrowResponse)(nil),         // 99: quayside.v1.GetEscrowResponse
-	(*Escrow)(nil),                    // 100: quayside.v1.Escrow
-	(*WatchTransactionsRequest)(nil),  // 101: quayside.v1.WatchTransactionsRequest
-	(*WatchTransactionsResponse)(nil), // 102: quayside.v1.WatchTransactionsResponse
-	(*WatchOutcomesRequest)(nil),      // 103: quayside.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil),     // 104: quayside.v1.WatchOutcomesResponse
-	(*WatchTradesRequest)(nil),        // 105: quayside.v1.WatchTradesRequest
-	(*WatchTradesResponse)(nil),       // 106: quayside.v1.WatchTradesResponse
-	(*WatchOrdersRequest)(nil),        // 107: quayside.v1.WatchOrdersRequest
-	(*WatchOrdersResponse)(nil),       // 108: quayside.v1.WatchOrdersResponse
-	(*WatchBookRequest)(nil),          // 109: quayside.v1.WatchBookRequest
-	(*WatchBookResponse)(nil),         // 110: quayside.v1.WatchBookResponse
-	(*LevelChange)(nil),               // 111: quayside.v1.LevelChange
-	(*WatchPaymentsRequest)(nil),      // 112: quayside.v1.WatchPaymentsRequest
-	(*WatchPaymentsResponse)(nil),     // 113: quayside.v1.WatchPaymentsResponse
-	(*WatchBlocksRequest)(nil),        // 114: quayside.v1.WatchBlocksRequest
-	(*WatchBlocksResponse)(nil),       // 115: quayside.v1.WatchBlocksResponse
-	(*BlockEvents)(nil),               // 116: quayside.v1.BlockEvents
-	(*EncodedAccountEvents)(nil),      // 117: quayside.v1.EncodedAccountEvents
-	(*AccountEvents)(nil),             // 118: quayside.v1.AccountEvents
-	(*BookChanges)(nil),               // 119: quayside.v1.BookChanges
-	(*MarketCandle)(nil),              // 120: quayside.v1.MarketCandle
-	(*DownloadSnapshotRequest)(nil),   // 121: quayside.v1.DownloadSnapshotRequest
-	(*DownloadSnapshotResponse)(nil),  // 122: quayside.v1.DownloadSnapshotResponse
+	(*GetAccountsRequest)(nil),        // 21: quayside.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),       // 22: quayside.v1.GetAccountsResponse
+	(*Balance)(nil),                   // 23: quayside.v1.Balance
+	(*Key)(nil),                       // 24: quayside.v1.Key
+	(*Grant)(nil),                     // 25: quayside.v1.Grant
+	(*GetKeyRequest)(nil),             // 26: quayside.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),            // 27: quayside.v1.GetKeyResponse
+	(*FindKeysRequest)(nil),           // 28: quayside.v1.FindKeysRequest
+	(*FindKeysResponse)(nil),          // 29: quayside.v1.FindKeysResponse
+	(*FindReferencesRequest)(nil),     // 30: quayside.v1.FindReferencesRequest
+	(*FindReferencesResponse)(nil),    // 31: quayside.v1.FindReferencesResponse
+	(*UsedReference)(nil),             // 32: quayside.v1.UsedReference
+	(*ListReferencesRequest)(nil),     // 33: quayside.v1.ListReferencesRequest
+	(*ListReferencesResponse)(nil),    // 34: quayside.v1.ListReferencesResponse
+	(*RememberedReference)(nil),       // 35: quayside.v1.RememberedReference
+	(*ListOrdersRequest)(nil),         // 36: quayside.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),        // 37: quayside.v1.ListOrdersResponse
+	(*Order)(nil),                     // 38: quayside.v1.Order
+	(*OrderEvent)(nil),                // 39: quayside.v1.OrderEvent
+	(*ListTradingFeesRequest)(nil),    // 40: quayside.v1.ListTradingFeesRequest
+	(*ListTradingFeesResponse)(nil),   // 41: quayside.v1.ListTradingFeesResponse
+	(*TradingFees)(nil),               // 42: quayside.v1.TradingFees
+	(*GetBookRequest)(nil),            // 43: quayside.v1.GetBookRequest
+	(*GetBookResponse)(nil),           // 44: quayside.v1.GetBookResponse
+	(*Level)(nil),                     // 45: quayside.v1.Level
+	(*GetWithdrawalRequest)(nil),      // 46: quayside.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),     // 47: quayside.v1.GetWithdrawalResponse
+	(*Payout)(nil),                    // 48: quayside.v1.Payout
+	(*Sale)(nil),                      // 49: quayside.v1.Sale
+	(*QuoteWithdrawalRequest)(nil),    // 50: quayside.v1.QuoteWithdrawalRequest
+	(*QuoteWithdrawalResponse)(nil),   // 51: quayside.v1.QuoteWithdrawalResponse
+	(*WithdrawalQuote)(nil),           // 52: quayside.v1.WithdrawalQuote
+	(*OfferSaleRequest)(nil),          // 53: quayside.v1.OfferSaleRequest
+	(*OfferSaleResponse)(nil),         // 54: quayside.v1.OfferSaleResponse
+	(*ProviderTerms)(nil),             // 55: quayside.v1.ProviderTerms
+	(*ProviderAsset)(nil),             // 56: quayside.v1.ProviderAsset
+	(*PostTermsRequest)(nil),          // 57: quayside.v1.PostTermsRequest
+	(*PostTermsResponse)(nil),         // 58: quayside.v1.PostTermsResponse
+	(*CheckPurchaseRequest)(nil),      // 59: quayside.v1.CheckPurchaseRequest
+	(*CheckPurchaseResponse)(nil),     // 60: quayside.v1.CheckPurchaseResponse
+	(*ProviderFunds)(nil),             // 61: quayside.v1.ProviderFunds
+	(*ProveBalanceRequest)(nil),       // 62: quayside.v1.ProveBalanceRequest
+	(*ProveBalanceResponse)(nil),      // 63: quayside.v1.ProveBalanceResponse
+	(*CellProof)(nil),                 // 64: quayside.v1.CellProof
+	(*GetTransactionRequest)(nil),     // 65: quayside.v1.GetTransactionRequest
+	(*KeySequence)(nil),               // 66: quayside.v1.KeySequence
+	(*GetTransactionResponse)(nil),    // 67: quayside.v1.GetTransactionResponse
+	(*Transaction)(nil),               // 68: quayside.v1.Transaction
+	(*Operation)(nil),                 // 69: quayside.v1.Operation
+	(*Trade)(nil),                     // 70: quayside.v1.Trade
+	(*GetStatementRequest)(nil),       // 71: quayside.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),      // 72: quayside.v1.GetStatementResponse
+	(*AssetAmount)(nil),               // 73: quayside.v1.AssetAmount
+	(*StatementLine)(nil),             // 74: quayside.v1.StatementLine
+	(*Fill)(nil),                      // 75: quayside.v1.Fill
+	(*ListTradesRequest)(nil),         // 76: quayside.v1.ListTradesRequest
+	(*ListTradesResponse)(nil),        // 77: quayside.v1.ListTradesResponse
+	(*GetOrderRequest)(nil),           // 78: quayside.v1.GetOrderRequest
+	(*GetOrderResponse)(nil),          // 79: quayside.v1.GetOrderResponse
+	(*Candle)(nil),                    // 80: quayside.v1.Candle
+	(*ListCandlesRequest)(nil),        // 81: quayside.v1.ListCandlesRequest
+	(*ListCandlesResponse)(nil),       // 82: quayside.v1.ListCandlesResponse
+	(*ListTickersRequest)(nil),        // 83: quayside.v1.ListTickersRequest
+	(*ListTickersResponse)(nil),       // 84: quayside.v1.ListTickersResponse
+	(*Ticker)(nil),                    // 85: quayside.v1.Ticker
+	(*ListBlocksRequest)(nil),         // 86: quayside.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),        // 87: quayside.v1.ListBlocksResponse
+	(*BlockSummary)(nil),              // 88: quayside.v1.BlockSummary
+	(*ListBatchesRequest)(nil),        // 89: quayside.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),       // 90: quayside.v1.ListBatchesResponse
+	(*Batch)(nil),                     // 91: quayside.v1.Batch
+	(*RootClaim)(nil),                 // 92: quayside.v1.RootClaim
+	(*GetDisputeRequest)(nil),         // 93: quayside.v1.GetDisputeRequest
+	(*GetDisputeResponse)(nil),        // 94: quayside.v1.GetDisputeResponse
+	(*Round)(nil),                     // 95: quayside.v1.Round
+	(*Rival)(nil),                     // 96: quayside.v1.Rival
+	(*Duel)(nil),                      // 97: quayside.v1.Duel
+	(*Narrowing)(nil),                 // 98: quayside.v1.Narrowing
+	(*DecidingStep)(nil),              // 99: quayside.v1.DecidingStep
+	(*GetEscrowRequest)(nil),          // 100: quayside.v1.GetEscrowRequest
+	(*GetEscrowResponse)(nil),         // 101: quayside.v1.GetEscrowResponse
+	(*Escrow)(nil),                    // 102: quayside.v1.Escrow
+	(*WatchTransactionsRequest)(nil),  // 103: quayside.v1.WatchTransactionsRequest
+	(*WatchTransactionsResponse)(nil), // 104: quayside.v1.WatchTransactionsResponse
+	(*WatchOutcomesRequest)(nil),      // 105: quayside.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),     // 106: quayside.v1.WatchOutcomesResponse
+	(*WatchTradesRequest)(nil),        // 107: quayside.v1.WatchTradesRequest
+	(*WatchTradesResponse)(nil),       // 108: quayside.v1.WatchTradesResponse
+	(*WatchOrdersRequest)(nil),        // 109: quayside.v1.WatchOrdersRequest
+	(*WatchOrdersResponse)(nil),       // 110: quayside.v1.WatchOrdersResponse
+	(*WatchBookRequest)(nil),          // 111: quayside.v1.WatchBookRequest
+	(*WatchBookResponse)(nil),         // 112: quayside.v1.WatchBookResponse
+	(*LevelChange)(nil),               // 113: quayside.v1.LevelChange
+	(*WatchPaymentsRequest)(nil),      // 114: quayside.v1.WatchPaymentsRequest
+	(*WatchPaymentsResponse)(nil),     // 115: quayside.v1.WatchPaymentsResponse
+	(*WatchBlocksRequest)(nil),        // 116: quayside.v1.WatchBlocksRequest
+	(*WatchBlocksResponse)(nil),       // 117: quayside.v1.WatchBlocksResponse
+	(*BlockEvents)(nil),               // 118: quayside.v1.BlockEvents
+	(*EncodedAccountEvents)(nil),      // 119: quayside.v1.EncodedAccountEvents
+	(*AccountEvents)(nil),             // 120: quayside.v1.AccountEvents
+	(*BookChanges)(nil),               // 121: quayside.v1.BookChanges
+	(*MarketCandle)(nil),              // 122: quayside.v1.MarketCandle
+	(*DownloadSnapshotRequest)(nil),   // 123: quayside.v1.DownloadSnapshotRequest
+	(*DownloadSnapshotResponse)(nil),  // 124: quayside.v1.DownloadSnapshotResponse
 }
 var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	8,   // 0: quayside.v1.HistoryRange.from:type_name -> quayside.v1.Position
@@ -12137,234 +12270,240 @@ var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	8,   // 11: quayside.v1.GetAccountRequest.at_least:type_name -> quayside.v1.Position
 	8,   // 12: quayside.v1.GetAccountResponse.position:type_name -> quayside.v1.Position
 	10,  // 13: quayside.v1.GetAccountResponse.freshness:type_name -> quayside.v1.Freshness
-	21,  // 14: quayside.v1.GetAccountResponse.balances:type_name -> quayside.v1.Balance
-	21,  // 15: quayside.v1.GetAccountResponse.listed_balances:type_name -> quayside.v1.Balance
-	22,  // 16: quayside.v1.GetAccountResponse.keys:type_name -> quayside.v1.Key
-	8,   // 17: quayside.v1.GetKeyRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 18: quayside.v1.GetKeyResponse.position:type_name -> quayside.v1.Position
-	10,  // 19: quayside.v1.GetKeyResponse.freshness:type_name -> quayside.v1.Freshness
-	22,  // 20: quayside.v1.GetKeyResponse.key:type_name -> quayside.v1.Key
-	23,  // 21: quayside.v1.GetKeyResponse.grants:type_name -> quayside.v1.Grant
-	8,   // 22: quayside.v1.FindKeysRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 23: quayside.v1.FindKeysResponse.position:type_name -> quayside.v1.Position
-	10,  // 24: quayside.v1.FindKeysResponse.freshness:type_name -> quayside.v1.Freshness
-	22,  // 25: quayside.v1.FindKeysResponse.keys:type_name -> quayside.v1.Key
-	8,   // 26: quayside.v1.FindReferencesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 27: quayside.v1.FindReferencesResponse.position:type_name -> quayside.v1.Position
-	10,  // 28: quayside.v1.FindReferencesResponse.freshness:type_name -> quayside.v1.Freshness
-	30,  // 29: quayside.v1.FindReferencesResponse.used:type_name -> quayside.v1.UsedReference
-	8,   // 30: quayside.v1.ListReferencesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 31: quayside.v1.ListReferencesResponse.position:type_name -> quayside.v1.Position
-	10,  // 32: quayside.v1.ListReferencesResponse.freshness:type_name -> quayside.v1.Freshness
-	33,  // 33: quayside.v1.ListReferencesResponse.references:type_name -> quayside.v1.RememberedReference
-	8,   // 34: quayside.v1.ListOrdersRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 35: quayside.v1.ListOrdersResponse.position:type_name -> quayside.v1.Position
-	10,  // 36: quayside.v1.ListOrdersResponse.freshness:type_name -> quayside.v1.Freshness
-	36,  // 37: quayside.v1.ListOrdersResponse.orders:type_name -> quayside.v1.Order
-	2,   // 38: quayside.v1.Order.side:type_name -> quayside.v1.OrderSide
-	2,   // 39: quayside.v1.OrderEvent.side:type_name -> quayside.v1.OrderSide
-	8,   // 40: quayside.v1.ListTradingFeesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 41: quayside.v1.ListTradingFeesResponse.position:type_name -> quayside.v1.Position
-	10,  // 42: quayside.v1.ListTradingFeesResponse.freshness:type_name -> quayside.v1.Freshness
-	40,  // 43: quayside.v1.ListTradingFeesResponse.markets:type_name -> quayside.v1.TradingFees
-	8,   // 44: quayside.v1.GetBookRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 45: quayside.v1.GetBookResponse.position:type_name -> quayside.v1.Position
-	10,  // 46: quayside.v1.GetBookResponse.freshness:type_name -> quayside.v1.Freshness
-	43,  // 47: quayside.v1.GetBookResponse.bids:type_name -> quayside.v1.Level
-	43,  // 48: quayside.v1.GetBookResponse.asks:type_name -> quayside.v1.Level
-	3,   // 49: quayside.v1.GetBookResponse.status:type_name -> quayside.v1.MarketStatus
-	8,   // 50: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 51: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
-	10,  // 52: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
-	46,  // 53: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
-	0,   // 54: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
-	14,  // 55: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
-	47,  // 56: quayside.v1.GetWithdrawalResponse.sale:type_name -> quayside.v1.Sale
-	8,   // 57: quayside.v1.QuoteWithdrawalRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 58: quayside.v1.QuoteWithdrawalResponse.position:type_name -> quayside.v1.Position
-	10,  // 59: quayside.v1.QuoteWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
-	50,  // 60: quayside.v1.QuoteWithdrawalResponse.quotes:type_name -> quayside.v1.WithdrawalQuote
-	8,   // 61: quayside.v1.OfferSaleRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 62: quayside.v1.OfferSaleResponse.position:type_name -> quayside.v1.Position
-	10,  // 63: quayside.v1.OfferSaleResponse.freshness:type_name -> quayside.v1.Freshness
-	47,  // 64: quayside.v1.OfferSaleResponse.sale:type_name -> quayside.v1.Sale
-	54,  // 65: quayside.v1.ProviderTerms.assets:type_name -> quayside.v1.ProviderAsset
-	46,  // 66: quayside.v1.CheckPurchaseResponse.withdrawals:type_name -> quayside.v1.Payout
-	59,  // 67: quayside.v1.CheckPurchaseResponse.funds:type_name -> quayside.v1.ProviderFunds
-	8,   // 68: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 69: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
-	10,  // 70: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
-	21,  // 71: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
-	62,  // 72: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
-	62,  // 73: quayside.v1.ProveBalanceResponse.listed_cells:type_name -> quayside.v1.CellProof
-	64,  // 74: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
-	8,   // 75: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 76: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
-	10,  // 77: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
-	66,  // 78: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
-	0,   // 79: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
-	4,   // 80: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
-	5,   // 81: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
-	67,  // 82: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
-	2,   // 83: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
-	68,  // 84: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
-	37,  // 85: quayside.v1.Operation.order_events:type_name -> quayside.v1.OrderEvent
-	46,  // 86: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
-	2,   // 87: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
-	8,   // 88: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 89: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
-	10,  // 90: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
-	71,  // 91: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
-	71,  // 92: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
-	72,  // 93: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
-	73,  // 94: quayside.v1.StatementLine.fill:type_name -> quayside.v1.Fill
-	2,   // 95: quayside.v1.Fill.side:type_name -> quayside.v1.OrderSide
-	8,   // 96: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 97: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
-	10,  // 98: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	68,  // 99: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
-	8,   // 100: quayside.v1.GetOrderRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 101: quayside.v1.GetOrderResponse.position:type_name -> quayside.v1.Position
-	10,  // 102: quayside.v1.GetOrderResponse.freshness:type_name -> quayside.v1.Freshness
-	36,  // 103: quayside.v1.GetOrderResponse.order:type_name -> quayside.v1.Order
-	37,  // 104: quayside.v1.GetOrderResponse.events:type_name -> quayside.v1.OrderEvent
-	8,   // 105: quayside.v1.ListCandlesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 106: quayside.v1.ListCandlesResponse.position:type_name -> quayside.v1.Position
-	10,  // 107: quayside.v1.ListCandlesResponse.freshness:type_name -> quayside.v1.Freshness
-	78,  // 108: quayside.v1.ListCandlesResponse.candles:type_name -> quayside.v1.Candle
-	8,   // 109: quayside.v1.ListTickersRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 110: quayside.v1.ListTickersResponse.position:type_name -> quayside.v1.Position
-	10,  // 111: quayside.v1.ListTickersResponse.freshness:type_name -> quayside.v1.Freshness
-	83,  // 112: quayside.v1.ListTickersResponse.tickers:type_name -> quayside.v1.Ticker
-	3,   // 113: quayside.v1.Ticker.status:type_name -> quayside.v1.MarketStatus
-	43,  // 114: quayside.v1.Ticker.bid:type_name -> quayside.v1.Level
-	43,  // 115: quayside.v1.Ticker.ask:type_name -> quayside.v1.Level
-	78,  // 116: quayside.v1.Ticker.day:type_name -> quayside.v1.Candle
-	8,   // 117: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 118: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
-	10,  // 119: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
-	86,  // 120: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
-	8,   // 121: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 122: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
-	10,  // 123: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
-	89,  // 124: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
-	0,   // 125: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
-	90,  // 126: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
-	14,  // 127: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
-	1,   // 128: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
-	6,   // 129: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
-	8,   // 130: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 131: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
-	10,  // 132: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
-	89,  // 133: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
-	94,  // 134: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
-	95,  // 135: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
-	93,  // 136: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
-	1,   // 137: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
-	7,   // 138: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
-	96,  // 139: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
-	7,   // 140: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
-	97,  // 141: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
-	8,   // 142: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 143: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
-	10,  // 144: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
-	100, // 145: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
-	10,  // 146: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
-	66,  // 147: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
-	10,  // 148: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
-	10,  // 149: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	68,  // 150: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
-	10,  // 151: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
-	37,  // 152: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
-	10,  // 153: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
-	111, // 154: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
-	2,   // 155: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
-	10,  // 156: quayside.v1.WatchPaymentsResponse.freshness:type_name -> quayside.v1.Freshness
-	72,  // 157: quayside.v1.WatchPaymentsResponse.lines:type_name -> quayside.v1.StatementLine
-	10,  // 158: quayside.v1.WatchBlocksResponse.freshness:type_name -> quayside.v1.Freshness
-	119, // 159: quayside.v1.WatchBlocksResponse.books:type_name -> quayside.v1.BookChanges
-	37,  // 160: quayside.v1.WatchBlocksResponse.ended:type_name -> quayside.v1.OrderEvent
-	83,  // 161: quayside.v1.WatchBlocksResponse.tickers:type_name -> quayside.v1.Ticker
-	120, // 162: quayside.v1.WatchBlocksResponse.candles:type_name -> quayside.v1.MarketCandle
-	68,  // 163: quayside.v1.BlockEvents.trades:type_name -> quayside.v1.Trade
-	117, // 164: quayside.v1.BlockEvents.accounts:type_name -> quayside.v1.EncodedAccountEvents
-	37,  // 165: quayside.v1.AccountEvents.order_events:type_name -> quayside.v1.OrderEvent
-	72,  // 166: quayside.v1.AccountEvents.payments:type_name -> quayside.v1.StatementLine
-	111, // 167: quayside.v1.BookChanges.changes:type_name -> quayside.v1.LevelChange
-	78,  // 168: quayside.v1.MarketCandle.candle:type_name -> quayside.v1.Candle
-	11,  // 169: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
-	15,  // 170: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
-	19,  // 171: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
-	24,  // 172: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
-	26,  // 173: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
-	28,  // 174: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
-	31,  // 175: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
-	34,  // 176: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
-	41,  // 177: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
-	38,  // 178: quayside.v1.VerifierService.ListTradingFees:input_type -> quayside.v1.ListTradingFeesRequest
-	44,  // 179: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
-	60,  // 180: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
-	63,  // 181: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
-	69,  // 182: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
-	74,  // 183: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
-	76,  // 184: quayside.v1.VerifierService.GetOrder:input_type -> quayside.v1.GetOrderRequest
-	81,  // 185: quayside.v1.VerifierService.ListTickers:input_type -> quayside.v1.ListTickersRequest
-	79,  // 186: quayside.v1.VerifierService.ListCandles:input_type -> quayside.v1.ListCandlesRequest
-	48,  // 187: quayside.v1.VerifierService.QuoteWithdrawal:input_type -> quayside.v1.QuoteWithdrawalRequest
-	51,  // 188: quayside.v1.VerifierService.OfferSale:input_type -> quayside.v1.OfferSaleRequest
-	55,  // 189: quayside.v1.VerifierService.PostTerms:input_type -> quayside.v1.PostTermsRequest
-	57,  // 190: quayside.v1.VerifierService.CheckPurchase:input_type -> quayside.v1.CheckPurchaseRequest
-	84,  // 191: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
-	87,  // 192: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
-	91,  // 193: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
-	98,  // 194: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
-	101, // 195: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
-	103, // 196: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
-	105, // 197: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
-	107, // 198: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
-	109, // 199: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
-	112, // 200: quayside.v1.VerifierService.WatchPayments:input_type -> quayside.v1.WatchPaymentsRequest
-	114, // 201: quayside.v1.VerifierService.WatchBlocks:input_type -> quayside.v1.WatchBlocksRequest
-	121, // 202: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
-	12,  // 203: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
-	16,  // 204: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
-	20,  // 205: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
-	25,  // 206: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
-	27,  // 207: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
-	29,  // 208: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
-	32,  // 209: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
-	35,  // 210: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
-	42,  // 211: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
-	39,  // 212: quayside.v1.VerifierService.ListTradingFees:output_type -> quayside.v1.ListTradingFeesResponse
-	45,  // 213: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
-	61,  // 214: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
-	65,  // 215: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
-	70,  // 216: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
-	75,  // 217: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
-	77,  // 218: quayside.v1.VerifierService.GetOrder:output_type -> quayside.v1.GetOrderResponse
-	82,  // 219: quayside.v1.VerifierService.ListTickers:output_type -> quayside.v1.ListTickersResponse
-	80,  // 220: quayside.v1.VerifierService.ListCandles:output_type -> quayside.v1.ListCandlesResponse
-	49,  // 221: quayside.v1.VerifierService.QuoteWithdrawal:output_type -> quayside.v1.QuoteWithdrawalResponse
-	52,  // 222: quayside.v1.VerifierService.OfferSale:output_type -> quayside.v1.OfferSaleResponse
-	56,  // 223: quayside.v1.VerifierService.PostTerms:output_type -> quayside.v1.PostTermsResponse
-	58,  // 224: quayside.v1.VerifierService.CheckPurchase:output_type -> quayside.v1.CheckPurchaseResponse
-	85,  // 225: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
-	88,  // 226: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
-	92,  // 227: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
-	99,  // 228: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
-	102, // 229: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
-	104, // 230: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
-	106, // 231: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
-	108, // 232: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
-	110, // 233: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
-	113, // 234: quayside.v1.VerifierService.WatchPayments:output_type -> quayside.v1.WatchPaymentsResponse
-	115, // 235: quayside.v1.VerifierService.WatchBlocks:output_type -> quayside.v1.WatchBlocksResponse
-	122, // 236: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
-	203, // [203:237] is the sub-list for method output_type
-	169, // [169:203] is the sub-list for method input_type
-	169, // [169:169] is the sub-list for extension type_name
-	169, // [169:169] is the sub-list for extension extendee
-	0,   // [0:169] is the sub-list for field type_name
+	23,  // 14: quayside.v1.GetAccountResponse.balances:type_name -> quayside.v1.Balance
+	23,  // 15: quayside.v1.GetAccountResponse.listed_balances:type_name -> quayside.v1.Balance
+	24,  // 16: quayside.v1.GetAccountResponse.keys:type_name -> quayside.v1.Key
+	8,   // 17: quayside.v1.GetAccountsRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 18: quayside.v1.GetAccountsResponse.position:type_name -> quayside.v1.Position
+	10,  // 19: quayside.v1.GetAccountsResponse.freshness:type_name -> quayside.v1.Freshness
+	20,  // 20: quayside.v1.GetAccountsResponse.accounts:type_name -> quayside.v1.GetAccountResponse
+	8,   // 21: quayside.v1.GetKeyRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 22: quayside.v1.GetKeyResponse.position:type_name -> quayside.v1.Position
+	10,  // 23: quayside.v1.GetKeyResponse.freshness:type_name -> quayside.v1.Freshness
+	24,  // 24: quayside.v1.GetKeyResponse.key:type_name -> quayside.v1.Key
+	25,  // 25: quayside.v1.GetKeyResponse.grants:type_name -> quayside.v1.Grant
+	8,   // 26: quayside.v1.FindKeysRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 27: quayside.v1.FindKeysResponse.position:type_name -> quayside.v1.Position
+	10,  // 28: quayside.v1.FindKeysResponse.freshness:type_name -> quayside.v1.Freshness
+	24,  // 29: quayside.v1.FindKeysResponse.keys:type_name -> quayside.v1.Key
+	8,   // 30: quayside.v1.FindReferencesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 31: quayside.v1.FindReferencesResponse.position:type_name -> quayside.v1.Position
+	10,  // 32: quayside.v1.FindReferencesResponse.freshness:type_name -> quayside.v1.Freshness
+	32,  // 33: quayside.v1.FindReferencesResponse.used:type_name -> quayside.v1.UsedReference
+	8,   // 34: quayside.v1.ListReferencesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 35: quayside.v1.ListReferencesResponse.position:type_name -> quayside.v1.Position
+	10,  // 36: quayside.v1.ListReferencesResponse.freshness:type_name -> quayside.v1.Freshness
+	35,  // 37: quayside.v1.ListReferencesResponse.references:type_name -> quayside.v1.RememberedReference
+	8,   // 38: quayside.v1.ListOrdersRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 39: quayside.v1.ListOrdersResponse.position:type_name -> quayside.v1.Position
+	10,  // 40: quayside.v1.ListOrdersResponse.freshness:type_name -> quayside.v1.Freshness
+	38,  // 41: quayside.v1.ListOrdersResponse.orders:type_name -> quayside.v1.Order
+	2,   // 42: quayside.v1.Order.side:type_name -> quayside.v1.OrderSide
+	2,   // 43: quayside.v1.OrderEvent.side:type_name -> quayside.v1.OrderSide
+	8,   // 44: quayside.v1.ListTradingFeesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 45: quayside.v1.ListTradingFeesResponse.position:type_name -> quayside.v1.Position
+	10,  // 46: quayside.v1.ListTradingFeesResponse.freshness:type_name -> quayside.v1.Freshness
+	42,  // 47: quayside.v1.ListTradingFeesResponse.markets:type_name -> quayside.v1.TradingFees
+	8,   // 48: quayside.v1.GetBookRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 49: quayside.v1.GetBookResponse.position:type_name -> quayside.v1.Position
+	10,  // 50: quayside.v1.GetBookResponse.freshness:type_name -> quayside.v1.Freshness
+	45,  // 51: quayside.v1.GetBookResponse.bids:type_name -> quayside.v1.Level
+	45,  // 52: quayside.v1.GetBookResponse.asks:type_name -> quayside.v1.Level
+	3,   // 53: quayside.v1.GetBookResponse.status:type_name -> quayside.v1.MarketStatus
+	8,   // 54: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 55: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
+	10,  // 56: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
+	48,  // 57: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
+	0,   // 58: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
+	14,  // 59: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
+	49,  // 60: quayside.v1.GetWithdrawalResponse.sale:type_name -> quayside.v1.Sale
+	8,   // 61: quayside.v1.QuoteWithdrawalRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 62: quayside.v1.QuoteWithdrawalResponse.position:type_name -> quayside.v1.Position
+	10,  // 63: quayside.v1.QuoteWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
+	52,  // 64: quayside.v1.QuoteWithdrawalResponse.quotes:type_name -> quayside.v1.WithdrawalQuote
+	8,   // 65: quayside.v1.OfferSaleRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 66: quayside.v1.OfferSaleResponse.position:type_name -> quayside.v1.Position
+	10,  // 67: quayside.v1.OfferSaleResponse.freshness:type_name -> quayside.v1.Freshness
+	49,  // 68: quayside.v1.OfferSaleResponse.sale:type_name -> quayside.v1.Sale
+	56,  // 69: quayside.v1.ProviderTerms.assets:type_name -> quayside.v1.ProviderAsset
+	48,  // 70: quayside.v1.CheckPurchaseResponse.withdrawals:type_name -> quayside.v1.Payout
+	61,  // 71: quayside.v1.CheckPurchaseResponse.funds:type_name -> quayside.v1.ProviderFunds
+	8,   // 72: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 73: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
+	10,  // 74: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
+	23,  // 75: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
+	64,  // 76: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
+	64,  // 77: quayside.v1.ProveBalanceResponse.listed_cells:type_name -> quayside.v1.CellProof
+	66,  // 78: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
+	8,   // 79: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 80: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
+	10,  // 81: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
+	68,  // 82: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
+	0,   // 83: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
+	4,   // 84: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
+	5,   // 85: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
+	69,  // 86: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
+	2,   // 87: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
+	70,  // 88: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
+	39,  // 89: quayside.v1.Operation.order_events:type_name -> quayside.v1.OrderEvent
+	48,  // 90: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
+	2,   // 91: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
+	8,   // 92: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 93: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
+	10,  // 94: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
+	73,  // 95: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
+	73,  // 96: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
+	74,  // 97: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
+	75,  // 98: quayside.v1.StatementLine.fill:type_name -> quayside.v1.Fill
+	2,   // 99: quayside.v1.Fill.side:type_name -> quayside.v1.OrderSide
+	8,   // 100: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 101: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
+	10,  // 102: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	70,  // 103: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
+	8,   // 104: quayside.v1.GetOrderRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 105: quayside.v1.GetOrderResponse.position:type_name -> quayside.v1.Position
+	10,  // 106: quayside.v1.GetOrderResponse.freshness:type_name -> quayside.v1.Freshness
+	38,  // 107: quayside.v1.GetOrderResponse.order:type_name -> quayside.v1.Order
+	39,  // 108: quayside.v1.GetOrderResponse.events:type_name -> quayside.v1.OrderEvent
+	8,   // 109: quayside.v1.ListCandlesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 110: quayside.v1.ListCandlesResponse.position:type_name -> quayside.v1.Position
+	10,  // 111: quayside.v1.ListCandlesResponse.freshness:type_name -> quayside.v1.Freshness
+	80,  // 112: quayside.v1.ListCandlesResponse.candles:type_name -> quayside.v1.Candle
+	8,   // 113: quayside.v1.ListTickersRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 114: quayside.v1.ListTickersResponse.position:type_name -> quayside.v1.Position
+	10,  // 115: quayside.v1.ListTickersResponse.freshness:type_name -> quayside.v1.Freshness
+	85,  // 116: quayside.v1.ListTickersResponse.tickers:type_name -> quayside.v1.Ticker
+	3,   // 117: quayside.v1.Ticker.status:type_name -> quayside.v1.MarketStatus
+	45,  // 118: quayside.v1.Ticker.bid:type_name -> quayside.v1.Level
+	45,  // 119: quayside.v1.Ticker.ask:type_name -> quayside.v1.Level
+	80,  // 120: quayside.v1.Ticker.day:type_name -> quayside.v1.Candle
+	8,   // 121: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 122: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
+	10,  // 123: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
+	88,  // 124: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
+	8,   // 125: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 126: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
+	10,  // 127: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
+	91,  // 128: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
+	0,   // 129: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
+	92,  // 130: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
+	14,  // 131: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
+	1,   // 132: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
+	6,   // 133: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
+	8,   // 134: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 135: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
+	10,  // 136: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
+	91,  // 137: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
+	96,  // 138: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
+	97,  // 139: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
+	95,  // 140: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
+	1,   // 141: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
+	7,   // 142: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
+	98,  // 143: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
+	7,   // 144: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
+	99,  // 145: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
+	8,   // 146: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 147: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
+	10,  // 148: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
+	102, // 149: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
+	10,  // 150: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
+	68,  // 151: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
+	10,  // 152: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
+	10,  // 153: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	70,  // 154: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
+	10,  // 155: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
+	39,  // 156: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
+	10,  // 157: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
+	113, // 158: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
+	2,   // 159: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
+	10,  // 160: quayside.v1.WatchPaymentsResponse.freshness:type_name -> quayside.v1.Freshness
+	74,  // 161: quayside.v1.WatchPaymentsResponse.lines:type_name -> quayside.v1.StatementLine
+	10,  // 162: quayside.v1.WatchBlocksResponse.freshness:type_name -> quayside.v1.Freshness
+	121, // 163: quayside.v1.WatchBlocksResponse.books:type_name -> quayside.v1.BookChanges
+	39,  // 164: quayside.v1.WatchBlocksResponse.ended:type_name -> quayside.v1.OrderEvent
+	85,  // 165: quayside.v1.WatchBlocksResponse.tickers:type_name -> quayside.v1.Ticker
+	122, // 166: quayside.v1.WatchBlocksResponse.candles:type_name -> quayside.v1.MarketCandle
+	70,  // 167: quayside.v1.BlockEvents.trades:type_name -> quayside.v1.Trade
+	119, // 168: quayside.v1.BlockEvents.accounts:type_name -> quayside.v1.EncodedAccountEvents
+	39,  // 169: quayside.v1.AccountEvents.order_events:type_name -> quayside.v1.OrderEvent
+	74,  // 170: quayside.v1.AccountEvents.payments:type_name -> quayside.v1.StatementLine
+	113, // 171: quayside.v1.BookChanges.changes:type_name -> quayside.v1.LevelChange
+	80,  // 172: quayside.v1.MarketCandle.candle:type_name -> quayside.v1.Candle
+	11,  // 173: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
+	15,  // 174: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
+	19,  // 175: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
+	21,  // 176: quayside.v1.VerifierService.GetAccounts:input_type -> quayside.v1.GetAccountsRequest
+	26,  // 177: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
+	28,  // 178: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
+	30,  // 179: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
+	33,  // 180: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
+	36,  // 181: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
+	43,  // 182: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
+	40,  // 183: quayside.v1.VerifierService.ListTradingFees:input_type -> quayside.v1.ListTradingFeesRequest
+	46,  // 184: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
+	62,  // 185: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
+	65,  // 186: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
+	71,  // 187: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
+	76,  // 188: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
+	78,  // 189: quayside.v1.VerifierService.GetOrder:input_type -> quayside.v1.GetOrderRequest
+	83,  // 190: quayside.v1.VerifierService.ListTickers:input_type -> quayside.v1.ListTickersRequest
+	81,  // 191: quayside.v1.VerifierService.ListCandles:input_type -> quayside.v1.ListCandlesRequest
+	50,  // 192: quayside.v1.VerifierService.QuoteWithdrawal:input_type -> quayside.v1.QuoteWithdrawalRequest
+	53,  // 193: quayside.v1.VerifierService.OfferSale:input_type -> quayside.v1.OfferSaleRequest
+	57,  // 194: quayside.v1.VerifierService.PostTerms:input_type -> quayside.v1.PostTermsRequest
+	59,  // 195: quayside.v1.VerifierService.CheckPurchase:input_type -> quayside.v1.CheckPurchaseRequest
+	86,  // 196: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
+	89,  // 197: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
+	93,  // 198: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
+	100, // 199: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
+	103, // 200: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
+	105, // 201: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
+	107, // 202: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
+	109, // 203: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
+	111, // 204: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
+	114, // 205: quayside.v1.VerifierService.WatchPayments:input_type -> quayside.v1.WatchPaymentsRequest
+	116, // 206: quayside.v1.VerifierService.WatchBlocks:input_type -> quayside.v1.WatchBlocksRequest
+	123, // 207: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
+	12,  // 208: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
+	16,  // 209: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
+	20,  // 210: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
+	22,  // 211: quayside.v1.VerifierService.GetAccounts:output_type -> quayside.v1.GetAccountsResponse
+	27,  // 212: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
+	29,  // 213: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
+	31,  // 214: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
+	34,  // 215: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
+	37,  // 216: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
+	44,  // 217: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
+	41,  // 218: quayside.v1.VerifierService.ListTradingFees:output_type -> quayside.v1.ListTradingFeesResponse
+	47,  // 219: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
+	63,  // 220: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
+	67,  // 221: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
+	72,  // 222: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
+	77,  // 223: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
+	79,  // 224: quayside.v1.VerifierService.GetOrder:output_type -> quayside.v1.GetOrderResponse
+	84,  // 225: quayside.v1.VerifierService.ListTickers:output_type -> quayside.v1.ListTickersResponse
+	82,  // 226: quayside.v1.VerifierService.ListCandles:output_type -> quayside.v1.ListCandlesResponse
+	51,  // 227: quayside.v1.VerifierService.QuoteWithdrawal:output_type -> quayside.v1.QuoteWithdrawalResponse
+	54,  // 228: quayside.v1.VerifierService.OfferSale:output_type -> quayside.v1.OfferSaleResponse
+	58,  // 229: quayside.v1.VerifierService.PostTerms:output_type -> quayside.v1.PostTermsResponse
+	60,  // 230: quayside.v1.VerifierService.CheckPurchase:output_type -> quayside.v1.CheckPurchaseResponse
+	87,  // 231: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
+	90,  // 232: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
+	94,  // 233: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
+	101, // 234: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
+	104, // 235: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
+	106, // 236: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
+	108, // 237: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
+	110, // 238: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
+	112, // 239: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
+	115, // 240: quayside.v1.VerifierService.WatchPayments:output_type -> quayside.v1.WatchPaymentsResponse
+	117, // 241: quayside.v1.VerifierService.WatchBlocks:output_type -> quayside.v1.WatchBlocksResponse
+	124, // 242: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
+	208, // [208:243] is the sub-list for method output_type
+	173, // [173:208] is the sub-list for method input_type
+	173, // [173:173] is the sub-list for extension type_name
+	173, // [173:173] is the sub-list for extension extendee
+	0,   // [0:173] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_verifier_proto_init() }
@@ -12374,37 +12513,37 @@ func file_quayside_v1_verifier_proto_init() {
 	}
 	file_quayside_v1_verifier_proto_msgTypes[0].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[11].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[26].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[37].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[55].OneofWrappers = []any{
+	file_quayside_v1_verifier_proto_msgTypes[28].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[39].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[57].OneofWrappers = []any{
 		(*GetTransactionRequest_Id)(nil),
 		(*GetTransactionRequest_KeySequence)(nil),
 		(*GetTransactionRequest_Number)(nil),
 		(*GetTransactionRequest_Deposit)(nil),
 	}
-	file_quayside_v1_verifier_proto_msgTypes[59].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[61].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[64].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[63].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[66].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[68].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[71].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[70].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[73].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[83].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[89].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[93].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[75].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[85].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[91].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[95].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[97].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[99].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[101].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[104].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[103].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[106].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[108].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quayside_v1_verifier_proto_rawDesc), len(file_quayside_v1_verifier_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   115,
+			NumMessages:   117,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

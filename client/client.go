@@ -106,6 +106,8 @@ type Client struct {
 	posted     postedWatch
 	slowRead   atomic.Pointer[time.Time] // see [Client.Briefly]
 
+	accountReads accountReads
+
 	ledgerTurns turns[Address] // one ledger transaction of an address at a time, since each takes the next number
 	forcedTurns turns[uint64]
 }

@@ -72,8 +72,9 @@ func (c *Client) Window(ctx context.Context) (uint64, error) {
 func IsDropped(err error) bool { return connect.CodeOf(err) == connect.CodeOutOfRange }
 
 // Account returns an account's balances, with those of listed assets among them, and its newest keys.
+// Calls that overlap share a request, so let all of a program's goroutines use one Client.
 func (c *Client) Account(ctx context.Context, account uint64) (*api.GetAccountResponse, error) {
-	out, err := read(ctx, c, verifier.GetAccount, &api.GetAccountRequest{Account: account, AtLeast: c.atLeast()})
+	out, err := c.readAccount(ctx, account)
 	if err != nil {
 		return nil, err
 	}

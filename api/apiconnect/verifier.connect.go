@@ -42,6 +42,9 @@ const (
 	// VerifierServiceGetAccountProcedure is the fully-qualified name of the VerifierService's
 	// GetAccount RPC.
 	VerifierServiceGetAccountProcedure = "/quayside.v1.VerifierService/GetAccount"
+	// VerifierServiceGetAccountsProcedure is the fully-qualified name of the VerifierService's
+	// GetAccounts RPC.
+	VerifierServiceGetAccountsProcedure = "/quayside.v1.VerifierService/GetAccounts"
 	// VerifierServiceGetKeyProcedure is the fully-qualified name of the VerifierService's GetKey RPC.
 	VerifierServiceGetKeyProcedure = "/quayside.v1.VerifierService/GetKey"
 	// VerifierServiceFindKeysProcedure is the fully-qualified name of the VerifierService's FindKeys
@@ -143,6 +146,8 @@ type VerifierServiceClient interface {
 	GetChain(context.Context, *api.GetChainRequest) (*api.GetChainResponse, error)
 	// An account's balances and keys.
 	GetAccount(context.Context, *api.GetAccountRequest) (*api.GetAccountResponse, error)
+	// Up to 128 accounts at one position, for much less than as many calls cost.
+	GetAccounts(context.Context, *api.GetAccountsRequest) (*api.GetAccountsResponse, error)
 	// One entry of the key table, with its next sequence numbers.
 	GetKey(context.Context, *api.GetKeyRequest) (*api.GetKeyResponse, error)
 	// The entries of the key table that hold a public key, oldest first. Anyone
@@ -243,6 +248,13 @@ func NewVerifierServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+VerifierServiceGetAccountProcedure,
 			connect.WithSchema(verifierServiceMethods.ByName("GetAccount")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getAccounts: connect.NewClient[api.GetAccountsRequest, api.GetAccountsResponse](
+			httpClient,
+			baseURL+VerifierServiceGetAccountsProcedure,
+			connect.WithSchema(verifierServiceMethods.ByName("GetAccounts")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -461,6 +473,7 @@ type verifierServiceClient struct {
 	getVerifierStatus *connect.Client[api.GetVerifierStatusRequest, api.GetVerifierStatusResponse]
 	getChain          *connect.Client[api.GetChainRequest, api.GetChainResponse]
 	getAccount        *connect.Client[api.GetAccountRequest, api.GetAccountResponse]
+	getAccounts       *connect.Client[api.GetAccountsRequest, api.GetAccountsResponse]
 	getKey            *connect.Client[api.GetKeyRequest, api.GetKeyResponse]
 	findKeys          *connect.Client[api.FindKeysRequest, api.FindKeysResponse]
 	findReferences    *connect.Client[api.FindReferencesRequest, api.FindReferencesResponse]
@@ -515,6 +528,15 @@ func (c *verifierServiceClient) GetChain(ctx context.Context, req *api.GetChainR
 // GetAccount calls quayside.v1.VerifierService.GetAccount.
 func (c *verifierServiceClient) GetAccount(ctx context.Context, req *api.GetAccountRequest) (*api.GetAccountResponse, error) {
 	response, err := c.getAccount.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetAccounts calls quayside.v1.VerifierService.GetAccounts.
+func (c *verifierServiceClient) GetAccounts(ctx context.Context, req *api.GetAccountsRequest) (*api.GetAccountsResponse, error) {
+	response, err := c.getAccounts.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -776,6 +798,8 @@ type VerifierServiceHandler interface {
 	GetChain(context.Context, *api.GetChainRequest) (*api.GetChainResponse, error)
 	// An account's balances and keys.
 	GetAccount(context.Context, *api.GetAccountRequest) (*api.GetAccountResponse, error)
+	// Up to 128 accounts at one position, for much less than as many calls cost.
+	GetAccounts(context.Context, *api.GetAccountsRequest) (*api.GetAccountsResponse, error)
 	// One entry of the key table, with its next sequence numbers.
 	GetKey(context.Context, *api.GetKeyRequest) (*api.GetKeyResponse, error)
 	// The entries of the key table that hold a public key, oldest first. Anyone
@@ -872,6 +896,13 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 		VerifierServiceGetAccountProcedure,
 		svc.GetAccount,
 		connect.WithSchema(verifierServiceMethods.ByName("GetAccount")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	verifierServiceGetAccountsHandler := connect.NewUnaryHandlerSimple(
+		VerifierServiceGetAccountsProcedure,
+		svc.GetAccounts,
+		connect.WithSchema(verifierServiceMethods.ByName("GetAccounts")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -1090,6 +1121,8 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 			verifierServiceGetChainHandler.ServeHTTP(w, r)
 		case VerifierServiceGetAccountProcedure:
 			verifierServiceGetAccountHandler.ServeHTTP(w, r)
+		case VerifierServiceGetAccountsProcedure:
+			verifierServiceGetAccountsHandler.ServeHTTP(w, r)
 		case VerifierServiceGetKeyProcedure:
 			verifierServiceGetKeyHandler.ServeHTTP(w, r)
 		case VerifierServiceFindKeysProcedure:
@@ -1171,6 +1204,10 @@ func (UnimplementedVerifierServiceHandler) GetChain(context.Context, *api.GetCha
 
 func (UnimplementedVerifierServiceHandler) GetAccount(context.Context, *api.GetAccountRequest) (*api.GetAccountResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.GetAccount is not implemented"))
+}
+
+func (UnimplementedVerifierServiceHandler) GetAccounts(context.Context, *api.GetAccountsRequest) (*api.GetAccountsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.GetAccounts is not implemented"))
 }
 
 func (UnimplementedVerifierServiceHandler) GetKey(context.Context, *api.GetKeyRequest) (*api.GetKeyResponse, error) {

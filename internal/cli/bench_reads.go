@@ -12,7 +12,8 @@ import (
 type benchReadsCmd struct {
 	Reads       float64       `default:"100000" help:"Account reads a second. With 0, as many as are answered."`
 	Connections int           `default:"256" help:"Readers' connections."`
-	Protocol    string        `default:"json" enum:"json,binary,http2" help:"json or binary, over HTTP/1.1; or http2, as the Go client speaks, with 16 calls on each connection."`
+	Protocol    string        `default:"json" enum:"json,binary,http2,client" help:"json or binary, over HTTP/1.1; http2, with a call for each read; or client, with a Go client on each connection."`
+	Calls       int           `default:"16" help:"Reads at once on each connection, with http2 or client."`
 	Rate        float64       `default:"40000" help:"Operations a second."`
 	Duration    time.Duration `default:"30s" help:"How long to measure."`
 	Accounts    int           `default:"3000000" help:"Accounts in the opening state."`
@@ -30,7 +31,7 @@ func (benchReadsCmd) Help() string {
 func (c *benchReadsCmd) Run(ctx context.Context, out *Output) error {
 	gctune.Keep(ctx)
 	r, err := bench.Reads(ctx, bench.ReadsConfig{
-		Reads: c.Reads, Connections: c.Connections, Protocol: c.Protocol, Accounts: c.Accounts, Rate: c.Rate, Duration: c.Duration,
+		Reads: c.Reads, Connections: c.Connections, Protocol: c.Protocol, Calls: c.Calls, Accounts: c.Accounts, Rate: c.Rate, Duration: c.Duration,
 		Seed: seedOrDraw(c.Seed), BlockTime: c.BlockTime, VerifierCPUs: c.VerifierCPUs, VerifierProfile: c.VerifierProfile, Progress: out.Progress,
 	})
 	if r == nil {

@@ -27,7 +27,8 @@ import (
 type ReadsConfig struct {
 	Reads       float64 // a second, or 0 for as many as are answered
 	Connections int
-	Protocol    string // json or binary, over HTTP/1.1; or http2, as the Go client speaks
+	Protocol    string // json or binary, over HTTP/1.1; http2; or client, for a Go client on each connection
+	Calls       int    // at once on each connection of the last two
 	Accounts    int
 	Rate        float64
 	Duration    time.Duration
@@ -62,8 +63,8 @@ func (r *ReadsResult) String() string {
 
 // Reads asks one verifier of a loaded cluster for accounts, and checks every answer. If there are figures it returns them, even beside an error.
 func Reads(ctx context.Context, c ReadsConfig) (*ReadsResult, error) {
-	if c.Connections < 1 || c.Accounts < 1 || !(c.Reads >= 0) {
-		return nil, errors.New("a run needs a connection, an account and a rate of reads that is not negative")
+	if c.Connections < 1 || c.Calls < 1 || c.Accounts < 1 || !(c.Reads >= 0) {
+		return nil, errors.New("a run needs a connection, a call, an account and a rate of reads that is not negative")
 	}
 	if err := load.CheckSchedule(c.Rate, c.Duration, 1); err != nil {
 		return nil, err
@@ -101,11 +102,13 @@ func (c ReadsConfig) place(node *devnet.Node, cmd *exec.Cmd) {
 func (c ReadsConfig) run(cluster *devnet.Cluster, population *workload.Population) (*ReadsResult, error) {
 	out, verifier := &ReadsResult{Seed: c.Seed}, cluster.Of(deploy.Verifier)[0]
 	busiest := population.Busiest(min(c.Accounts, busyAccounts))
+	only := *cluster.Network
+	only.Verifiers = []string{verifier.Address}
 	var answers []accountAnswer
 	group, ctx := errgroup.WithContext(cluster.Context())
 	read := func() (err error) {
 		began, before := time.Now(), cpuSeconds(verifier)
-		answers, err = c.readAccounts(ctx, verifier.Address, busiest)
+		answers, err = c.readAccounts(ctx, only, busiest)
 		seconds := max(time.Since(began), c.Duration).Seconds()
 		out.ReadsPerS, out.VerifierCores = float64(len(answers))/seconds, (cpuSeconds(verifier)-before)/seconds
 		return err

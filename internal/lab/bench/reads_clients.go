@@ -20,15 +20,13 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/net/call"
 )
 
 // busyAccounts get half of the reads. They are those that trade most.
 const busyAccounts = 1000
-
-// callsPerConnection share each one over HTTP/2.
-const callsPerConnection = 16
 
 type accountAnswer struct {
 	account, height, owned uint64
@@ -39,9 +37,9 @@ type accountAnswer struct {
 type accountReader func(account uint64) (*api.GetAccountResponse, error)
 
 // readAccounts keeps to a schedule that does not slow down when the verifier does.
-func (c ReadsConfig) readAccounts(ctx context.Context, address string, busiest []uint64) ([]accountAnswer, error) {
+func (c ReadsConfig) readAccounts(ctx context.Context, nodes client.Network, busiest []uint64) ([]accountAnswer, error) {
 	group, ctx := errgroup.WithContext(ctx)
-	readers, err := c.connect(ctx, address)
+	readers, err := c.connect(ctx, nodes)
 	if err != nil {
 		return nil, errors.Join(err, group.Wait())
 	}
@@ -78,13 +76,25 @@ func (c ReadsConfig) readAccounts(ctx context.Context, address string, busiest [
 }
 
 // connect returns readers that last until ctx ends, each for one goroutine.
-func (c ReadsConfig) connect(ctx context.Context, address string) (readers []accountReader, _ error) {
+func (c ReadsConfig) connect(ctx context.Context, nodes client.Network) (readers []accountReader, _ error) {
+	address := nodes.Verifiers[0]
 	for range c.Connections {
+		if c.Protocol == "client" {
+			own, err := client.New(&nodes)
+			if err != nil {
+				return nil, err
+			}
+			context.AfterFunc(ctx, own.Close)
+			for range c.Calls {
+				readers = append(readers, func(account uint64) (*api.GetAccountResponse, error) { return own.Account(ctx, account) })
+			}
+			continue
+		}
 		if c.Protocol == "http2" {
 			own := call.NewClient()
 			context.AfterFunc(ctx, own.CloseIdleConnections)
 			verifier := apiconnect.NewVerifierServiceClient(own, call.URL(address))
-			for range callsPerConnection {
+			for range c.Calls {
 				readers = append(readers, func(account uint64) (*api.GetAccountResponse, error) {
 					return verifier.GetAccount(ctx, &api.GetAccountRequest{Account: account})
 				})

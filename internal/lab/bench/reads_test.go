@@ -11,7 +11,7 @@ import (
 
 func TestEveryAccountReadUnderLoadIsWhatItsTradesAndPaymentsLeave(t *testing.T) {
 	r, err := Reads(t.Context(), ReadsConfig{
-		Reads: 500, Connections: 4, Protocol: "json", Accounts: 1000, Rate: 500, Duration: 2 * time.Second, Seed: 1,
+		Reads: 500, Connections: 4, Calls: 1, Protocol: "json", Accounts: 1000, Rate: 500, Duration: 2 * time.Second, Seed: 1,
 		BlockTime: 2 * devnettest.BlockTime, Binary: devnettest.Binary(t), Progress: t.Logf,
 	})
 	require.NoError(t, err)

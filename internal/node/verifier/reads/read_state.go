@@ -17,64 +17,10 @@ import (
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
-const (
-	maxAccountKeys = 64
-	maxOlderKeys   = 1024
-	maxListed      = 100_000 // orders, or levels of a side
-)
+const maxListed = 100_000 // orders, or levels of a side
 
 func (s *Service) noAccount(number uint64, at history.Position) error {
 	return s.notFound(at.Height, "there is no account %d as of block %d", number, at.Height)
-}
-
-// DescribeBalance returns a balance as the API has it.
-func DescribeBalance(b exchange.Balance) *api.Balance {
-	return &api.Balance{Asset: uint32(b.Asset), Available: b.Available, Held: b.Held}
-}
-
-// GetAccount implements the API.
-func (s *Service) GetAccount(ctx context.Context, r *api.GetAccountRequest) (*api.GetAccountResponse, error) {
-	if _, err := s.awaitHead(ctx, r.AtLeast); err != nil {
-		return nil, err
-	}
-	var account exchange.Account
-	var keys []exchange.Key
-	var exists, foreign bool
-	out := &api.GetAccountResponse{Account: r.Account}
-	limit := maxAccountKeys
-	h := s.ReadHead(func(v exchange.View) {
-		account, exists = v.Account(r.Account)
-		out.CancelAfter = v.CancelAfter(r.Account)
-		if account.OpenOrders > 0 {
-			out.EndedOrders = uint64(len(s.endedIn(v).Of(r.Account)))
-		}
-		if r.KeysBefore == nil {
-			keys = v.Keys(r.Account, limit+1)
-		} else if key, ok := v.Key(*r.KeysBefore); ok && key.Account == r.Account {
-			limit = maxOlderKeys
-			keys = v.KeysBefore(key.Index, limit+1)
-		} else {
-			foreign = true
-		}
-	})
-	if !exists {
-		return nil, s.noAccount(r.Account, h.Position)
-	} else if foreign {
-		return nil, s.notFound(h.Height, "account %d has no key %d as of block %d", r.Account, *r.KeysBefore, h.Height)
-	}
-	out.OpenOrders, out.MoreKeys = uint64(account.OpenOrders)-out.EndedOrders, len(keys) > limit
-	out.Position, out.Freshness = s.stamp(h.Position)
-	for _, balance := range account.Balances {
-		if int(balance.Asset) < len(s.Genesis.Assets) {
-			out.Balances = append(out.Balances, DescribeBalance(balance))
-		} else {
-			out.ListedBalances = append(out.ListedBalances, DescribeBalance(balance))
-		}
-	}
-	for _, key := range keys[max(0, len(keys)-limit):] {
-		out.Keys = append(out.Keys, keyindex.Describe(key))
-	}
-	return out, nil
 }
 
 // GetKey implements the API.

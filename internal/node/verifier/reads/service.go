@@ -47,9 +47,9 @@ type Service struct {
 	marketRuns    sharedRuns[history.MarketRun]
 	eventRuns     sharedRuns[history.EventRun]
 
-	readers, oldReaders          *budget.Turns
-	feeds, blockFeeds, snapshots *budget.Seats
-	exports                      *rate.Limiter
+	readers, oldReaders, accountReaders *budget.Turns
+	feeds, blockFeeds, snapshots        *budget.Seats
+	exports                             *rate.Limiter
 
 	archiveWarnings rate.Sometimes
 	counted         atomic.Pointer[finalCount]
@@ -67,6 +67,7 @@ func NewService(h *Historian, status func() *api.GetVerifierStatusResponse) *Ser
 		archiveWarnings: rate.Sometimes{Interval: time.Minute}, oldReaders: budget.NewTurns(max(leastOldReaders, parallel.Cores()/coresPerOldReader)),
 		feeds: budget.NewSeats(maxFeeds, "feeds"), snapshots: budget.NewSeats(MaxSnapshotReaders, "downloads of a snapshot"),
 		exports: newExportLimiter(h.Genesis.BlockTime()), FeedLevels: maxLevels,
+		accountReaders: budget.NewTurns(readerTurns(h.Player != nil)),
 		droppedReaders: h.Metrics.Counter("feed_readers_dropped_total", "Feeds ended because their readers stopped reading."),
 		blockFeeds:     budget.NewSeats(maxBlockFeeds, "feeds of whole blocks"), tickers: replica.NewLatest[tickers](), tickersWanted: make(chan struct{}, 1),
 	}

@@ -362,6 +362,26 @@ class GetAccountResponse(_message.Message):
     cancel_after: int
     def __init__(self, position: _Optional[_Union[Position, _Mapping]] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., account: _Optional[int] = ..., balances: _Optional[_Iterable[_Union[Balance, _Mapping]]] = ..., listed_balances: _Optional[_Iterable[_Union[Balance, _Mapping]]] = ..., keys: _Optional[_Iterable[_Union[Key, _Mapping]]] = ..., more_keys: _Optional[bool] = ..., open_orders: _Optional[int] = ..., ended_orders: _Optional[int] = ..., cancel_after: _Optional[int] = ...) -> None: ...
 
+class GetAccountsRequest(_message.Message):
+    __slots__ = ("accounts", "at_least")
+    ACCOUNTS_FIELD_NUMBER: _ClassVar[int]
+    AT_LEAST_FIELD_NUMBER: _ClassVar[int]
+    accounts: _containers.RepeatedScalarFieldContainer[int]
+    at_least: Position
+    def __init__(self, accounts: _Optional[_Iterable[int]] = ..., at_least: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
+
+class GetAccountsResponse(_message.Message):
+    __slots__ = ("position", "freshness", "accounts", "unread")
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    FRESHNESS_FIELD_NUMBER: _ClassVar[int]
+    ACCOUNTS_FIELD_NUMBER: _ClassVar[int]
+    UNREAD_FIELD_NUMBER: _ClassVar[int]
+    position: Position
+    freshness: Freshness
+    accounts: _containers.RepeatedCompositeFieldContainer[GetAccountResponse]
+    unread: int
+    def __init__(self, position: _Optional[_Union[Position, _Mapping]] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., accounts: _Optional[_Iterable[_Union[GetAccountResponse, _Mapping]]] = ..., unread: _Optional[int] = ...) -> None: ...
+
 class Balance(_message.Message):
     __slots__ = ("asset", "available", "held")
     ASSET_FIELD_NUMBER: _ClassVar[int]
