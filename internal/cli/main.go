@@ -15,6 +15,7 @@ import (
 	"os/signal"
 	"reflect"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -75,15 +76,32 @@ func parse(ctx context.Context, args []string, out *Output) (*kong.Context, erro
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
-	var flags root
-	command, err := newParser(ctx, &flags).Parse(args)
+	flags := rootFor(args[0])
+	command, err := newParser(ctx, flags.Addr().Interface()).Parse(args)
 	if err == nil {
-		out.JSON, err = flags.JSON, checkRepeats(command)
+		out.JSON, err = flags.FieldByName("JSON").Bool(), checkRepeats(command)
 	}
 	if err != nil {
 		return nil, usage(fmt.Errorf("%w; add --help to see an example", err))
 	}
 	return command, nil
+}
+
+// rootFor returns a new [root], with no other command if word names one. Building the parser of all takes longer than most reads.
+func rootFor(word string) reflect.Value {
+	all := reflect.TypeFor[root]()
+	var kept []reflect.StructField
+	named := false
+	for field := range all.Fields() {
+		_, isCommand := field.Tag.Lookup("cmd")
+		if !isCommand || strings.ToLower(field.Name) == word {
+			kept, named = append(kept, field), named || isCommand
+		}
+	}
+	if named {
+		all = reflect.StructOf(kept)
+	}
+	return reflect.New(all).Elem()
 }
 
 // checkSecrets refuses a private key in an argument or a setting. A message would quote it, and a reference would publish it.
@@ -100,7 +118,7 @@ func checkSecrets(args []string) error {
 	return nil
 }
 
-func newParser(ctx context.Context, flags *root) *kong.Kong {
+func newParser(ctx context.Context, flags any) *kong.Kong {
 	return kong.Must(flags, append(decimalNumbers(), kong.Name("quayside"),
 		kong.Description("Quayside is an optimistic rollup for a freight-credits exchange. Try `quayside demo`."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -81,4 +82,18 @@ func TestAnAddressInAFlagHasItsChecksumChecked(t *testing.T) {
 	require.Equal(t, address, flags.Decree.Operator.Key.Checksummed())
 	_, err = newParser(t.Context(), flags).Parse([]string{"decree", "operator", "d.json", "--key", strings.Replace(address, "9908", "9918", 1)})
 	require.ErrorContains(t, err, "checksum")
+}
+
+func TestACommandsOwnParserIsThatOfTheWholeProgram(t *testing.T) {
+	help := func(flags any, command string) string {
+		var text strings.Builder
+		parser := newParser(t.Context(), flags)
+		parser.Stdout, parser.Exit = &text, func(int) {}
+		_, err := parser.Parse([]string{command, "--help"})
+		return fmt.Sprint(&text, err)
+	}
+	for _, command := range newParser(t.Context(), new(root)).Model.Children {
+		require.Equal(t, help(new(root), command.Name), help(rootFor(command.Name).Addr().Interface(), command.Name))
+	}
+	require.Equal(t, 2, rootFor("balance").NumField())
 }
