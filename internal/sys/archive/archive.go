@@ -202,8 +202,9 @@ func (a *Archive) ReadPiece(ctx context.Context, f File, offset, size int64, wan
 
 // get returns stored bytes, unchecked.
 func (a *Archive) get(ctx context.Context, f File, offset, size int64) ([]byte, error) {
-	return call(ctx, a, f.Key(), func(ctx context.Context, progress func()) ([]byte, error) {
-		body, err := a.store.get(ctx, f.Key(), offset, size)
+	key := f.Key()
+	return call(ctx, a, key, func(ctx context.Context, progress func()) ([]byte, error) {
+		body, err := a.store.get(ctx, key, offset, size)
 		if err != nil {
 			return nil, err
 		}

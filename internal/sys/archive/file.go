@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"slices"
@@ -36,7 +37,9 @@ type File struct {
 }
 
 // Key returns the file's path in the archive.
-func (f File) Key() string { return fmt.Sprintf("%s.%d.%x.%s", f.Name, f.Size, f.Hash[:], keySuffix) }
+func (f File) Key() string {
+	return f.Name + "." + strconv.FormatInt(f.Size, 10) + "." + hex.EncodeToString(f.Hash[:]) + "." + keySuffix
+}
 
 // ParseKey is the reverse of [File.Key].
 func ParseKey(key string) (f File, ok bool) {

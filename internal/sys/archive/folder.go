@@ -84,11 +84,17 @@ func (f *folder) sync(key string) error {
 	return nil
 }
 
+// get goes round [os.Open], which makes four more system calls to learn that a file cannot be polled. A page of a statement can open thousands.
 func (f *folder) get(_ context.Context, key string, offset, size int64) (io.ReadCloser, error) {
-	file, err := os.Open(f.path(key))
-	if err != nil {
-		return nil, err
+	path := f.path(key)
+	fd, err := syscall.Open(path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+	for errors.Is(err, syscall.EINTR) {
+		fd, err = syscall.Open(path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
 	}
+	if err != nil {
+		return nil, &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	file := os.NewFile(uintptr(fd), path)
 	return struct {
 		io.Reader
 		io.Closer

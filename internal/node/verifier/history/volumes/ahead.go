@@ -12,11 +12,23 @@ func ahead[In, Out any](ctx context.Context, most int, inputs iter.Seq2[In, erro
 		outputs []Out
 		err     error
 	}
+	type job struct {
+		input In
+		done  chan result
+	}
 	return func(yield func(Out, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
+		jobs := make(chan job, most)
+		defer close(jobs)
+		serve := func() { // one goroutine does many, since growing its stack takes as long as a read
+			for j := range jobs {
+				outputs, err := work(ctx, j.input)
+				j.done <- result{outputs, err}
+			}
+		}
 		var queue []chan result
-		window := 1
+		window, serving := 1, 0
 		drain := func(all bool) bool {
 			for len(queue) > 0 && (all || len(queue) >= window || len(queue[0]) > 0) {
 				done := <-queue[0]
@@ -40,10 +52,11 @@ func ahead[In, Out any](ctx context.Context, most int, inputs iter.Seq2[In, erro
 				done <- result{err: err}
 				break
 			}
-			go func() {
-				outputs, err := work(ctx, input)
-				done <- result{outputs, err}
-			}()
+			jobs <- job{input, done}
+			if serving < len(queue) {
+				serving++
+				go serve()
+			}
 			if !drain(false) {
 				return
 			}

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/tidewell/quayside/internal/node/verifier/history/segmentlog"
 	"github.com/tidewell/quayside/internal/sys/archive"
 )
 
@@ -117,10 +118,16 @@ func (l *Library) open(ctx context.Context, ref Ref) (*node, error) {
 	}
 	n := &node{ref, *f, l}
 	n.files = append(slices.Clip(f.files), ref.File)
-	if ref.Level > 0 && !spansOf(f.children).Covers(ref.Span) || slices.ContainsFunc(f.children, func(c Ref) bool { return c.Level != ref.Level-1 }) {
+	if ref.Level > 0 && !f.covers(ref.Span) || slices.ContainsFunc(f.children, func(c Ref) bool { return c.Level != ref.Level-1 }) {
 		return nil, fmt.Errorf("%w: %s has the wrong children", ErrMalformed, ref.File.Key())
 	}
 	return n, nil
+}
+
+// covers relies on a footer's children following one another.
+func (f *footer) covers(span segmentlog.Span) bool {
+	last := len(f.children) - 1
+	return span.IsEmpty() || last >= 0 && f.children[0].From.Height <= span.From.Height && span.To.Height <= f.children[last].To.Height
 }
 
 // spareOf names the second copy of a directory's footer, on which weeks of history can depend.
