@@ -93,7 +93,9 @@ func (p *provisional) run(ctx context.Context) {
 	due, cohort, tick := time.Now(), uint8(0), time.NewTimer(0)
 	for ctx.Err() == nil {
 		arrived := p.arrived.Next()
+		p.mu.Lock()
 		p.publish()
+		p.mu.Unlock()
 		select {
 		case <-arrived:
 		case <-tick.C:
@@ -106,10 +108,8 @@ func (p *provisional) run(ctx context.Context) {
 	}
 }
 
-// publish sends the instant channels what is waiting, and all of them any reset.
+// publish sends the instant channels what is waiting, and all of them any reset. It needs the lock.
 func (p *provisional) publish() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	changes, in := p.takeWaiting(), express
 	if changes.reset != "" {
 		in = ordinary
@@ -161,6 +161,7 @@ func (p *provisional) apply(c levelChanges) (posts []post) {
 func (p *provisional) subscribe(r *reader, c channel, name string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.publish() // the relay says that its books are current as soon as they have arrived
 	t := p.join(r, c, name)
 	if p.books.markets != nil {
 		r.add(p.books.greet(t), time.Now())

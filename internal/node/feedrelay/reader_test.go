@@ -99,3 +99,13 @@ func TestOneAddressCannotKeepOthersOutOfAFullRelay(t *testing.T) {
 	require.GreaterOrEqual(t, all.ofClient["other"], 3)
 	require.GreaterOrEqual(t, all.ofClient["greedy"], limit/2)
 }
+
+func TestABookThatHasJustArrivedIsNotCalledStalled(t *testing.T) {
+	t.Parallel()
+	r, v := piped(t, "")
+	p, first := &withOneWriter().newHub().provisional, ask(7, 20, 5)
+	first.StartOver = true
+	require.NoError(t, p.take(first, true))
+	p.subscribe(r, channel{kind: book, pace: instant, depth: 10, number: 1}, "provisional/book/1/10/instant")
+	require.Equal(t, "snapshot", v.next().Type)
+}

@@ -1,6 +1,7 @@
 package feedrelay
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -140,7 +141,7 @@ func (s *resumption) backfillFrom(address string, until uint64) error {
 		}
 		err := s.send(&n.block)
 		moved = time.Now()
-		if err == nil && (n.height == until || time.Since(began) > backfillTurn) {
+		if err == nil && (n.height == until || time.Since(began) > cmp.Or(s.cfg.patience, backfillTurn)) {
 			return errTurnOver
 		}
 		return err
