@@ -29,6 +29,10 @@ const (
 	Takers      Attack = "takers"      // as Queues, and then the orders are bought
 	Combs       Attack = "combs"       // orders at the ends of the longest cold paths are cancelled and placed again
 	Lanes       Attack = "lanes"       // as Combs, in thousands of listed markets
+	Crosses     Attack = "crosses"     // as Lanes, where the quote is a listed asset too, and each book has a bid
+	Scatters    Attack = "scatters"    // an order is placed in each of a dealer's lanes, and one cancel-all removes them
+	Feints      Attack = "feints"      // cancel-alls in lanes, for one unit each, with no work to remove the order that is there
+	Swaps       Attack = "swaps"       // trades in lanes that each free two balances and make two, which a turn leaves to one core
 	Replaces    Attack = "replaces"    // every book is filled, and its orders then move for ever
 	Grants      Attack = "grants"      // as Queues, by trading keys under grants
 	Walls       Attack = "walls"       // as Grants, but new grants end the orders, and takers then meet them
@@ -41,12 +45,19 @@ const (
 func Attacks() []Attack {
 	return []Attack{
 		Signatures, Transfers, Keys, Withdrawals, References, Aliases, Dust, Young, Revocations,
-		Sweeps, Cancels, Singles, Queues, Takers, Combs, Lanes, Replaces, Grants, Walls, Ended, Removals, Kills,
+		Sweeps, Cancels, Singles, Queues, Takers, Combs, Replaces, Grants, Walls, Ended, Removals, Kills,
+		Lanes, Crosses, Scatters, Feints, Swaps,
 	}
 }
 
 // NeedsPreparing reports whether the attack works only after [Operator.Prepare].
-func (a Attack) NeedsPreparing() bool { return a == Lanes || a.usesGrants() }
+func (a Attack) NeedsPreparing() bool { return a.isInLanes() || a.usesGrants() }
+
+func (a Attack) isInLanes() bool {
+	return a == Lanes || a == Scatters || a == Feints || a.listsQuotes()
+}
+
+func (a Attack) listsQuotes() bool { return a == Crosses || a == Swaps }
 
 func (a Attack) usesGrants() bool { return a == Grants || a.endsOrders() }
 
@@ -84,8 +95,14 @@ func (o *Operator) heavyTx(attack Attack) tx {
 		return o.references(o.dealers[0], 0)
 	case Aliases:
 		return o.references(o.dealers[0], frame.MaxAliases)
-	case Combs, Lanes:
+	case Combs, Lanes, Crosses:
 		return o.combTx()
+	case Scatters:
+		return o.scatterTx()
+	case Feints:
+		return o.feintTx()
+	case Swaps:
+		return o.swapTx()
 	default:
 		return o.bookTx(attack)
 	}

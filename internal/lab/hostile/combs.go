@@ -20,13 +20,16 @@ type combs struct {
 func (o *Operator) combShape() (dealers, each int) {
 	const firstDigits = 16
 	room, books := o.room(), len(o.books.markets)
-	if o.Attack == Lanes { // each group has its own room, and a few prices to keep open
+	if o.Attack.isInLanes() { // each group has its own room, and a few prices to keep open
 		room, books = room*books/(exchange.Groups+1), exchange.Groups
 	}
 	dealers = max(1, min(len(o.dealers)-1, room/teeth))
 	each = max(1, min(firstDigits, room/teeth/dealers)) * books
 	return dealers, min(each, lanesEach)
 }
+
+// combsInALane is for turns, where a transaction has one market. With three, a block's bytes and its work run out together.
+const combsInALane = 3
 
 func (o *Operator) combTx() tx {
 	for number := range o.books.markets {
@@ -39,11 +42,13 @@ func (o *Operator) combTx() tx {
 	if c.steps == nil {
 		c.steps, c.built = make([]int, dealers*max(markets, each)), make([]int, max(markets, each))
 	}
-	first := 0
+	first, lanes := 0, each
 	if o.Turns != 0 && o.Attack == Combs {
 		first, each, markets = o.anyMarket(), each/markets, 1
 	} else if o.Turns != 0 {
-		first, each = o.anyMarket()+exchange.Groups*o.rng.IntN(each/exchange.Groups), 1
+		rows := each / exchange.Groups
+		each, markets, lanes = min(rows, combsInALane), 1, 1
+		first = o.anyMarket() + exchange.Groups*o.rng.IntN(rows/each)
 	}
 	// All combs grow together, so that each one's cells lie far apart.
 	dealer := o.rng.IntN(dealers)
@@ -61,8 +66,8 @@ func (o *Operator) combTx() tx {
 	return o.repeat(o.dealers[1+dealer], each, func() frame.Op {
 		op := inMarket(first + nth%markets)
 		op.Kind, op.OrderID, op.Price = kind, uint32(nth/markets)<<(4*(digits-1))|tooth, nearFrom+o.rng.Uint64N(near)
-		if o.Attack == Lanes {
-			op.Market, op.Price = uint16(o.laneOf(dealer, first+nth)), lanePrices[op.Price%2]
+		if o.Attack.isInLanes() {
+			op.Market, op.Price = uint16(o.laneOf(dealer, first+nth%lanes)), lanePrices[op.Price%2]
 		}
 		nth++
 		return op

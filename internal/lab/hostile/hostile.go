@@ -66,11 +66,13 @@ type Operator struct {
 	dealers    []uint64 // hold every asset
 	books      books
 	combs      combs
-	dusted     int    // transfers of dust so far
-	idle       uint64 // the last signer of a filler
-	opened     uint64 // accounts made so far
-	referenced uint64 // references made so far
-	fresh      uint64 // a key that the last call made, or 0
+	scattered  []bool               // by dealer: it has orders
+	swaps      [exchange.Groups]int // transactions so far
+	dusted     int                  // transfers of dust so far
+	idle       uint64               // the last signer of a filler
+	opened     uint64               // accounts made so far
+	referenced uint64               // references made so far
+	fresh      uint64               // a key that the last call made, or 0
 
 	drafts      []draft
 	ended       bool // the last draft takes no more

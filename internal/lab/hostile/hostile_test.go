@@ -52,7 +52,7 @@ func tally(t *testing.T, r *exchange.Recorder, outcomes *[256]int) (used uint64)
 func TestEveryAttackFillsItsBlocksAndDoesTheWorkThatItDeclares(t *testing.T) {
 	expected := map[Attack][]exchange.Outcome{
 		Sweeps: {exchange.CutShort}, Takers: {exchange.CutShort}, // a dealer may meet its own orders
-		Kills: {exchange.Unfilled, exchange.CutShort}, Removals: {exchange.More},
+		Kills: {exchange.Unfilled, exchange.CutShort}, Removals: {exchange.More}, Feints: {exchange.More},
 		Walls: {exchange.More, exchange.CutShort, exchange.Unfilled}, Ended: {exchange.More}, Revocations: {exchange.NoSuchKey, exchange.OwnKey},
 	}
 	for _, attack := range Attacks() {
@@ -91,7 +91,7 @@ func requireFullBlocks(t *testing.T, attack Attack, tricks Tricks, expected []ex
 	if attack != Young {
 		require.GreaterOrEqual(t, used, declared*95/100)
 	}
-	if tricks.Turns > 0 && slices.Contains([]Attack{Combs, Lanes, Queues, Transfers}, attack) {
+	if tricks.Turns > 0 && slices.Contains([]Attack{Combs, Lanes, Crosses, Swaps, Queues, Transfers}, attack) {
 		require.Greater(t, used, 3*declared)
 	}
 	allowed := append([]exchange.Outcome{exchange.OK, exchange.Expired}, expected...)

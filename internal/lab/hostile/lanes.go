@@ -23,45 +23,116 @@ func (o *Operator) laneOf(dealer, nth int) int {
 	return nth + lanesEach*(1+(dealer+nth*nth)%(o.lanes()/lanesEach-1))
 }
 
-// listLanes lists them, opens their prices, and puts each dealer's balances at the ends of long paths.
+// quoteOf returns what a lane is priced in.
+func (o *Operator) quoteOf(lane int) int {
+	if o.Attack.listsQuotes() {
+		return lane ^ lanesEach
+	}
+	return 0
+}
+
+// aboveBalance are the bits in which the assets on the way to a balance differ from its own.
+var aboveBalance = [...]int{1 << 8, 1 << 10, 1 << 12, 1 << 13}
+
+const ample = 1 << 32
+
+func deposit(account uint64, asset int, amount uint64) frame.Placed {
+	item := frame.DepositItem{Account: account, Asset: uint16(asset), Amount: amount}
+	return frame.Placed{Kind: frame.Deposit, Bytes: item.Append(nil)}
+}
+
+// listLanes lists them, and gives them the balances and orders that the attack starts from.
 func (p preparer) listLanes() {
 	var frames []frame.Placed
 	list := func(item frame.ListingItem) {
 		frames = append(frames, frame.Placed{Kind: frame.Listing, Bytes: item.Append(nil)})
 	}
-	give := func(account uint64, asset int) {
-		item := frame.DepositItem{Account: account, Asset: uint16(asset), Amount: 1 << 32}
-		frames = append(frames, frame.Placed{Kind: frame.Deposit, Bytes: item.Append(nil)})
-	}
 	for number := p.Setup.Assets; number < frame.MaxAssets; number++ {
 		list(frame.ListingItem{Action: frame.ListAsset, Number: uint16(number)})
-		give(p.dealers[0], number)
+		frames = append(frames, deposit(p.dealers[0], number, ample))
 	}
-	for number := uint16(len(p.Setup.Markets)); int(number) < p.lanes(); number++ {
-		list(frame.ListingItem{Action: frame.ListMarket, Number: number, Base: number, Lot: 1, Tick: 1})
+	for number := len(p.Setup.Markets); number < p.lanes(); number++ {
+		list(frame.ListingItem{Action: frame.ListMarket, Number: uint16(number), Base: uint16(number), Quote: uint16(p.quoteOf(number)), Lot: 1, Tick: 1})
 	}
-	dealers, each := p.combShape()
-	for dealer := range dealers {
-		for _, above := range []int{1 << 8, 1 << 10, 1 << 12, 1 << 13, 0} {
-			for nth := range each {
-				give(p.dealers[1+dealer], p.laneOf(dealer, nth)^above)
-			}
-		}
-		p.runs <- frames
-		frames = nil
-	}
+	p.runs <- frames
+	p.buryBalances()
 	for group := 0; group < exchange.Groups && p.Turns > 0; group++ {
 		p.growGroup(lanesEach + group)
 	}
+	switch p.Attack {
+	case Feints:
+		p.restBait()
+	case Swaps:
+	default:
+		p.openPrices()
+	}
+}
+
+// buryBalances puts each dealer's at the ends of long paths.
+func (p preparer) buryBalances() {
+	dealers, each := p.combShape()
+	for dealer := range dealers {
+		var assets []int
+		var frames, last []frame.Placed
+		account := p.dealers[1+dealer]
+		for nth := range each {
+			lane := p.laneOf(dealer, nth)
+			if p.Attack == Swaps {
+				lane = p.laneOf(dealer/2, nth)
+			}
+			if assets = append(assets, lane); p.Attack.listsQuotes() {
+				assets = append(assets, p.quoteOf(lane))
+			}
+		}
+		for _, above := range aboveBalance {
+			for _, asset := range assets {
+				frames = append(frames, deposit(account, asset^above, ample))
+			}
+		}
+		for n, asset := range assets {
+			if p.Attack != Swaps {
+				last = append(last, deposit(account, asset, ample))
+			} else if n%2 == dealer%2 { // one of a couple has the base, and the other the quote
+				last = append(last, deposit(account, asset, 1))
+			}
+		}
+		p.runs <- append(frames, last...)
+	}
+}
+
+func (p preparer) openPrices() {
 	p.block(p.lanes()-lanesEach, func(i int) tx {
 		op := inMarket(lanesEach + i)
+		op.Kind = frame.PlaceOrder
 		t := p.repeat(p.dealers[0], len(lanePrices), func() frame.Op {
-			op.Kind, op.Price = frame.PlaceOrder, lanePrices[op.OrderID]
+			op.Price = lanePrices[op.OrderID]
 			op.OrderID++
 			return op
 		})
+		if p.Attack == Crosses {
+			op.OrderID, op.Side, op.Price = op.OrderID+1, frame.Buy, 1
+			t.ops = append(t.ops, op)
+		}
 		t.extra = len(t.ops) * exchange.FillWork
 		return t
+	})
+}
+
+// scatterTx leaves the rules to find each order's market, and so its owner's balance, as they go.
+func (o *Operator) scatterTx() tx {
+	dealers, each := o.combShape()
+	if o.scattered == nil {
+		o.scattered = make([]bool, dealers)
+	}
+	dealer, nth := o.rng.IntN(dealers), 0
+	if o.scattered[dealer] = !o.scattered[dealer]; !o.scattered[dealer] {
+		return tx{o.dealers[1+dealer], []frame.Op{{Kind: frame.CancelAll, Market: frame.AllMarkets}}, each * exchange.CancelWork}
+	}
+	return o.repeat(o.dealers[1+dealer], each, func() frame.Op {
+		op := inMarket(o.laneOf(dealer, nth))
+		op.Kind, op.Price = frame.PlaceOrder, lanePrices[o.rng.IntN(len(lanePrices))]
+		nth++
+		return op
 	})
 }
 

@@ -21,7 +21,7 @@ func (o *Operator) Prepare(ctx context.Context, store *state.Store) error {
 	go func() {
 		defer close(runs)
 		p := preparer{o, ctx, runs}
-		if o.Attack == Lanes {
+		if o.Attack.isInLanes() {
 			p.listLanes()
 		}
 		if o.Attack.usesGrants() {
@@ -109,8 +109,12 @@ func (p preparer) swell() {
 	payments := share(references) / referencesEach
 	p.block(payments, func(i int) tx { return p.references(p.dealers[i*len(p.dealers)/payments], aliases) })
 
-	if p.Attack == Lanes { // only a chain that lists has room for balances of listed assets
-		const perOrder, perComb = 4, 5
+	if p.Attack.isInLanes() { // only a chain that lists has room for balances of listed assets
+		const perOrder = 4
+		perComb := len(aboveBalance) + 1
+		if p.Attack.listsQuotes() {
+			perComb = 2*perComb + 1 // a swap needs some room to spare
+		}
 		dealers, each := p.combShape()
 		given = 0
 		p.block((perOrder*share(room.Orders)-perComb*dealers*each-frame.MaxAssets)/frame.MaxOps, func(int) tx {

@@ -1,0 +1,90 @@
+package hostile
+
+import (
+	"encoding/json"
+	"flag"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/execute"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/lab/workload"
+)
+
+var (
+	benchAccounts = flag.Int("accounts", 100_000, "how many accounts the benchmark has")
+	benchCaps     = flag.String("caps", "400k", "the named caps that its blocks fill")
+	benchSwell    = flag.Int("swell", 0, "the percentage of the state's room that it first uses up")
+	benchTricks   = flag.String("tricks", "{}", `in JSON, such as {"turns": 512}`)
+)
+
+// BenchmarkAttack times the executor alone, as a verifier runs it, with no signature made or checked. An iteration is a block. It reports
+// nanoseconds for a unit of declared work, which in turns is the span, and leaves out the first two blocks, which fill the books.
+func BenchmarkAttack(b *testing.B) {
+	size, err := genesis.SizeNamed(*benchCaps)
+	require.NoError(b, err)
+	limits := genesis.DefaultLimits()
+	limits.UseSize(size)
+	cfg := Config{Population: workload.NewPopulation(1, *benchAccounts), Setup: workload.Setup(), Resting: math.MaxInt, Swell: *benchSwell, Seed: 1}
+	cfg.Setup.Width, cfg.ForgedEvery = size.Width, 16
+	require.NoError(b, json.Unmarshal([]byte(*benchTricks), &cfg.Tricks))
+	for _, cfg.Attack = range Attacks() {
+		b.Run(string(cfg.Attack), func(b *testing.B) {
+			o, err := New(cfg)
+			require.NoError(b, err)
+			store := state.New()
+			_, err = exchange.Open(store, cfg.Setup, cfg.Population.Opening())
+			require.NoError(b, err)
+			require.NoError(b, o.Prepare(b.Context(), store))
+			x := execute.NewLaned(store)
+			x.Cores = x.Useful(execute.MaxCores)
+			var recorder exchange.Recorder
+			height := uint64(2)
+			block := func() float64 {
+				height++
+				o.Draft(ledger.FloorLimit(limits), size.Floor.Bytes)
+				return float64(timeDrafts(x, o.drafts, height, &recorder)) / float64(size.Floor.Work)
+			}
+			block()
+			block()
+			var times []float64
+			for b.Loop() {
+				times = append(times, block())
+			}
+			slices.Sort(times)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(times[0], "least-ns/unit")
+			b.ReportMetric(times[len(times)/2], "median-ns/unit")
+			b.ReportMetric(times[len(times)-1], "most-ns/unit")
+		})
+	}
+}
+
+func timeDrafts(x *execute.Executor, drafts []draft, height uint64, recorder *exchange.Recorder) time.Duration {
+	const stretch = 64
+	frames, authentic := make([]frame.Placed, len(drafts)), make([]bool, len(drafts))
+	for i := range drafts {
+		frames[i], authentic[i] = frame.Placed{Kind: frame.Sequenced, First: i == 0, Height: height, Bytes: drafts[i].forge()}, !drafts[i].forged
+	}
+	recorder.Reset()
+	start := time.Now()
+	for some := range slices.Chunk(frames, stretch) {
+		run := x.Run
+		if x.IsHeavy(some) {
+			run = x.RunApart
+		}
+		for _, piece := range run(some, authentic, recorder) {
+			piece.Discard()
+		}
+		authentic = authentic[len(some):]
+	}
+	return time.Since(start)
+}
