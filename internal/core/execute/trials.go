@@ -59,7 +59,7 @@ func (t *turns) tryFrame(trial *rules.Trial, splice *events.Splice, unposted *ru
 	t.each(len(t.lanes), trial.Draw)
 	order, turn = trial.Choose(order)
 	t.serve(trial.Desks(), splice, trial.Serve)
-	t.each(len(t.lanes), trial.Close)
+	t.close(&trial.Split)
 	t.runAlone(splice, turn, func(h *rules.Host) { trial.Finish(h, order[turn:]) })
 	for i := 0; unposted != nil && i < len(t.records); i++ { // the next frame's draws can already reach them
 		unposted.Add(t.records[i].Credits)

@@ -115,7 +115,14 @@ func (t *turns) runTurn(s *rules.Split, splice *events.Splice) {
 	t.shared = true
 	t.each(len(t.lanes), s.Draw)
 	t.serve(s.Desks(), splice, s.Serve)
+	t.close(s)
+}
+
+func (t *turns) close(s *rules.Split) {
 	t.each(len(t.lanes), s.Close)
+	if s.Name(t.alone()) {
+		t.each(len(t.lanes), s.Lodge)
+	}
 }
 
 func (t *turns) serve(desks []rules.Desk, splice *events.Splice, serve func(h *rules.Host, desk int) (places []uint8)) {

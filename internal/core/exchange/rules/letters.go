@@ -21,6 +21,10 @@ type Team struct {
 	_      [64]byte
 	turns  uint64 // that have finished
 	_      [64]byte
+
+	holdings [MaxHosts]shardHoldings
+	moves    []move // of all shards
+	freed    []ref
 }
 
 // NewTeam returns one with a host over each base. The secret keeps an attacker from aiming accounts at one host.
@@ -34,9 +38,9 @@ func NewTeam(bases []*host.Base, secret uint64) *Team {
 	return t
 }
 
-// shardOf keeps together the two accounts of a [presenceCell].
+// shardOf keeps together the accounts of an [annexCell], and so those of a [presenceCell].
 func (t *Team) shardOf(account uint32) int {
-	return int(uint64(account/2+1) * t.secret >> 32 * uint64(len(t.Hosts)) >> 32)
+	return int(uint64(account/annexesPerCell+1) * t.secret >> 32 * uint64(len(t.Hosts)) >> 32)
 }
 
 // FillBalances completes the events that one host has recorded at desks, where it knew no balance.
@@ -74,9 +78,6 @@ const (
 // lettersAhead are fetched for at a time.
 const lettersAhead = 128
 
-// blockedBalances is the size of a shard's filter of the balances that a letter is waiting to empty.
-const blockedBalances = 1024
-
 type answer struct {
 	balance uint64
 	event   uint32
@@ -98,6 +99,7 @@ type post struct {
 
 	_     [64]byte // other hosts read what follows
 	turn  uint64   // that the boxes are of
+	sent  uint32   // to all of them
 	boxes [MaxHosts][]letter
 }
 
@@ -106,7 +108,7 @@ func (h *Host) isAtDesk() bool { return h.post.draws != nil }
 func (p *post) open(draws *[frame.MaxSignatures]draw) {
 	p.draws = draws
 	if p.turn != p.team.turns {
-		p.turn = p.team.turns
+		p.turn, p.sent = p.team.turns, 0
 		for shard := range p.team.Hosts {
 			p.boxes[shard] = p.boxes[shard][:0]
 		}
@@ -119,7 +121,7 @@ func (p *post) send(kind letterKind, account uint32, subject uint16, available, 
 	l := &(*box)[len(*box)-1]
 	l.available, l.held, l.account, l.subject = available, held, account, subject
 	l.place, l.tx, l.sender, l.kind = p.posted, p.tx, p.number, kind
-	p.posted, p.last = p.posted+1, l
+	p.posted, p.sent, p.last = p.posted+1, p.sent+1, l
 	return true
 }
 
@@ -144,6 +146,16 @@ func (h *Host) awaitBalance() {
 	if r := h.Recorder; r != nil && !r.NoEvents {
 		h.post.last.event = uint32(len(r.Events)) + 1
 	}
+}
+
+// letters returns how many the turn's desks have posted.
+func (t *Team) letters() (count uint32) {
+	for _, h := range t.Hosts {
+		if h.post.turn == t.turns {
+			count += h.post.sent
+		}
+	}
+	return count
 }
 
 // collect returns all of the turn's letters to a shard, in the order of the serial rules.
@@ -192,19 +204,17 @@ func (p *post) sortByTx(boxes [][]letter) []letter {
 	return p.sorted
 }
 
-// deliver reports whether it could. It cannot if that would take or free a cell, or if an earlier letter to the balance may be waiting.
-func (x *exchange) deliver(l *letter, blocked *[blockedBalances]bool) bool {
+// deliver reports whether it could. It cannot if that would take a place in a wallet.
+func (x *exchange) deliver(l *letter, holdings *shardHoldings) bool {
 	switch l.kind {
 	case adjustment:
+		if x.isListed(l.subject) {
+			x.host.post.answer(l, holdings.adjust(x, l))
+			break
+		}
 		p := x.findPurse(l.account, l.subject)
 		if p.index == 0 {
 			return false
-		}
-		if p.index >= holdingRegion {
-			b, waits := &get[holdingCell](x.host, p.index).balance, &blocked[p.index*x.host.post.team.secret>>32%blockedBalances]
-			if *waits = *waits || b.available+l.available+b.held+l.held == 0; *waits {
-				return false
-			}
 		}
 		x.host.post.answer(l, x.adjustIn(p, l.available, l.held))
 	case orderOpened:

@@ -22,14 +22,17 @@ import (
 //	Draw    shard of accounts     its keys and balances
 //	Serve   group, and shard      its markets, and letters    keys, and which accounts exist
 //	Close   shard                 its balances                its letters
-//	Finish  frame                 new balances, and the tail's
+//	Name    frame                 the free holdings           what the shards made and freed
+//	Lodge   shard                 its new holdings
+//	Finish  frame                 new wallets, and the tail's
 type Split struct {
 	scratch Scratch
 	placed  *frame.Placed
 	team    *Team
 	signers [MaxHosts][]uint8 // the transactions, by shard
 	desks   []Desk
-	waits   atomic.Bool // some letter is for a balance that has no place yet
+	waits   atomic.Bool // some letter is for a founding asset's balance that has no place yet
+	moved   atomic.Bool // some letter has made or freed a holding
 }
 
 // Desk is a task of [Split.Serve].
@@ -183,21 +186,25 @@ func (s *Split) Serve(h *Host, desk int) []uint8 {
 func (s *Split) Close(h *Host, shard int) {
 	var x exchange
 	s.begin(&x, h)
-	var blocked [blockedBalances]bool
+	holdings := &s.team.holdings[shard]
+	holdings.begin(&x, shard)
 	for some := range slices.Chunk(h.post.collect(shard), lettersAhead) {
 		h.scoutLetters(some)
 		for i := range some {
-			if l := &some[i]; !x.deliver(l, &blocked) {
+			if l := &some[i]; !x.deliver(l, holdings) {
 				h.post.waiting = append(h.post.waiting, *l)
 			}
 		}
+	}
+	if len(holdings.moves) > 0 {
+		s.moved.Store(true)
 	}
 	if len(h.post.waiting) > 0 {
 		s.waits.Store(true)
 	}
 }
 
-// Finish makes the new balances, whose cells are handed out in order, and runs and records the rest of the frame.
+// Finish makes the new balances of founding assets, whose cells are handed out in order, and runs and records the rest of the frame.
 func (s *Split) Finish(h *Host) {
 	var x exchange
 	s.deliverWaiting(&x, h)
