@@ -50,6 +50,7 @@ const (
 	toLeaf                 // a key, and no further
 	toFirst                // the lowest key below a fork
 	toStakes               // a market, on the way to the balances that the account in the key trades there
+	toFronts               // the same, and to its best prices
 	toMakers               // as many orders of a queue as the key says, and all that their fills write
 	toPurse                // an account, on the way to its balances of the two assets in the key
 	toWallet               // the table of its other balances
@@ -220,12 +221,16 @@ func (h *Host) advance(s *search) {
 			h.follow(link(order.newer), toMakers, s.market, s.key-1)
 		}
 		h.scoutOrder(s.market, order.account(), order.id, toLeaf)
-		h.scoutStakes(s.market, order.account())
+		h.scoutStakes(s.market, order.account(), toStakes)
 		h.fetch(sweepIndex(order.account()))
 		h.fetchGrant(s.market, order)
-	case toStakes:
+	case toStakes, toFronts:
 		m := as[marketCell](s.at)
 		h.scoutBalances(s.key, m.base(), m.quote())
+		if base := h.partOf(s.market); s.goal == toFronts {
+			h.fetch(m.front[0].in(base))
+			h.fetch(m.front[1].in(base))
+		}
 	case toPurse:
 		if owner := as[accountCell](s.at); owner.keepsInWallet(uint16(s.key>>16)) || owner.keepsInWallet(uint16(s.key)) {
 			h.search(owner.wallet.in(walletRegion), toWallet, 0, s.key)
@@ -281,23 +286,27 @@ func (h *Host) advanceAtOwner(s *search, present uint32) {
 		if present&1 != 0 && (s.market == market || s.market == frame.AllMarkets) {
 			h.scout.branches--
 			h.scoutOrder(market, account, 0, toAll)
-			h.scoutStakes(market, account)
+			h.scoutStakes(market, account, toStakes)
 		}
 	}
-	if s.market >= min(marketsPerWord, h.founded) && s.market != frame.AllMarkets {
-		h.fetch(presenceIndex(account))
+	if s.market < min(marketsPerWord, h.founded) || s.market == frame.AllMarkets {
+		return
+	}
+	h.fetch(presenceIndex(account))
+	if h.scout.branches > 0 {
+		h.scout.branches--
 		h.scoutOrder(s.market, account, 0, toAll)
 	}
 }
 
 // scoutStakes starts the searches for both of an account's balances that a market trades.
-func (h *Host) scoutStakes(market uint16, account uint32) {
+func (h *Host) scoutStakes(market uint16, account uint32, g goal) {
 	index := marketsStart + uint64(market%frame.MaxMarkets)
 	if h.bitOf(market) >= marketsPerWord && !h.isAtDesk() {
 		h.fetch(presenceIndex(account))
 	}
 	if market >= h.founded {
-		h.search(index, toStakes, market, uint64(account))
+		h.search(index, g, market, uint64(account))
 		return
 	}
 	m := as[marketCell](h.Peek(index))
@@ -309,8 +318,13 @@ const scoutOps = 32
 
 // prefetch fetches a frame's keys, and leaves the rest until its operations are read.
 func (h *Host) prefetch(s *Scratch) {
+	var starts uint32 // a cancel-all's own unit pays for no search, and so for no fetch
 	for i := range s.Entries {
-		h.fetch(keyRegion | s.Entries[i].Key%MaxKeys)
+		e := &s.Entries[i]
+		h.fetch(keyRegion | e.Key%MaxKeys)
+		if e.LastBlock == 0 || e.LastBlock >= h.scout.height {
+			starts += uint32(e.CancelAlls) * BaseWork
+		}
 	}
 	h.finishScouting()
 	h.scout.assets = uint16(as[params](h.Peek(paramsIndex)).assets)
@@ -318,7 +332,7 @@ func (h *Host) prefetch(s *Scratch) {
 	if s.Turn.Txs != 0 {
 		work *= uint32(as[terms](h.Peek(termsIndex)).width)
 	}
-	h.scoutOnly(s, Places(0, len(s.Entries)), work)
+	h.scoutOnly(s, Places(0, len(s.Entries)), work-min(work, starts))
 }
 
 // scoutOnly says which transactions run next, in rising order, and with how much work.
@@ -370,15 +384,18 @@ func (h *Host) scoutFrom(s *Scratch, first uint32) {
 			}
 			h.scoutBalance(uint64(account), op.Asset)
 			h.scoutBalance(op.Account, op.Asset)
-		case frame.PlaceOrder, frame.Replace, frame.Cancel:
-			h.scoutStakes(op.Market, account)
+		case frame.PlaceOrder, frame.Replace:
+			h.scoutStakes(op.Market, account, toFronts)
 			h.scoutBook(op.Market, account, &op)
-			if limited && op.Places() {
+			if limited {
 				h.scoutGrant(op.Market, s.Entries[tx].Key)
 			}
+		case frame.Cancel:
+			h.scoutStakes(op.Market, account, toStakes)
+			h.scoutBook(op.Market, account, &op)
 		case frame.RemoveEnded:
 			h.fetch(sweepIndex(uint32(op.Account)))
-			h.scoutStakes(op.Market, uint32(op.Account))
+			h.scoutStakes(op.Market, uint32(op.Account), toStakes)
 			h.scoutOrder(op.Market, uint32(op.Account), op.OrderID, toCancel)
 		case frame.CancelAfter:
 			h.fetch(sweepIndex(account))
