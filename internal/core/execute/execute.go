@@ -85,11 +85,16 @@ func (x *Executor) run(frames []frame.Placed, authentic []bool, recorder *exchan
 			pieces = x.team().run(pieces, some, authentic, x.frames[:], recorder, apart)
 			continue
 		}
+		if !apart {
+			x.writer.ExpectLong()
+		}
 		decode := func(i int) { x.frames[i].Decode(&some[i], authentic[i]) }
 		x.perform(count, weightOf(some), decode, func(i int) {
 			x.host.ApplyDecoded(&x.frames[i], &some[i], authentic[i])
 			if apart || i == count-1 {
 				pieces = append(pieces, x.writer.Cut())
+			} else {
+				x.writer.Fold()
 			}
 		})
 	}

@@ -86,7 +86,7 @@ func (s *Store) addChunk(i Index) *chunk {
 	for p := range c.pages {
 		c.pages[p] = &zeroPage
 	}
-	if c.first > 0 && c.first < Outbox && s.isLarge() && s.chunkAt(c.first-1).full() { // a large region is growing
+	if c.first > 0 && c.first < Outbox && s.isLarge() && (s.lanes != nil || s.chunkAt(c.first-1).full()) { // it will have a slab
 		c.slab = reservedSlab()
 	}
 	if c.slab == nil && s.lanes == nil && c.first > 0 && s.chunkAt(c.first-1).full() {
@@ -98,9 +98,10 @@ func (s *Store) addChunk(i Index) *chunk {
 		}
 	}
 	if s.lanes != nil {
+		reserved := c.slab != nil
 		c.open(false)
 		s.lanes.list(c)
-		if c.slab != nil && s.isLarge() {
+		if !reserved && c.slab != nil && s.isLarge() {
 			go enlargePages(c.slab)
 		}
 	}

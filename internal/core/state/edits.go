@@ -1,19 +1,38 @@
 package state
 
-// spareEdits is how many buffers a writer has back to use again. At full speed they would be most of the garbage.
-// Past the first spareLargeEdits it keeps only those of up to frameCells, which are from single frames.
-const spareEdits, spareLargeEdits, frameCells = 192, 16, 1 << 14
+// spares are buffers to use again. At full speed they would be most of the garbage. Small ones have up to
+// frameCells, and are from single frames. If both waited in one queue, each long wave would have to grow a small one.
+type spares struct{ small, large chan *edits }
+
+const smallSpares, largeSpares, frameCells = 176, 16, 1 << 14
+
+func newSpares() *spares {
+	return &spares{small: make(chan *edits, smallSpares), large: make(chan *edits, largeSpares)}
+}
+
+// take returns a spare from the first queue that has one, or else a new buffer.
+func (s *spares) take(queues ...chan *edits) *edits {
+	for _, queue := range queues {
+		select {
+		case e := <-queue:
+			return e
+		default:
+		}
+	}
+	return &edits{home: s}
+}
 
 // edits is the cells that one writer has kept between two cuts.
 type edits struct {
 	indexes []Index
-	// cells are as they were before an edit, and once cut old XOR new.
+	// cells are as they were before an edit, and once folded or cut old XOR new.
 	cells []Cell
+	folds []uint32 // for each cell that has been folded, where its fold ends
 	marks []mark
 
-	home      chan *edits
+	home      *spares
 	underused int      // times running
-	_         [40]byte // so that no two lanes' share a line of the cache
+	_         [16]byte // so that no two lanes' share a line of the cache
 }
 
 func (e *edits) keep(i Index, old *Cell) {
@@ -38,29 +57,48 @@ func (e *edits) reset() {
 		e.underused = 0
 	}
 	if e.underused == manyUses {
-		e.indexes, e.cells, e.underused = nil, nil, 0
+		e.indexes, e.cells, e.folds, e.underused = nil, nil, nil, 0
 	}
-	e.indexes, e.cells, e.marks = e.indexes[:0], e.cells[:0], e.marks[:0]
+	e.indexes, e.cells, e.folds, e.marks = e.indexes[:0], e.cells[:0], e.folds[:0], e.marks[:0]
+}
+
+// foldedBetween reports whether a fold came between an entry and a later one.
+func (e *edits) foldedBetween(place, later int) bool {
+	return place < len(e.folds) && int(e.folds[place]) <= later
 }
 
 func (e *edits) release() {
-	if e.reset(); cap(e.cells) > frameCells && len(e.home) >= spareLargeEdits {
-		return
+	e.reset()
+	queue := e.home.small
+	if cap(e.cells) > frameCells {
+		queue = e.home.large
 	}
 	select {
-	case e.home <- e:
+	case queue <- e:
 	default:
 	}
 }
 
-func (w *Writer) renew() { w.edits = takeEdits(w.spare) }
+func (w *Writer) renew() { w.edits = w.spare.take(w.spare.small, w.spare.large) }
 
-func takeEdits(spare chan *edits) *edits {
-	select {
-	case e := <-spare:
-		return e
-	default:
-		return &edits{home: spare}
+// ExpectLong says, just after a cut, that the next wave is of many frames. It changes only speed.
+func (w *Writer) ExpectLong() {
+	if e := w.edits; e != nil && len(e.cells) == 0 && cap(e.cells) <= frameCells && len(w.spare.large) > 0 {
+		w.edits = w.spare.take(w.spare.large)
+		e.release()
+	}
+}
+
+// Fold does the costly part of the next cut for the edits so far, while their cells are in the cache. The wave's journal
+// is the same for it. As after a cut, no earlier pointer from Edit may be used. A lane that is cut by [Join] must not fold.
+func (w *Writer) Fold() {
+	e := w.edits
+	if e == nil {
+		return
+	}
+	w.compare(e)
+	for len(e.folds) < len(e.cells) {
+		e.folds = append(e.folds, uint32(len(e.cells)))
 	}
 }
 
@@ -82,16 +120,20 @@ func (w *Writer) Cut() *Wave {
 		w.markStale(e)
 		l.mu.Unlock()
 	}
-	if len(e.indexes) > recentCells/32 {
-		clear(w.recent[:])
-	} else {
-		for _, i := range e.indexes {
-			place, _ := w.recentAt(i)
-			*place = 0
-		}
-	}
 	w.renew()
 	return &Wave{edits: e}
+}
+
+// forget empties recent, given all the cells that it may hold.
+func (w *Writer) forget(indexes []Index) {
+	if len(indexes) > recentCells/32 {
+		clear(w.recent[:])
+		return
+	}
+	for _, i := range indexes {
+		place, _ := w.recentAt(i)
+		*place = 0
+	}
 }
 
 // markStale is for the cells that a recorder went straight to.
@@ -105,11 +147,12 @@ func (w *Writer) markStale(e *edits) {
 	}
 }
 
-// compare turns the old cells into old XOR new. It is the costly part of a cut.
+// compare turns the cells that were kept since the last fold into old XOR new. Their next edits keep them again.
 func (w *Writer) compare(e *edits) {
 	const ahead = 32 // cells are fetched so many at a time
 	var cells [ahead]*Cell
-	for first := 0; first < len(e.indexes); first += ahead {
+	w.forget(e.indexes[len(e.folds):])
+	for first := len(e.folds); first < len(e.indexes); first += ahead {
 		indexes := e.indexes[first:min(first+ahead, len(e.indexes))]
 		for n, i := range indexes {
 			cells[n] = w.Get(i)

@@ -6,7 +6,7 @@ import (
 )
 
 // Memory that a process has never used is slow at first touch: up to 3 s a gigabyte in a virtual machine. A block
-// that fills the books takes 35 slabs for each copy of the state. So once a large store grows, some are touched ahead.
+// that fills the books takes 35 slabs for each copy of the state. So once a large store runs or grows, some are touched ahead.
 
 // reserveSlabs lets each of a dozen markets take one at about the same time.
 const reserveSlabs = 16
@@ -18,14 +18,19 @@ var (
 
 // reservedSlab returns an empty slab on huge pages, or nil if none is ready.
 func reservedSlab() *slab {
-	if refilling.CompareAndSwap(false, true) {
-		defer func() { go refillReserve() }()
-	}
+	defer stockReserve()
 	select {
 	case cells := <-reserve:
 		return cells
 	default:
 		return nil
+	}
+}
+
+// stockReserve returns at once.
+func stockReserve() {
+	if refilling.CompareAndSwap(false, true) {
+		go refillReserve()
 	}
 }
 

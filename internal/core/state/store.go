@@ -147,6 +147,13 @@ func UseHugePages[T any](table []T) {
 	useHugePages(unsafe.Pointer(&table[0]), uintptr(len(table))*unsafe.Sizeof(table[0]))
 }
 
+// AdviseHugePages is for a buffer that is yet to be written. If it is large, that then takes few page faults.
+func AdviseHugePages[T any](buffer []T) {
+	if size := uintptr(cap(buffer)) * unsafe.Sizeof(buffer[0]); size > hugePageBytes {
+		adviseHugePages(unsafe.Pointer(unsafe.SliceData(buffer)), size)
+	}
+}
+
 func useHugePages(memory unsafe.Pointer, size uintptr) {
 	adviseHugePages(memory, size)
 	collapseHugePages(memory, size)

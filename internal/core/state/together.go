@@ -31,7 +31,7 @@ func Join(waves []*Wave) *Wave {
 }
 
 // spareJoined is [Writer.spare] for joined waves.
-var spareJoined = make(chan *edits, spareEdits)
+var spareJoined = newSpares()
 
 // merge puts a joined wave's edits in the order of their steps, so that a cell's first entry has its oldest value.
 func (w *Wave) merge() {
@@ -48,7 +48,7 @@ func (w *Wave) merge() {
 		}
 	}
 	slices.SortFunc(runs, func(a, b run) int { return cmp.Or(cmp.Compare(a.step, b.step), cmp.Compare(a.first, b.first)) })
-	all := takeEdits(spareJoined)
+	all := spareJoined.take(spareJoined.large, spareJoined.small)
 	for _, r := range runs {
 		all.indexes, all.cells = append(all.indexes, r.part.indexes[r.first:r.end]...), append(all.cells, r.part.cells[r.first:r.end]...)
 	}

@@ -13,7 +13,7 @@ const placeBits = 64 - Depth
 // Wave is what a writer changed between two cuts, as it left it. Any
 // goroutine may turn it into a journal, which is most of the work.
 type Wave struct {
-	edits *edits   // of two entries for a cell, the first counts
+	edits *edits   // of a cell's entries in one fold, the first counts
 	parts []*edits // in place of edits, after [Join]
 }
 
@@ -59,22 +59,30 @@ func (w *Wave) AppendTo(j Journal) Journal {
 		panic("state: a wave has over 2^24 cells")
 	}
 	const ahead = 16
-	out, last, keys := journalWriter{out: j}, Index(Cells), s.sort(w.edits.indexes)
+	out, keys := journalWriter{out: j}, s.sort(w.edits.indexes)
 	var wanted [ahead]*Cell
+	first := keys[0] // of the cell that is being summed
 	for n, key := range keys {
 		if n%ahead == 0 && n+2*ahead <= len(keys) {
 			for k, later := range keys[n+ahead:][:ahead] {
-				wanted[k] = &cells[later%(1<<placeBits)]
+				wanted[k] = &cells[placeOf(later)]
 			}
 			prefetch(wanted[:])
 		}
-		if i := Index(key >> placeBits); last != i {
-			last = i
-			out.add(i, &cells[key%(1<<placeBits)])
+		switch {
+		case indexOf(key) != indexOf(first):
+			out.add(indexOf(first), &cells[placeOf(first)])
+			first = key
+		case n > 0 && w.edits.foldedBetween(placeOf(keys[n-1]), placeOf(key)):
+			xorCell(&cells[placeOf(first)], &cells[placeOf(key)])
 		}
 	}
+	out.add(indexOf(first), &cells[placeOf(first)])
 	return out.close()
 }
+
+func indexOf(key uint64) Index { return Index(key >> placeBits) }
+func placeOf(key uint64) int   { return int(key % (1 << placeBits)) }
 
 // keySorter is the working memory of a radix sort.
 type keySorter struct{ keys, spare []uint64 }

@@ -23,7 +23,7 @@ type Writer struct {
 	// These are nil unless it records. recent holds the tags of some cells that edits has kept.
 	edits  *edits
 	recent *[recentCells]uint32
-	spare  chan *edits
+	spare  *spares
 }
 
 // directory finds a cell with no lock: by region, and then by chunk.
@@ -96,7 +96,7 @@ func (s *Store) Recorder() *Writer {
 }
 
 func (s *Store) recorder() *Writer {
-	w := &Writer{store: s, recent: new([recentCells]uint32), spare: make(chan *edits, spareEdits)}
+	w := &Writer{store: s, recent: new([recentCells]uint32), spare: newSpares()}
 	w.renew()
 	return w
 }
@@ -104,6 +104,9 @@ func (s *Store) recorder() *Writer {
 func (s *Store) openToLanes() {
 	if s.trial != nil {
 		panic("state: a trial cannot have lanes")
+	}
+	if s.isLarge() {
+		stockReserve()
 	}
 	s.lanes = new(lanes)
 	s.lanes.slabs.Store(new(directory))
@@ -192,7 +195,7 @@ func (w *Writer) getSlowly(i Index) *Cell {
 }
 
 // Edit returns the cell at i, for the caller to change in place. The pointer is good
-// through any other calls of Get and Edit, and until the next Cut.
+// through any other calls of Get and Edit, and until the next Fold or Cut.
 func (w *Writer) Edit(i Index) *Cell {
 	cell := w.slabs.find(i)
 	if cell == nil {

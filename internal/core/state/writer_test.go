@@ -67,3 +67,45 @@ func TestALaneFreesTheOutboxAsItIsCleared(t *testing.T) {
 	require.Empty(t, lane.Cut().AppendTo(nil))
 	require.Same(t, &zeroPage, store.chunkAt(Outbox).pages[0])
 }
+
+func TestFoldsLeaveAWavesJournalAsItWas(t *testing.T) {
+	journals := func(foldEvery int) (all []Journal) {
+		lane, random := New().Lane(), rand.New(rand.NewPCG(1, 2))
+		for _, edits := range []int{40_000, 0, 30, 6000} { // the last ends with a fold
+			lane.ExpectLong()
+			for n := 1; n <= edits; n++ {
+				lane.Edit(At(1, random.Uint64N(1<<random.IntN(15))))[random.IntN(2)] ^= 1 // so that many cancel out
+				if n%foldEvery == 0 {
+					lane.Fold()
+				}
+			}
+			all = append(all, lane.Cut().AppendTo(nil))
+		}
+		return all
+	}
+	unfolded := journals(1 << 30)
+	for _, every := range []int{1, 10, 6000} { // in the longest folds, the writer forgets cells and keeps them twice
+		require.Equal(t, unfolded, journals(every), "with a fold after every %d edits", every)
+	}
+}
+
+func TestALongWaveAfterShortOnesUsesItsBufferAgain(t *testing.T) {
+	lane := New().Lane()
+	cut := func(cells int) *Wave {
+		for i := range uint64(cells) {
+			lane.Edit(At(1, i))[0]++
+		}
+		return lane.Cut()
+	}
+	var waves []*Wave
+	for range 64 {
+		waves = append(waves, cut(1))
+	}
+	waves = append(waves, cut(2*frameCells))
+	long := waves[64].edits
+	for _, w := range waves {
+		w.Discard()
+	}
+	lane.ExpectLong()
+	require.Same(t, long, lane.edits)
+}

@@ -84,7 +84,9 @@ func withRoom[T any](items []T, more int) []T {
 	if cap(items)-len(items) >= more {
 		return items
 	}
-	return append(make([]T, 0, len(items)+more+more/4), items...)
+	larger := make([]T, 0, len(items)+more+more/4)
+	state.AdviseHugePages(larger)
+	return append(larger, items...)
 }
 
 func (x *executor) finishChecks(b *Block) (ended <-chan struct{}) {
