@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"math/bits"
 	"unsafe"
 
@@ -8,7 +9,7 @@ import (
 )
 
 // groupHasher hashes groups of cells through their versions. A store keeps no hashes
-// within a group, so the first version takes 15, but one that changes a cell then takes 4.
+// within a group, so the first version takes 15, less those of empty cells, but one that changes a cell then takes 4.
 type groupHasher struct {
 	cells [hasherPairs]Cell
 	// pairs lists, for each level above the cells, the places of each node's children in the level below.
@@ -18,7 +19,28 @@ type groupHasher struct {
 	hashes [hasherPairs]merkle.Hash
 }
 
-const allCells = 1<<groupCells - 1
+const (
+	allCells = 1<<groupCells - 1
+	// emptyPlace has the hash of a node with only empty cells, at every level.
+	emptyPlace = hasherPairs - 1
+)
+
+var allEmpty = func() (places [groupLevel + 1][groupCells]uint8) {
+	for level := range places {
+		places[level] = [groupCells]uint8(bytes.Repeat([]byte{emptyPlace}, groupCells))
+	}
+	return places
+}()
+
+// filled marks the cells that are not empty.
+func (g *group) filled() (marks uint8) {
+	for i := range g {
+		w := (*[cellWords]uint64)(unsafe.Pointer(&g[i]))
+		all := w[0] | w[1] | w[2] | w[3] | w[4] | w[5] | w[6] | w[7]
+		marks |= uint8((all|-all)>>63) << i
+	}
+	return marks
+}
 
 // parentMasks has a bit for each pair of bits in which its index has any.
 var parentMasks = func() (table [256]uint8) {
@@ -30,12 +52,12 @@ var parentMasks = func() (table [256]uint8) {
 	return table
 }()
 
-func (g *groupHasher) isFull() bool { return g.counts[0] > hasherPairs-groupCells }
+func (g *groupHasher) isFull() bool { return g.counts[0] > emptyPlace-groupCells }
 
 // add queues a version that differs from the last in the marked cells.
 func (g *groupHasher) add(cells *group, changed uint8) {
-	if g.counts[0] == 0 {
-		changed = allCells
+	if g.counts[0] == 0 || changed == allCells {
+		changed, g.latest = max(cells.filled(), 1), allEmpty
 	}
 	n := g.counts[0]
 	for rest := changed; rest != 0; rest, n = rest&(rest-1), n+1 {
@@ -61,6 +83,7 @@ func (g *groupHasher) flush() []merkle.Hash {
 	hashPairs(out[:g.counts[0]], in[:2*g.counts[0]])
 	for level := range groupLevel {
 		count := g.counts[level+1]
+		g.hashes[emptyPlace] = empty[level]
 		for n, children := range g.pairs[level][:count] {
 			joinHashes(&g.cells[n], &g.hashes[children[0]], &g.hashes[children[1]])
 		}
