@@ -47,14 +47,17 @@ func BenchmarkAttack(b *testing.B) {
 			x := execute.NewLaned(store)
 			x.Cores = x.Useful(execute.MaxCores)
 			var recorder exchange.Recorder
-			height := uint64(2)
+			height, journal := uint64(2), 0
 			block := func() float64 {
 				height++
 				o.Draft(ledger.FloorLimit(limits), size.Floor.Bytes)
-				return float64(timeDrafts(x, o.drafts, height, &recorder)) / float64(size.Floor.Work)
+				took, bytes := timeDrafts(x, o.drafts, height, &recorder)
+				journal += bytes
+				return float64(took) / float64(size.Floor.Work)
 			}
 			block()
 			block()
+			journal = 0
 			var times []float64
 			for b.Loop() {
 				times = append(times, block())
@@ -64,27 +67,30 @@ func BenchmarkAttack(b *testing.B) {
 			b.ReportMetric(times[0], "least-ns/unit")
 			b.ReportMetric(times[len(times)/2], "median-ns/unit")
 			b.ReportMetric(times[len(times)-1], "most-ns/unit")
+			b.ReportMetric(float64(journal/len(times)>>20), "journal-MiB")
 		})
 	}
 }
 
-func timeDrafts(x *execute.Executor, drafts []draft, height uint64, recorder *exchange.Recorder) time.Duration {
+func timeDrafts(x *execute.Executor, drafts []draft, height uint64, recorder *exchange.Recorder) (took time.Duration, journalBytes int) {
 	const stretch = 64
 	frames, authentic := make([]frame.Placed, len(drafts)), make([]bool, len(drafts))
 	for i := range drafts {
 		frames[i], authentic[i] = frame.Placed{Kind: frame.Sequenced, First: i == 0, Height: height, Bytes: drafts[i].forge()}, !drafts[i].forged
 	}
 	recorder.Reset()
-	start := time.Now()
+	var journal state.Journal
 	for some := range slices.Chunk(frames, stretch) {
-		run := x.Run
+		start, run := time.Now(), x.Run
 		if x.IsHeavy(some) {
 			run = x.RunApart
 		}
-		for _, piece := range run(some, authentic, recorder) {
-			piece.Discard()
+		pieces := run(some, authentic, recorder)
+		took, authentic = took+time.Since(start), authentic[len(some):]
+		for _, piece := range pieces {
+			journal = piece.AppendTo(journal[:0])
+			journalBytes += len(journal)
 		}
-		authentic = authentic[len(some):]
 	}
-	return time.Since(start)
+	return took, journalBytes
 }
