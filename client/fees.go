@@ -11,7 +11,8 @@ import (
 // Fees are a chain's usual prices, in units of asset 0. A decree can change them.
 type Fees struct {
 	genesis.Fees
-	// Crowd is for an order that rests in a market which is over half full.
+	// Crowd is for an order that rests in a market which is over half full, and for a first balance of a listed
+	// asset once their room is.
 	Crowd uint64 `json:"crowd"`
 	// DepositToKey is what the ledger adds for a deposit that opens an account.
 	DepositToKey uint64 `json:"deposit_to_key"`

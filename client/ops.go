@@ -42,7 +42,7 @@ type Order struct {
 	LastBlock   uint64 // in which it may trade if it rests, or 0 for any: see [Client.BlockIn]
 }
 
-// Transfer pays an account, in the asset's smallest unit.
+// Transfer pays an account, in the asset's smallest unit. A payee's first balance of a listed asset may cost the payer [Fees.Crowd].
 func Transfer(to uint64, asset uint16, amount uint64) Op {
 	return Op{Kind: frame.Transfer, Account: to, Asset: asset, Amount: amount}
 }

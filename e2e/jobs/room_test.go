@@ -81,3 +81,23 @@ func TestPaySaysWhatReferencesWillCostWhenTheirFeeStartsInMidRun(t *testing.T) {
 	check(t, run.Wait())
 	require.Contains(t, output.String(), "may have cost up to 0.32 USD in all")
 }
+
+func TestPaymentsInAListedAssetNameTheCrowdFee(t *testing.T) { // AP3
+	t.Parallel()
+	const orders, fee = 24, 100
+	const free = 4*orders/2 + 1 // balances, of which the payer's is one
+	w := chainWith(t, 2, 1000, func(o *devnet.Options) { o.Genesis.Room.Orders, o.Genesis.Room.CrowdFee = orders, fee })
+	const admin = " --key .quayside/faucet.key"
+	w.run(t, 0, "asset add MAR27 --issuer "+w.run(t, 0, "key show .quayside/faucet.key")+admin)
+	w.run(t, 0, "asset issue 500 MAR27"+admin)
+	w.run(t, 0, "deposit 500 MAR27 --account 3"+admin)
+	text := heading
+	for row := range free + 1 {
+		text += fmt.Sprintf("%d,1,MAR27,INV-%d\n", firstPayee+row, row)
+	}
+	w.payFile(t, 0, "march.csv", text, "costs you 1.00 USD more: up to 50.00 USD in all")
+	w.run(t, 0, "transfer --key 3.key --to 4 2 MAR27", "costs you 1.00 USD more")
+	require.NotContains(t, w.run(t, 0, "transfer --key 3.key --to 4 2 MAR27"), "costs you")
+	require.NotContains(t, w.run(t, 0, "transfer --key 3.key --to 5 1 USD"), "costs you")
+	w.wantBalance(t, 3, riches-100-3*fee)
+}

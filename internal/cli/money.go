@@ -179,6 +179,9 @@ func (t transferCmd) Run(ctx context.Context, out *Output) error {
 				return err
 			}
 		}
+		if err := tellCrowdFee(ctx, out, c, t.To, asset); err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
 		tx, err := t.doIf(ctx, out, c, check, ops...)
 		if err != nil {
 			return err

@@ -221,6 +221,7 @@ func sequence(ctx context.Context, out *Output, c *client.Client, key *heldKey, 
 
 var remedies = map[string]string{
 	"insufficient_funds": "the available balance does not cover it, with any trading fee; see `quayside balance`",
+	"insufficient_fee":   "the available balance does not also cover a fee that is due when room is short; see `quayside markets` and `quayside balance`",
 	"no_such_account":    "check the account's number",
 	"similar_reference":  "it came after this command's check; give the command again to see it",
 	"no_such_order":      "it has been filled or cancelled, or was never placed",

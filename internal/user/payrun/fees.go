@@ -39,6 +39,26 @@ func (r *Run) announceFees(due []*Row) uint64 {
 	return total
 }
 
+// announceCrowdFees tells the most that some rows cost for giving payees a first balance of a listed asset.
+// No read says whether the exchange is crowded, so a payer that could not afford it is not refused.
+func (r *Run) announceCrowdFees(ctx context.Context, due []*Row) error {
+	balances, founding := map[Payment]bool{}, len(r.Client.Genesis().Assets)
+	for _, row := range due {
+		if int(row.Asset) >= founding {
+			balances[Payment{Account: row.Account, Asset: row.Asset}] = true
+		}
+	}
+	if len(balances) == 0 || r.Tell == nil {
+		return nil
+	}
+	fees, err := r.Client.Fees(ctx)
+	if err == nil && fees.Crowd > 0 {
+		r.Tell("If the exchange is crowded, a payee's first balance of a listed asset costs you %s more: up to %s in all.",
+			r.fee(fees.Crowd), r.fee(fees.Crowd*uint64(len(balances))))
+	}
+	return err
+}
+
 // reviewFees tells if the run's references may have cost more than was announced, as they do if other payers' came first.
 func (r *Run) reviewFees(ctx context.Context, announced uint64, due []*Row) {
 	done := slices.DeleteFunc(due, func(row *Row) bool { return row.Result != Paid || row.tx == nil })

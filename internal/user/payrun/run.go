@@ -80,8 +80,8 @@ func (r *Run) Pay(ctx context.Context, checkOnly bool) (err error) {
 		return err
 	}
 	fees := r.announceFees(due)
-	if checkOnly {
-		return nil
+	if err := r.announceCrowdFees(ctx, due); err != nil || checkOnly {
+		return err
 	}
 	defer r.reviewFees(ctx, fees, due)
 	r.journal.accept(r.File)

@@ -77,6 +77,7 @@ export const ALL_MARKETS = 65_535;
 /**
  * Pays an account. Under a reference, such as an invoice's number, the chain makes the payment once, whichever key
  * or program sends it again. References are public, and both parties' statements show them: see `referenceOf`.
+ * A payee's first balance of a listed asset may cost the payer `client.chain.crowdFee`.
  */
 export function transfer(account: Whole, { asset, units }: Amount, options: { reference?: string } = {}): Operation {
   checkNames("the options", options, ["reference"]);

@@ -47,7 +47,10 @@ class Operation:
 
 
 def transfer(account: int, amount: Amount, *, reference: str | None = None) -> Operation:
-    """Pays an account. Under a reference, which is public, the chain pays once, whoever sends it again."""
+    """Pays an account. Under a reference, which is public, the chain pays once, whoever sends it again.
+
+    A payee's first balance of a listed asset may cost the payer the chain's `crowd_fee`.
+    """
     asset, units = _amount(amount)
     fields = varint("account", account) + units
     if reference is None:
