@@ -37,7 +37,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | --- | --- | --- |
 | [AP1](AP1-a-restore-stranded-fast-withdrawals.md) | the phone app could strand a fast withdrawal for good | fixed |
 | [AP2](AP2-the-app-let-a-repeat-through.md) | the phone app let a retyped payment through, and other slips | fixed |
-| [AP3](AP3-the-app-showed-old-fees.md) | the phone app kept old fees, and left the crowd fee out | fixed, but for the crowd fee in Pay |
+| [AP3](AP3-the-app-showed-old-fees.md) | the phone app kept old fees, and left the crowd fee out | fixed |
+| [AP4](AP4-a-takeover-left-a-newer-key.md) | a takeover left a newer key working, and a paid request read as unpaid | fixed |
 | [FZ1](FZ1-a-page-that-decoded-and-could-not-be-read.md) | a page of history decoded, and its readers panicked | fixed |
 | [GM79](GM79-an-old-build-left-a-window-undefended.md) | a challenger without the next image left a window undefended | fixed, within a stated limit |
 | [UP86](UP86-configure-removed-every-challenger.md) | `configure --remove` took out every challenger | fixed |

@@ -1,5 +1,5 @@
 import { describe, test } from "node:test";
-import { risingFeeJob } from "./app/fees.js";
+import { crowdFeeJob, risingFeeJob } from "./app/fees.js";
 import { keyJobs } from "./app/keys.js";
 import { mishapJobs } from "./app/mishaps.js";
 import { paymentJobs } from "./app/payments.js";
@@ -12,7 +12,10 @@ const app = await openApp();
 
 // Each job has phones and accounts of its own, and mostly waits for blocks.
 void describe("a carrier's jobs", { concurrency: 4 }, () => {
-  test("trading and statements", { concurrency: 1 }, (t) => tradingJobs(t, app));
+  test("trading and statements", { concurrency: 1 }, async (t) => {
+    await tradingJobs(t, app);
+    await crowdFeeJob(t, app);
+  });
   withdrawalJobs(app);
   paymentJobs(app);
   keyJobs(app);

@@ -116,6 +116,15 @@ export async function keepKeys({ client, device, state, actions, available, act,
         : {},
     );
   }
+  if (device.kept) {
+    // An old key can add others for as long as it works, so the list that the user saw may be short.
+    const wanted = [phone.publicKey, device.sparePublic, nextSpare?.publicKey, ...device.kept];
+    const others = state.keys.filter((key) => !key.revoked && !wanted.includes(key.publicKey));
+    const unseen = others.map(({ publicKey }) => publicKey).filter((key) => !device.unwanted.includes(key));
+    if (unseen.length > 0) {
+      return changeDevice((old) => ({ unwanted: [...old.unwanted, ...unseen] }));
+    }
+  }
   const earlier = actions.filter(({ id }) => id.startsWith(UPKEEP));
   const [last] = earlier;
   const failure = last && failureOf(last);
@@ -137,5 +146,7 @@ export async function keepKeys({ client, device, state, actions, available, act,
     const id = [UPKEEP, client.chain.signingId, entry.index, entry.nextSequence, dropped].join("-");
     const added = missing === phone.publicKey ? "Add this phone’s key" : "Add the spare key again";
     await act({ id, title: adds ? added : "Revoke old keys", operations });
+  } else if (device.kept) {
+    await changeDevice(() => ({ kept: undefined }));
   }
 }

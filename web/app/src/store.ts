@@ -15,6 +15,8 @@ export interface Device {
   purses: [Purse, ...Purse[]];
   /** Public keys that must not work. They are revoked again if a restore brings them back. */
   unwanted: string[];
+  /** During a takeover, the keys that the user keeps. Any other becomes unwanted, until there is none to add or revoke. */
+  kept?: string[];
   /** A price for the phone’s key that is above the usual one, and that the user has accepted. */
   agreedKeyFee?: bigint;
   account?: bigint;

@@ -1,9 +1,10 @@
-/** Fees that are not those of the page's first moment. */
+/** Fees that are not those of the page's first moment, or that only a crowded exchange asks. */
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { verifier } from "@tidewell/quayside";
 import { eventually } from "../../../sdk/typescript/test/devnet.js";
+import { review } from "./payments.js";
 import type { App } from "./stage.js";
 import { LEDGER_SUBMIT, ledgerBalance, newAddress, providerIsUp, reviewWithdrawal } from "./withdrawals.js";
 
@@ -41,6 +42,34 @@ export function risingFeeJob(app: App): void {
     await phone.page.unrouteAll({ behavior: "ignoreErrors" });
     await phone.see("Arrived.", `${usd(promised - 1n)} has been paid`);
     assert.equal(await eventually(() => ledgerBalance(app, to)), promised - 1n);
+    await phone.close();
+  });
+}
+
+/** It lists an asset with the admin's key, so it does not run beside the trading jobs. */
+export function crowdFeeJob(t: TestContext, { client, devnet, newPhone }: App): Promise<void> {
+  return t.test("a payment in a listed asset shows the crowd fee, and others have none", async () => {
+    const phone = await newPhone();
+    const admin = ["--key", devnet.faucet];
+    async function issue(): Promise<void> {
+      const issuer = (await devnet.quayside("key", "show", devnet.faucet)).trim();
+      await devnet.quayside("asset", "add", "MAR27", "--issuer", issuer, ...admin);
+      await devnet.quayside("asset", "issue", "5", "MAR27", ...admin);
+    }
+    const [{ number }] = await Promise.all([phone.signUp(), issue()]);
+    await devnet.quayside("deposit", "5", "MAR27", "--account", number, ...admin);
+    await phone.see("5 MAR27");
+    await phone.open("pay/0A/5/MAR27");
+    await phone.tap("Review");
+    await phone.see(
+      `up to ${client.catalog.formatAmount(0, client.chain.crowdFee)}`,
+      "only if the exchange is crowded and the payee has no MAR27",
+    );
+    await phone.look("pay-listed");
+    await phone.open();
+    await phone.card("Balance").waitFor();
+    await review(phone, "0A", "5.00");
+    await phone.see(/^None$/);
     await phone.close();
   });
 }

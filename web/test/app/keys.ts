@@ -108,6 +108,21 @@ export function keyJobs({ devnet, client, origin, newPhone }: App): void {
     await Promise.all([next.close(), third.close()]);
   });
 
+  test("a takeover also revokes a key that was added after it listed them, and spares one that is unticked", async () => {
+    const [old, thief, next] = await Promise.all([newPhone(), newPhone(), newPhone()]);
+    const { spare, account } = await old.signUp();
+    for (const phone of [next, thief]) {
+      await takeOver(phone, spare);
+      await phone.page.getByLabel("Revoke key").uncheck();
+    }
+    await thief.tap("Use this phone");
+    await eventually(async () => (await liveKeys(account)) === "true,true,true");
+    await next.tap("Use this phone");
+    await thief.see("This phone is signed out");
+    await eventually(async () => (await liveKeys(account)) === "true,true,false,true");
+    await Promise.all([old.close(), thief.close(), next.close()]);
+  });
+
   test("a page that is not secure says so, and makes no keys", async () => {
     const phone = await newPhone({}, "http://app.test");
     await phone.page.route("**", async (route) => {

@@ -10,12 +10,12 @@ import {
 import { useState } from "preact/hooks";
 import { useChain } from "../../../src/chain.js";
 import { moment } from "../../../src/format.js";
-import { Facts } from "../../../src/parts/layout.js";
 import { Notice } from "../../../src/parts/states.js";
 import { href } from "../../../src/route.js";
 import { isRecent } from "../act.js";
 import { qualified, readInvoice, SEARCHED_LINES } from "../invoice.js";
 import { Confirm } from "../parts/confirm.js";
+import { crowdFeeFor, PaymentFacts, type PaymentFees } from "../parts/fee.js";
 import { Field, Form, Screen, useAmount } from "../parts/form.js";
 import { type Session, useSession } from "../session.js";
 import { readAccount } from "../standing.js";
@@ -26,9 +26,8 @@ interface Payment {
   invoice: string;
 }
 
-interface Plan extends Payment {
+interface Plan extends Payment, PaymentFees {
   operation: Operation;
-  fee: bigint;
   /** Another account that has been paid under this invoice number. */
   namesake?: bigint;
   elsewhere?: verifier.StatementLine;
@@ -41,7 +40,7 @@ function readPayee(text: string): bigint {
   return parseAccount(text);
 }
 
-async function planInvoice({ client, account }: Session, payment: Payment): Promise<Plan> {
+async function planInvoice({ client, account }: Session, payment: Payment) {
   const { payee, amount, invoice } = payment;
   const { used, fee, rulesEdition } = await client.references(account, [invoice, qualified(invoice, payee)]);
   const paid = used.find(({ to }) => to === payee);
@@ -78,7 +77,11 @@ async function planPayment(session: Session, payment: Payment): Promise<Plan> {
   if (payee === account) {
     throw new Error(`${formatAccount(payee)} is your own account`);
   }
-  const [exists, elsewhere] = await Promise.all([readAccount(client, payee), paidElsewhere(session, payment)]);
+  const [exists, elsewhere, crowdFee] = await Promise.all([
+    readAccount(client, payee),
+    paidElsewhere(session, payment),
+    crowdFeeFor(client, amount.asset),
+  ]);
   if (!exists) {
     throw new Error(`there is no account ${formatAccount(payee)}`);
   }
@@ -88,7 +91,7 @@ async function planPayment(session: Session, payment: Payment): Promise<Plan> {
   if (amount.units > available(amount.asset)) {
     throw new Error(`you have only ${client.catalog.formatAmount(amount.asset, available(amount.asset))} available`);
   }
-  return { ...plan, elsewhere };
+  return { ...plan, elsewhere, crowdFee };
 }
 
 /** A request's link fills the form in: #/pay/ACCOUNT/AMOUNT/ASSET/INVOICE. */
@@ -111,12 +114,7 @@ export function Pay({ route: [account = "", text, symbol, reference = ""] }: { r
         label={`Pay ${sum}`}
         onBack={() => setPlan(undefined)}
       >
-        <Facts
-          of={{
-            Invoice: plan.invoice && <bdi>{plan.invoice}</bdi>,
-            Fee: plan.fee ? chain.amount(0, plan.fee) : "None",
-          }}
-        />
+        <PaymentFacts {...plan} asset={plan.amount.asset} />
         {plan.namesake !== undefined && (
           <Notice tone="warn" title={`You paid ${formatAccount(plan.namesake)} under this invoice number.`}>
             Go on only if this is another company’s invoice.

@@ -8,6 +8,7 @@ import { href } from "../../../src/route.js";
 import { failureOf } from "../act.js";
 import { withdrawalOf } from "../fast.js";
 import { Confirm } from "../parts/confirm.js";
+import { crowdFeeFor, PaymentFacts, type PaymentFees } from "../parts/fee.js";
 import { Form, Screen } from "../parts/form.js";
 import { Icon } from "../parts/icon.js";
 import { Progress, StageBadge, useVerdict } from "../parts/progress.js";
@@ -17,21 +18,31 @@ import { tradingPage, tradingResult } from "../trade/result.js";
 import { Payout } from "./payout.js";
 import { destinationOf } from "./withdraw.js";
 
+type Transfer = Operation & { kind: "transfer" };
+
 function Shown({ action }: { action: Action }) {
   const chain = useChain();
   const { client, account } = useSession();
   const { tone, why } = useVerdict(action);
-  const [anyway, setAnyway] = useState<Operation>();
+  const [anyway, setAnyway] = useState<PaymentFees & { operation: Transfer }>();
   const [op] = action.operations;
   const invoice = op?.kind === "transfer" && op.reference && <bdi>{op.reference}</bdi>;
   if (anyway) {
+    const { operation } = anyway;
     return (
-      <Confirm title={action.title} operations={[anyway]} label="Pay it as well" onBack={() => setAnyway(undefined)}>
-        <Facts of={{ Invoice: invoice }} />
+      <Confirm title={action.title} operations={[operation]} label="Pay it as well" onBack={() => setAnyway(undefined)}>
+        <PaymentFacts {...anyway} invoice={operation.reference} asset={operation.asset} />
         <p>Go on only if this is not the invoice that you paid before.</p>
       </Confirm>
     );
   }
+  const reviewAnyway = async (refused: Transfer) => {
+    const [{ nextNumber, fee }, crowdFee] = await Promise.all([
+      client.references(account, []),
+      crowdFeeFor(client, refused.asset),
+    ]);
+    setAnyway({ operation: { ...refused, after: nextNumber }, fee, crowdFee });
+  };
   const payout = withdrawalOf(action);
   const to = destinationOf(action);
   const result = tradingResult(chain, action);
@@ -50,11 +61,7 @@ function Shown({ action }: { action: Action }) {
         {payout && !why && <Payout action={action} payout={payout} />}
         <Progress action={action} />
         {op?.kind === "transfer" && failureOf(action) === "similar_reference" && (
-          <Form
-            label="It is another invoice"
-            kind="secondary"
-            onSubmit={async () => setAnyway({ ...op, after: (await client.references(account, [])).nextNumber })}
-          />
+          <Form label="It is another invoice" kind="secondary" onSubmit={() => reviewAnyway(op)} />
         )}
       </section>
       <Card title="Details">

@@ -9,9 +9,13 @@ import { Frame } from "../parts/frame.js";
 import { Icon } from "../parts/icon.js";
 import { NewSpare } from "../parts/paper.js";
 import { accountOpenedBy, connect, liveKey, readAccount } from "../standing.js";
-import { createDevice } from "../store.js";
+import { createDevice, type Device } from "../store.js";
 
-async function setUp(spare: Spare, state?: verifier.GetAccountResponse, unwanted: string[] = []): Promise<void> {
+async function setUp(
+  spare: Spare,
+  state?: verifier.GetAccountResponse,
+  keys: Pick<Device, "unwanted" | "kept"> = { unwanted: [] },
+): Promise<void> {
   const [phone, key] = await Promise.all([newKey(), spare.key()]);
   const earlier = await Promise.all(
     (state?.keys ?? [])
@@ -23,7 +27,7 @@ async function setUp(spare: Spare, state?: verifier.GetAccountResponse, unwanted
     spare: key,
     sparePublic: key.publicKey,
     purses: [await spare.purse(phone.publicKey), ...earlier],
-    unwanted,
+    ...keys,
     account: state?.account,
   });
 }
@@ -85,7 +89,7 @@ function TakeOver({
   const unwanted = others.map((key) => key.publicKey).filter((key) => !kept.includes(key));
   return (
     <Screen title="Move to this phone" back={onBack}>
-      <Form label="Use this phone" onSubmit={() => setUp(spare, state, unwanted)}>
+      <Form label="Use this phone" onSubmit={() => setUp(spare, state, { unwanted, kept })}>
         <Card title="Your account">
           <Facts of={{ Number: formatAccount(state.account) }} />
           {others.length > 0 && (
