@@ -1,9 +1,10 @@
 // Sells freight credits to a new account, and shows the fill: first provisional, then posted.
+// It needs a default devnet. Copy it into your project as trade.mts, since it is an ES module.
 //
 //   quayside key new carrier.key
 //   quayside deposit --key carrier.key --from .quayside/faucet.key 1,000 USD
 //   quayside deposit --key carrier.key --from .quayside/faucet.key 40 SHA
-//   npx tsx trade.ts .quayside carrier.key
+//   npx tsx trade.mts .quayside carrier.key
 import { cancelAll, generatePem, importKey, openAccount, placeOrder, transfer } from "@tidewell/quayside";
 import { openNetwork, readKeyFile } from "@tidewell/quayside/node";
 
