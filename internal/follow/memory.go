@@ -139,7 +139,7 @@ func (l *Lookout) contents() (own, aside []string, _ error) {
 		switch name := entry.Name(); {
 		case strings.HasPrefix(name, asidePrefix):
 			aside = append(aside, l.path(name))
-		case name != "lost+found": // the folder may be a disk of its own
+		case name != "lost+found" && name != home.BallastFile: // the folder may be a disk of its own
 			own = append(own, name)
 		}
 	}

@@ -30,6 +30,9 @@ func LockDir(dir string) (unlock func(), _ error) {
 
 // FreeBytes returns the room left on the disk that holds dir.
 func FreeBytes(dir string) (int64, error) {
+	if mounted, ok := holder(dir).(interface{ FreeBytes() int64 }); ok {
+		return mounted.FreeBytes(), nil
+	}
 	var disk syscall.Statfs_t
 	err := syscall.Statfs(dir, &disk)
 	return int64(disk.Bavail * uint64(disk.Bsize)), err

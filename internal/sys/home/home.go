@@ -10,4 +10,6 @@ const (
 	// HandoversFile may lie beside any genesis. It pins the changes of validators since, so that retired ones cannot mislead a new reader.
 	HandoversFile = "handovers.bin"
 	DataDir       = "data" // all that the node writes
+	// BallastFile, in DataDir, holds no data: only room on the disk, for a challenger's duels.
+	BallastFile = "ballast"
 )

@@ -95,7 +95,8 @@ func (k keeper) GiveWay(ctx context.Context) error {
 // RoomInArchive guards an archive on the node's own disk, since that cannot give way to a dispute as the rest of history does.
 func (k keeper) RoomInArchive(ctx context.Context) error {
 	need := k.DiskReserve() + k.keeping.DisputeBytes() + 2*min(history.VolumeBytes, k.keeping.BudgetBytes)
-	if free, err := disk.FreeBytes(k.Data); err == nil && free < need && k.keeping.Archive.SharesDiskWith(ctx, k.Data) {
+	held := min(k.ballast().Bytes(), k.keeping.DisputeBytes())
+	if free, err := disk.FreeBytes(k.Data); err == nil && free+held < need && k.keeping.Archive.SharesDiskWith(ctx, k.Data) {
 		return fmt.Errorf("%s is on this node's disk, of which %d GB must stay free; move it to another disk or a store", k.keeping.Archive, need/1e9+1)
 	}
 	return nil

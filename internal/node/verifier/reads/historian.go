@@ -41,6 +41,9 @@ type Historian struct {
 	// trusted is the last batch whose root the node has taken on trust, or 0.
 	trusted atomic.Uint64
 
+	ledgerPruned    bool // when it last said; for leaveRoom
+	ballastWarnings rate.Sometimes
+
 	toRecord    chan queued
 	historyRoom *semaphore.Weighted
 	allowance   *rate.Limiter
@@ -56,7 +59,7 @@ type Historian struct {
 func NewHistorian(r *replica.Replica, keeping Keeping) *Historian {
 	h := &Historian{
 		Replica: r, keeping: keeping, Recorded: replica.NewLatest[history.View](), unsynced: replica.NewLatest[uint64](), synced: replica.NewLatest[uint64](),
-		recorders: newRecorders(), QueueBlocks: replica.MaxQueuedBlocks, QueueBytes: historyQueueBytes,
+		recorders: newRecorders(), QueueBlocks: replica.MaxQueuedBlocks, QueueBytes: historyQueueBytes, ballastWarnings: rate.Sometimes{Interval: time.Minute},
 		transactions: r.Metrics.Counter("transactions_total", "Transactions replayed and recorded."),
 		operations:   r.Metrics.Counter("operations_total", "Operations replayed and recorded."),
 		trades:       r.Metrics.Counter("trades_total", "Trades replayed and recorded."),
@@ -113,7 +116,7 @@ func (h *Historian) Open(base *ledger.State, engine *replay.Engine) (_ uint64, e
 		return 0, err
 	}
 	_ = historyChainFormat.WriteBytes(h.historyChainPath(), h.ID[:]) // if that fails, so does history, which says so
-	h.leaveRoom(context.Background(), replica.ReserveFor(engine), base.Game().Counts().Duels)
+	h.leaveRoom(context.Background(), replica.ReserveFor(engine), false)
 	h.toRecord, h.historyRoom = make(chan queued, h.QueueBlocks), semaphore.NewWeighted(h.QueueBytes)
 	h.allowance = h.historyAllowance(base.Game().Params())
 	h.publishHistory()

@@ -3,52 +3,83 @@ package reads
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/home"
 )
 
-// backlogBytes of history wait for an archive only if it has stopped taking them.
-const backlogBytes = 4 * history.VolumeBytes
+const (
+	// backlogBytes of history wait for an archive only if it has stopped taking them.
+	backlogBytes = 4 * history.VolumeBytes
+	// pruningBlocks pass between a challenger's questions about pruning, while its disk has room.
+	pruningBlocks = 15
+)
 
 // diskUse is what decides how much of the disk history leaves to the rest of the node.
 type diskUse struct {
 	reserve, dispute int64 // what replay needs free, and what a long dispute can add
 	waiting          int64 // of history that the archive lacks
-	defends, duels   bool
-	// More ledger nodes than may lie have every block, or some have pruned and fewer do. With no answers neither holds.
+	free, ballast    int64
+	// More ledger nodes than may lie have every block, or some have pruned and fewer do. Only a challenger with an archive asks.
 	refillable, pruned bool
 }
 
-// room stops history well short of the reserve, so that its own growth never costs it a block that the archive lacks.
-// If that could not be made again, it also stops short of what a dispute would take back.
-//
-// A challenger must outlive a disk that others fill. It then gives up what the ledger can make again, and the rest only to a duel.
+// floor is well above the reserve, so that history's own growth never takes that.
+func (u diskUse) floor() int64 { return u.reserve * 3 / 2 }
+
+// wantedBallast stands in for the history that a challenger cannot give up, since it is the last copy.
+// It matches that byte for byte, up to all that a dispute needs, and is let go as others take the reserve.
+func (u diskUse) wantedBallast() int64 {
+	if !u.pruned {
+		return 0
+	}
+	affordable := u.ballast + max(0, u.free-u.floor()) - max(0, u.reserve-u.free)
+	return max(0, min(u.waiting, u.reserve+u.dispute, affordable))
+}
+
+// room has a challenger outlive a disk that others fill, by giving up what the ledger can make again.
+// History that could not be made again stops short of what a dispute would need.
 func (u diskUse) room() history.Room {
-	room := history.Room{Reserve: u.reserve, Floor: u.reserve * 3 / 2, Yield: u.defends && (u.refillable || u.duels)}
-	if u.defends && u.pruned && u.waiting > backlogBytes {
-		room.Floor += u.dispute
+	room := history.Room{Reserve: u.reserve, Floor: u.floor(), Yield: u.refillable}
+	if u.pruned && u.waiting > backlogBytes {
+		room.Floor += max(0, u.dispute-u.ballast)
 	}
 	return room
 }
 
-// leaveRoom asks the ledger only if its answer could matter.
-func (h *Historian) leaveRoom(ctx context.Context, reserve int64, duels int) {
-	u := diskUse{reserve: reserve, waiting: h.History.View().WaitingBytes(), defends: h.Player != nil, duels: duels > 0}
+func (h *Historian) ballast() disk.Ballast {
+	return disk.Ballast(filepath.Join(h.Data, home.BallastFile))
+}
+
+// leaveRoom asks the ledger if that is due, or if the disk is short. Without an answer, it takes a pruned ledger to stay so.
+func (h *Historian) leaveRoom(ctx context.Context, reserve int64, due bool) {
+	u := diskUse{reserve: reserve, waiting: h.History.View().WaitingBytes(), ballast: h.ballast().Bytes()}
 	free, err := disk.FreeBytes(h.Data)
-	if err == nil && u.defends && h.keeping.Archive != nil && (free < 2*reserve || u.waiting > backlogBytes) {
-		ctx, cancel := context.WithTimeout(ctx, h.Genesis.BlockTime())
-		defer cancel()
-		first := h.Up.Pruning(ctx, 1)
-		u.refillable, u.pruned, u.dispute = first.Kept, first.ByAny && !first.Kept, h.keeping.DisputeBytes()
+	if err == nil && h.Player != nil && h.keeping.Archive != nil {
+		u.free, u.pruned = free, h.ledgerPruned || u.ballast > 0
+		if due || free < 2*reserve {
+			ctx, cancel := context.WithTimeout(ctx, h.Genesis.BlockTime())
+			defer cancel()
+			first := h.Up.Pruning(ctx, 1)
+			u.refillable, u.pruned = first.Kept, !first.Kept && (first.ByAny || u.pruned)
+		}
 	}
+	if h.ledgerPruned = u.pruned; u.pruned {
+		u.dispute = h.keeping.DisputeBytes()
+	}
+	if err := h.ballast().Hold(u.wantedBallast()); err != nil {
+		h.ballastWarnings.Do(func() { h.Log.Warn("the room that is held for duels cannot be changed", "error", err) })
+	}
+	u.ballast = h.ballast().Bytes()
 	h.History.LeaveFree(u.room())
 }
 
 func (h *Historian) keepRoom(ctx context.Context) error {
-	for clock.Sleep(ctx, h.Genesis.BlockTime()) {
-		h.leaveRoom(ctx, h.DiskReserve(), h.Ledger.Get().Duels)
+	for blocks := 0; clock.Sleep(ctx, h.Genesis.BlockTime()); blocks++ {
+		h.leaveRoom(ctx, h.DiskReserve(), blocks%pruningBlocks == 0)
 	}
 	return ctx.Err()
 }
