@@ -2,15 +2,24 @@ package serve_test
 
 import (
 	"bufio"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"encoding/pem"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tidewell/quayside/internal/sys/knownbug"
+	"github.com/tidewell/quayside/internal/sys/net/call"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
@@ -55,12 +64,98 @@ func TestAnOpenConnectionGetsALastAnswerAfterThePortHasClosed(t *testing.T) { //
 	require.True(t, last)
 }
 
-func TestARequestThatCrossesTheCloseOfItsConnectionIsAnswered(t *testing.T) { // POST-4
-	const symptom = "the request got no answer"
-	knownbug.Expect(t, knownbug.Bug{ID: "PC13", Symptom: symptom}, func(t *testing.T) {
-		k := keptThroughAStop(t, poll)
-		_, _ = k.answers.Peek(1) // the link holds the request until the node has closed its end
-		_, err := k.call()
-		require.NoError(t, err, symptom)
+func TestARequestThatCrossesTheCloseOfItsConnectionIsAnswered(t *testing.T) { // POST-4, PC13
+	model := httptest.NewTLSServer(nil) // for its certificate, and a client that trusts it
+	model.Close()
+	for name, tc := range map[string]struct{ used, secure bool }{
+		"it has made a call": {used: true}, "it has made none": {}, "it has, over TLS": {true, true}, "it has not, over TLS": {secure: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var taken atomic.Bool
+			s := serve.New(chain, func() error { return nil })
+			s.Drain, s.Linger = patience, time.Second
+			s.Mux.HandleFunc("/pay", func(http.ResponseWriter, *http.Request) { taken.Store(true) })
+			address, err := serve.FreeAddress()
+			require.NoError(t, err)
+			cfg, dial := serve.Config{Listen: address}, new(net.Dialer).DialContext
+			if tc.secure {
+				cfg.TLSCert, cfg.TLSKey = writeKeyPair(t, model.TLS.Certificates[0])
+				dial = (&tls.Dialer{Config: model.Client().Transport.(*http.Transport).TLSClientConfig}).DialContext
+			}
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			done := make(chan error, 1)
+			go func() { done <- s.Run(ctx, cfg) }()
+			connect := func() (k kept) {
+				require.Eventually(t, func() bool { k.Conn, err = dial(t.Context(), "tcp", address); return err == nil }, patience, poll)
+				t.Cleanup(func() { _ = k.Close() })
+				require.NoError(t, k.SetDeadline(time.Now().Add(patience)))
+				return kept{k.Conn, bufio.NewReader(k.Conn)}
+			}
+			k := connect()
+			first := k
+			if !tc.used {
+				first = connect() // whose answer shows that the earlier one has been accepted
+			}
+			_, err = first.call()
+			require.NoError(t, err)
+
+			stop()
+			_, _ = k.answers.Peek(1) // the link holds the request until the node is done with the connection
+			_, _ = io.WriteString(k, "POST /pay HTTP/1.1\r\nHost: node\r\nContent-Length: 2\r\n\r\n{}")
+			response, err := http.ReadResponse(k.answers, nil)
+			require.NoError(t, err, "the request got no answer")
+			defer response.Body.Close()
+			var refusal struct{ Code string }
+			require.NoError(t, json.NewDecoder(response.Body).Decode(&refusal))
+			require.Equal(t, "unavailable", refusal.Code)
+			require.Equal(t, chain.String(), response.Header.Get(call.ChainHeader))
+			require.NoError(t, <-done)
+			require.False(t, taken.Load(), "a request that was refused was also taken")
+		})
+	}
+}
+
+func writeKeyPair(t *testing.T, pair tls.Certificate) (certFile, keyFile string) {
+	key, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "pair.pem")
+	both := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Certificate[0]}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
+	require.NoError(t, os.WriteFile(path, both, 0o600))
+	return path, path
+}
+
+func TestTheFarewellCutsOffNoCallInProgress(t *testing.T) {
+	began, release := make(chan struct{}, 2), make(chan struct{})
+	n := start(t, func(s *serve.Server) {
+		s.Drain, s.Linger = patience, poll
+		s.Mux.HandleFunc("/held", func(http.ResponseWriter, *http.Request) {
+			began <- struct{}{}
+			<-release
+		})
 	})
+	statuses := make(chan int, 2)
+	go func() { statuses <- n.get(t.Context(), "/held", "") }() // over HTTP/2
+	var connections [2]kept
+	for i := range connections {
+		conn, err := net.Dial("tcp", n.address)
+		require.NoError(t, err)
+		defer conn.Close()
+		require.NoError(t, conn.SetDeadline(time.Now().Add(patience)))
+		connections[i] = kept{conn, bufio.NewReader(conn)}
+		_, err = connections[i].call()
+		require.NoError(t, err)
+	}
+	idle, busy := connections[0], connections[1]
+	_, err := io.WriteString(busy, "GET /held HTTP/1.1\r\nHost: node\r\n\r\n")
+	require.NoError(t, err)
+	_, _ = <-began, <-began
+	n.stop()
+	_, _ = io.Copy(io.Discard, idle.answers)
+	close(release)
+	response, err := http.ReadResponse(busy.answers, nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, [2]int{http.StatusOK, http.StatusOK}, [2]int{response.StatusCode, <-statuses})
 }

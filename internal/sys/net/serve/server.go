@@ -67,6 +67,7 @@ type Server struct {
 	// Drain is how long calls in progress may go on once the server is told to stop.
 	Drain time.Duration
 	// Linger is the first part of Drain, in which the port is closed and each open connection may still make a call.
+	// With any, a request that comes later still is refused, and not dropped.
 	Linger time.Duration
 	// Paced puts the node's own work ahead of all its clients', whatever their standing.
 	Paced bool
@@ -125,8 +126,13 @@ func (s *Server) Run(ctx context.Context, cfg Config) error {
 	defer running.await()
 	calls, endCalls := context.WithCancel(context.WithoutCancel(ctx))
 	defer endCalls()
-	var open connections
-	handler := running.track(lastCall(ctx, s.stamp(s.admitPasses(anyOrigin.Handler(budget.Meter(s.Mux))))))
+	draining, endDrain := context.WithCancel(calls)
+	defer endDrain()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(s.Drain, endDrain) })()
+	closed, closePort := context.WithCancel(calls)
+	defer closePort()
+	open := connections{farewell: farewell(s.chain)}
+	handler := open.guard(running.track(lastCall(closed, s.stamp(s.admitPasses(anyOrigin.Handler(budget.Meter(s.Mux)))))))
 	errorLog := s.errorLog(log.Writer())
 	// There is no IdleTimeout. HTTP/2 sets its timer again after a connection with open streams has ended,
 	// which keeps all of that connection's memory until it fires. The budget closes idle ones when it needs the room.
@@ -141,9 +147,11 @@ func (s *Server) Run(ctx context.Context, cfg Config) error {
 			MaxHeaderBytes:    maxHeaderBytes,
 			ReadHeaderTimeout: headerTimeout,
 			ErrorLog:          errorLog,
-			ConnState:         open.count,
+			ConnState:         open.note,
 			BaseContext:       func(net.Listener) context.Context { return calls },
-			ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return withVisitor(budget.ConnContext(ctx, c)) },
+			ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+				return withVisitor(budget.ConnContext(open.add(ctx, c), c))
+			},
 		}
 	}
 	server, strict := newServer(maxStreams), newServer(budget.WastefulStreams)
@@ -152,9 +160,11 @@ func (s *Server) Run(ctx context.Context, cfg Config) error {
 	if err := s.serve(ctx, server, strict, cfg); ctx.Err() == nil || !errors.Is(err, net.ErrClosed) {
 		return fmt.Errorf("client port %s: %w", cfg.Listen, err)
 	}
-	draining, cancel := context.WithTimeout(calls, s.Drain)
-	defer cancel()
-	open.await(draining, s.Linger)
+	closePort()
+	if s.Linger > 0 {
+		open.await(draining, s.Linger)
+		open.dismiss(draining)
+	}
 	_ = errors.Join(server.Shutdown(draining), strict.Shutdown(draining)) // the calls that are left are cut off
 	return nil
 }
@@ -170,8 +180,9 @@ func (s *Server) serve(ctx context.Context, server, strict *http.Server, cfg Con
 		return err
 	}
 	defer port.Close()
-	defer context.AfterFunc(ctx, func() { _ = port.Close() })()
-	listener := room.Listener(port)
+	winding := tcp.Wind(port)
+	defer context.AfterFunc(ctx, func() { winding.End(s.Linger) })()
+	listener := room.Listener(winding)
 	if s.Paced {
 		listener = pacedListener{listener, newPacer(parallel.Cores())}
 	}
