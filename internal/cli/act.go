@@ -120,6 +120,8 @@ func (c actCmd) Run(ctx context.Context, out *Output) error {
 		return out.Result(unsigned, "Nothing was signed: %v. Start this node, and it fetches the later blocks from its peers.", err)
 	case errors.Is(err, validator.ErrStranger) && c.File != "":
 		return out.Result(unsigned, "Nothing was signed: %v. Copy %s to the validators. This node follows them when it starts.", err, c.File)
+	case errors.Is(err, act.ErrEnough):
+		return out.Result(unsigned, "Nothing was signed: %v. Start the nodes. This one learns of the act from the others.", err)
 	case err != nil:
 		return err
 	case signed.Act == nil:
@@ -173,6 +175,6 @@ func (c actCmd) report(out *Output, signed act.Outcome) error {
 	if a.Kind == era.Restore {
 		next += "\nSequencers and verifiers rebuild by themselves. Tell users to check their payments, and to revoke again any key that they revoked after the cut."
 	}
-	result := map[string]any{"signed": true, "number": a.Number, "kind": a.Kind, "cut": a.Cut.Height, "votes": len(a.Votes), "complete": signed.Lacks == nil}
+	result := map[string]any{"signed": true, "number": a.Number, "kind": a.Kind, "cut": a.Cut.Height, "votes": max(signed.Signatures, len(a.Votes)), "complete": signed.Lacks == nil}
 	return out.Result(result, "Signed act %d. %s", a.Number, next)
 }

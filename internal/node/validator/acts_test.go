@@ -2,16 +2,19 @@ package validator_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/era"
@@ -20,9 +23,10 @@ import (
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator"
 	"github.com/tidewell/quayside/internal/node/validator/comet"
-	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/ops/act"
+	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 // readAfresh replaces the reader with one that knows only the genesis.
@@ -134,12 +138,17 @@ func TestAfterAForkSignersGiveUpTheirOwnChainForTheOneThatIsChosen(t *testing.T)
 }
 
 // halfDecided stops five validators, of which four have precommitted to the block whose height it returns.
-func halfDecided(t *testing.T) (*world, uint64) {
+func halfDecided(t *testing.T) (*world, uint64) { return halfDecidedWithout(t) }
+
+// halfDecidedWithout keeps some of those four from their second vote.
+func halfDecidedWithout(t *testing.T, unsure ...int) (*world, uint64) {
 	w := newWorld(t, 5)
 	var deaf atomic.Int64
 	deaf.Store(math.MaxInt64)
-	for _, n := range w.Nodes {
-		n.Hooks.Links = func(r *comet.Reactors) { r.Consensus = deafToPrecommits{r.Consensus, &deaf} }
+	for i, n := range w.Nodes {
+		n.Hooks.Links = func(r *comet.Reactors) {
+			r.Consensus = deafToPrecommits{r.Consensus, &deaf, slices.Contains(unsure, i)}
+		}
 	}
 	w.watchKey(0)
 	w.StartAll()
@@ -161,22 +170,55 @@ func (w *world) finish(t *testing.T, open uint64) {
 	w.restart(0, 1, 2, 3)
 }
 
-func TestABlockIsFinishedThoughAnActWasHalfSigned(t *testing.T) {
+// signEach runs the owners' command on some stopped nodes. Each signs a copy of the first one's draft, and so sees no other's signature.
+func (w *world) signEach(t *testing.T, nodes ...int) {
+	var draft []byte
+	for _, i := range nodes {
+		file := filepath.Join(t.TempDir(), "act.json")
+		if draft != nil {
+			require.NoError(t, os.WriteFile(file, draft, 0o600))
+		}
+		require.NoError(t, network.WriteTOML(filepath.Join(w.Nodes[i].Home, home.ConfigFile), w.Nodes[i].Config))
+		require.ErrorIs(t, must(act.One(t.Context(), w.Nodes[i].Home, file, act.Options{})).Lacks, era.ErrVotes)
+		if draft == nil {
+			draft = must(os.ReadFile(file))
+			written := new(validator.Draft)
+			require.NoError(t, json.Unmarshal(draft, written))
+			assert.Empty(t, written.Act().Votes, "a vote has left a home that may take it back")
+		}
+	}
+}
+
+func TestABlockIsFinishedThoughAnActWasHalfSigned(t *testing.T) { // UP87
 	t.Parallel()
-	knownbug.Expect(t, knownbug.Bug{ID: "UP87", Symptom: "the abandoned act still binds its signer"}, func(t *testing.T) {
-		w, open := halfDecided(t)
-		s := w.Open(0)
-		require.NoError(t, s.Sign(must(s.Check(must(s.Draft(era.Resume)))), nil))
-		s.Close()
-		w.finish(t, open)
-		signer := w.Client(0)
-		var problem string
-		require.Eventually(t, func() bool {
-			problem = signer.Statuses(t.Context())[0].Status.GetProblem()
-			return strings.Contains(problem, ledgerclient.AwaitsAct) || strings.Contains(problem, ledgerclient.AwaitsSigners)
-		}, validatortest.Patience, 10*time.Millisecond)
-		require.Contains(t, problem, ledgerclient.AwaitsAct, "the abandoned act still binds its signer")
-	})
+	w, open := halfDecidedWithout(t, 0, 1)
+	w.signEach(t, 0, 1)
+	w.restart(0, 1)
+	awaitProblem(t, w.Cluster, ledgerclient.AwaitsSigners+": "+era.ErrVotes.Error()+": it has 2 of 5", 0, 1)
+	w.StopAll()
+	w.finish(t, open)
+	require.Equal(t, open, awaitProblem(t, w.Cluster, ledgerclient.AwaitsAct, 0, 1, 2, 3))
+
+	w.StopAll()
+	w.Nodes[0].Hooks.Signed = nil
+	w.signEach(t, 0, 1, 2, 3)
+	w.restart(0, 1, 2, 3)
+	w.agree(0, 1, 2, 3)
+}
+
+func TestAVoteThatIsCastCannotBeTakenBack(t *testing.T) {
+	t.Parallel()
+	w, open := halfDecided(t)
+	s := w.Open(0)
+	defer s.Close()
+	first := must(s.Draft(era.Resume))
+	require.NoError(t, s.Sign(must(s.Check(first)), nil))
+	require.NoError(t, s.Offer(must(s.Check(first)), nil))
+	require.ErrorContains(t, s.Finish(open), fmt.Sprint("has voted for act ", first.Act().Number))
+	for range 2 {
+		require.NoError(t, s.Offer(must(s.Check(must(s.Draft(era.Resume)))), nil))
+	}
+	require.ErrorContains(t, s.Finish(open), fmt.Sprint("has voted for act ", first.Act().Number), "a later offer has undone it")
 }
 
 func TestAHalfDecidedBlockIsFinishedBeforeAnActThatLosesNothing(t *testing.T) {
@@ -199,10 +241,11 @@ func TestAHalfDecidedBlockIsFinishedBeforeAnActThatLosesNothing(t *testing.T) {
 type deafToPrecommits struct {
 	p2p.Reactor
 	height *atomic.Int64
+	toAll  bool // nor any first vote
 }
 
 func (d deafToPrecommits) Receive(e p2p.Envelope) {
-	if m, ok := e.Message.(*cmtcons.Vote); !ok || m.Vote.Type != cmtproto.PrecommitType || m.Vote.Height < d.height.Load() {
+	if m, ok := e.Message.(*cmtcons.Vote); !ok || m.Vote.Type != cmtproto.PrecommitType && !d.toAll || m.Vote.Height < d.height.Load() {
 		d.Reactor.Receive(e)
 	}
 }

@@ -1,6 +1,8 @@
 package validator
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -25,11 +27,13 @@ func (f finishing) covers(e era.Era, height uint64) bool {
 
 func (d storage) finishFile() string { return filepath.Join(d.consensus(), "finish") }
 
+var errOnlyOffered = errors.New("enough have signed, but some must be started to cast their votes")
+
 // pauseAt says why the key must not sign at a height of an era, if it must not. It takes no lock, since consensus calls it.
 func (n *node) pauseAt(e era.Era, height uint64) string {
 	switch f, p := n.evidence.finding.Load(), n.pending(); {
 	case p != nil && !p.Complete:
-		return fmt.Sprintf("this node has signed act %d, and %s: %v", p.Opens.Number, ledgerclient.AwaitsSigners, p.act().Lacks(p.Signers, p.act().Voters()))
+		return fmt.Sprintf("this node has signed act %d, and %s: %v", p.Opens.Number, ledgerclient.AwaitsSigners, cmp.Or(p.lacks(), errOnlyOffered))
 	case f.stops(height):
 		return f.problem(height - 1)
 	case n.outdated(e):

@@ -16,11 +16,15 @@ import (
 )
 
 // maxVotesBytes bounds a peer's answer with the votes that it has gathered.
-const maxVotesBytes = 64 << 10
+const maxVotesBytes = 128 << 10
 
 var pledgeFormat = disk.Format{Name: "ledgerpledge", Version: 1}
 
 // pledge is the last act that a key has signed. From then on it signs nothing under a lower number.
+//
+// An act that loses nothing may turn out to lack signers, because some have precommitted to the next block. All are then
+// needed to finish that block, but a vote cannot be taken back: somebody may hold enough others. So a key first only
+// offers its vote, which opens no era, and casts it once enough keys have offered theirs.
 type pledge struct {
 	// Acts ends with that one, which has the votes that this node has seen.
 	Acts           []era.Act
@@ -29,14 +33,54 @@ type pledge struct {
 	Complete bool
 	// Challengers are waited for beside those of the configuration.
 	Challengers []string
+
+	Offers []era.Vote `json:",omitempty"`
+	// Withheld says that the key has only offered its vote. It may then go back to the Earlier pledge, which may be nil.
+	Withheld bool    `json:",omitempty"`
+	Earlier  *pledge `json:",omitempty"`
+}
+
+// offerFor returns what an offer is a vote for. It names the act, and is of a kind that opens no era.
+func offerFor(a *era.Act, offers []era.Vote) *era.Act {
+	return &era.Act{Kind: era.Founding, Chain: a.Chain, Nonce: a.Hash(), Validators: a.Validators, Votes: offers}
+}
+
+// lacks says whose votes or offers the act still needs.
+func (p *pledge) lacks() error { return lacks(p.act(), p.Signers, p.Offers) }
+
+func lacks(a *era.Act, signers era.Era, offers []era.Vote) error {
+	return a.Lacks(signers, append(a.Voters(), offerFor(a, offers).Voters()...))
+}
+
+// cast returns the pledge with the node's own vote.
+func (n *node) cast(p *pledge) *pledge {
+	p = p.with([]era.Vote{p.act().Vote(n.key, uint64(n.hooks.Now().UnixMilli()))})
+	p.Withheld, p.Earlier = false, nil
+	return p
+}
+
+// keepPledge puts a pledge on the disk, before anyone can see its votes. It may be nil.
+func (n *node) keepPledge(p *pledge) (err error) {
+	if p == nil {
+		err = errors.Join(disk.Remove(n.disk.pledgeFile()), disk.SyncDir(n.disk.consensus()))
+	} else {
+		err = writeJSON(pledgeFormat, n.disk.pledgeFile(), p)
+	}
+	if err == nil {
+		n.eras.pledged.Store(p)
+	}
+	return err
 }
 
 func (p *pledge) act() *era.Act { return &p.Acts[len(p.Acts)-1] }
 
-// with returns the pledge with those of the votes that count and are new.
+// with returns the pledge with those of the votes and offers that count and are new.
 func (p pledge) with(votes []era.Vote) *pledge {
 	p.Acts = slices.Clone(p.Acts)
 	addVotes(p.act(), p.Signers, votes)
+	offered := offerFor(p.act(), p.Offers)
+	addVotes(offered, p.Signers, votes)
+	p.Offers = offered.Votes
 	p.Complete = p.act().Check(p.Signers) == nil
 	return &p
 }
@@ -101,7 +145,7 @@ func (n *node) barred(e era.Era, height uint64) bool {
 func (n *node) serveVotes(w http.ResponseWriter, _ *http.Request) {
 	votes := []era.Vote{}
 	if p := n.eras.pledged.Load(); p != nil {
-		votes = p.act().Votes
+		votes = slices.Concat(p.act().Votes, p.Offers)
 	}
 	answer(w, votes)
 }
@@ -116,13 +160,15 @@ func (n *node) gatherVotes(ctx context.Context, from *scouted) error {
 	defer n.eras.writing.Unlock()
 	before := n.eras.pledged.Load()
 	p := before.with(votes)
-	if before.Complete || len(p.act().Votes) == len(before.act().Votes) {
+	if before.Complete || len(p.act().Votes)+len(p.Offers) == len(before.act().Votes)+len(before.Offers) {
 		return nil
 	}
-	if err := writeJSON(pledgeFormat, n.disk.pledgeFile(), p); err != nil {
+	if p.Withheld && p.lacks() == nil {
+		p = n.cast(p)
+	}
+	if err := n.keepPledge(p); err != nil {
 		return err
 	}
-	n.eras.pledged.Store(p)
 	n.eras.changed.Notify()
 	return nil
 }

@@ -46,6 +46,8 @@ type Draft struct {
 	// Header is that of the last block that it keeps, with its signatures, and Handovers lead to that block's era.
 	Header    []byte         `json:"header,omitempty"`
 	Handovers []era.Handover `json:"handovers,omitempty"`
+	// Offers are from keys that will vote once enough others will: see [Stopped.Offer].
+	Offers []era.Vote `json:"offers,omitempty"`
 }
 
 // Act returns the act itself.
@@ -248,6 +250,8 @@ func (s *Stopped) checkNumber(c Checked) (signed bool, _ error) {
 	switch {
 	case err != nil:
 		return false, err
+	case !signed && offerFor(a, c.Offers).Voters().Has(s.Key()):
+		return false, fmt.Errorf("this key signed act %d before it was told to finish a block, or its data was replaced; remove the file, and draft a new one", a.Number)
 	case !signed && a.Voters().Has(s.Key()), signed && record.Exists && s.n.restored:
 		return false, fmt.Errorf("this key signed act %d before its data was replaced, so the act may have been used; remove the file, and draft a new one", a.Number)
 	case !signed && p != nil && a.Number <= p.Opens.Number:
@@ -282,25 +286,54 @@ func (s *Stopped) checkCut(c Checked) error {
 // Sign adds this key's vote to the draft. Before that it binds the node, which never again signs in an earlier era.
 // After a restore the node waits for the challengers at these addresses, beside those of its configuration.
 func (s *Stopped) Sign(c Checked, challengers []string) error {
-	a := c.Act()
-	p := &pledge{Acts: slices.Clone(c.Acts), Signers: c.Signers, Opens: a.Opens(c.Signers)}
-	votes := append(slices.Clip(a.Votes), a.Vote(s.n.key, uint64(s.Now().UnixMilli())))
-	if c.Signed {
-		p = s.n.eras.pledged.Load()
-	} else {
+	return s.keep(c, s.n.cast(s.pledgeFor(c, challengers)))
+}
+
+// Offer is [Stopped.Sign] for an owner who cannot know that enough others will sign. Until they have, the vote on an act
+// that loses nothing is withheld, so that [Stopped.Finish] is still possible. The running node then casts it by itself.
+func (s *Stopped) Offer(c Checked, challengers []string) error {
+	p := s.pledgeFor(c, challengers)
+	if p.Withheld && p.Opens.Kind == era.Resume && p.Signers.Validators.Has(s.Key()) {
+		p = p.with([]era.Vote{offerFor(p.act(), nil).Vote(s.n.key, 0)})
+		if p.lacks() != nil {
+			return s.keep(c, p)
+		}
+	}
+	return s.keep(c, s.n.cast(p))
+}
+
+// pledgeFor returns the home's pledge with the draft's votes and offers. A new one is withheld.
+func (s *Stopped) pledgeFor(c Checked, challengers []string) *pledge {
+	p := s.n.eras.pledged.Load()
+	if !c.Signed {
+		earlier := p
+		if p != nil && p.Withheld {
+			earlier = p.Earlier
+		}
+		p = &pledge{Acts: slices.Clone(c.Acts), Signers: c.Signers, Opens: c.Act().Opens(c.Signers), Withheld: true, Earlier: earlier}
 		p.act().Votes = nil // those that do not count are left out
 	}
-	p = p.with(votes)
+	p = p.with(slices.Concat(c.Act().Votes, c.Offers))
 	p.Challengers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.Challengers, challengers))))
-	if err := writeJSON(pledgeFormat, s.n.disk.pledgeFile(), p); err != nil {
+	return p
+}
+
+func (s *Stopped) keep(c Checked, p *pledge) error {
+	if err := s.n.keepPledge(p); err != nil {
 		return err
 	}
-	s.n.eras.pledged.Store(p)
-	a.Votes = p.act().Votes
+	c.Act().Votes, c.Offers = p.act().Votes, p.Offers
 	return errors.Join(disk.RemoveAll(s.n.disk.restoredMark()), disk.RemoveAll(s.n.disk.finishFile()), disk.SyncDir(string(s.n.disk)))
 }
 
+// Signatures returns how many keys have voted or offered to, and whose the act still needs, if anyone's.
+func (c Checked) Signatures() (count int, lacking error) {
+	voters, offered := c.Act().Voters(), offerFor(c.Act(), c.Offers).Voters()
+	return len(voters) + len(offered.Without(voters)), lacks(c.Act(), c.Signers, c.Offers)
+}
+
 // Finish has the node help to decide the block after its last, whoever is absent, and then wait for an act.
+// It takes back a vote that the key has only offered.
 func (s *Stopped) Finish(height uint64) error {
 	last := s.State().Height()
 	if height != last && height != last+1 {
@@ -308,6 +341,14 @@ func (s *Stopped) Finish(height uint64) error {
 	}
 	if err := s.Lossless(height); err != nil {
 		return err
+	}
+	if p := s.n.pending(); p != nil && p.Withheld {
+		if err := s.n.keepPledge(p.Earlier); err != nil {
+			return err
+		}
+	}
+	if p := s.n.pending(); p != nil && !p.Complete {
+		return fmt.Errorf("this key has voted for act %d, and so signs no earlier block; start the nodes that signed it, or draft another", p.Opens.Number)
 	}
 	return writeJSON(finishFormat, s.n.disk.finishFile(), finishing{s.n.eraAt(height).ID, height})
 }

@@ -66,9 +66,13 @@ func (o Options) restores(mayLose error) bool {
 // ErrRunning means that the other validators are making blocks.
 var ErrRunning = errors.New("the ledger is making blocks, so it needs no act")
 
+// ErrEnough means that a validator cannot sign an act, and need not.
+var ErrEnough = errors.New("this validator has voted for a later block, but enough others have signed that it was never decided")
+
 // Outcome is an act, as far as it has been signed.
 type Outcome struct {
-	Act *era.Act
+	Act        *era.Act
+	Signatures int
 	// Lacks says whose votes it still needs, and is nil if it has enough.
 	Lacks error
 }
@@ -100,7 +104,7 @@ func One(ctx context.Context, home, file string, o Options) (Outcome, error) {
 		return Outcome{}, cmp.Or(writeDraft(file, draft), err)
 	}
 	if err == nil && !checked.Signed && draft.Act().Kind == era.Resume {
-		err = s.explain(s.Lossless(draft.Act().Cut.Height))
+		err = s.vouch(checked)
 	}
 	if err == nil && !checked.Signed {
 		err = s.consent(checked, o)
@@ -109,7 +113,7 @@ func One(ctx context.Context, home, file string, o Options) (Outcome, error) {
 		err = writeDraft(file, draft) // so that a file that cannot be written binds nobody
 	}
 	if err == nil {
-		err = s.Sign(checked, o.Challengers)
+		err = s.Offer(checked, o.Challengers)
 	}
 	if err == nil {
 		err = writeDraft(file, draft)
@@ -121,7 +125,17 @@ func outcome(c validator.Checked) Outcome {
 	if c.Draft == nil {
 		return Outcome{}
 	}
-	return Outcome{Act: c.Act(), Lacks: c.Act().Lacks(c.Signers, c.Act().Voters())}
+	signatures, lacks := c.Signatures()
+	return Outcome{Act: c.Act(), Signatures: signatures, Lacks: lacks}
+}
+
+// vouch says why the home cannot sign an act that loses nothing. If that has enough signers, they can no longer finish a block.
+func (s *signer) vouch(c validator.Checked) error {
+	err := s.Lossless(c.Act().Cut.Height)
+	if _, lacks := c.Signatures(); lacks == nil && errors.Is(err, validator.ErrPrecommitted) {
+		return ErrEnough
+	}
+	return s.explain(err)
 }
 
 // All is [One] for an owner who has every validator's home on one machine. It drafts in the home that has most blocks.
