@@ -31,7 +31,7 @@ func playUnarchived(r *Run) {
 		r.reread(n, 0, func(page Answer) bool { reached = page.Height; return reached < height })
 		return reached >= height
 	}
-	// A node that records no more serves no history, and later refills from the ledger. So only its files show what it keeps.
+	// The node later refills from the ledger, so only its files show what it has kept.
 	segments := slices.DeleteFunc(filesUnder(filepath.Join(n.data(), "history")), func(f storedFile) bool { return filepath.Ext(f.Key) != ".log" })
 	if len(segments) <= 2 {
 		abort("only %d segments of history wait for the archive", len(segments))

@@ -19,7 +19,7 @@ A challenger whose reserve is taken by something else drops what the ledger can 
 
 **Tests.** `history.TestAFullDiskCostsNoBlockThatTheArchiveLacks` fails with the old condition. `reads.TestOnlyWhatTheLedgerCanMakeAgainIsGivenUp` has the policy.
 
-**Cost.** While it is stopped, the node refuses feeds and lists, which it used to serve from its last blocks.
+**Cost.** While it is stopped, the node refuses feeds and lists, which it used to serve from its last blocks. [VE61](VE61-kept-history-was-not-served.md) gave back the older ones.
 
 ## A duel still dropped a last copy
 

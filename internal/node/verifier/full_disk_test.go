@@ -3,10 +3,15 @@ package verifier
 import (
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/lab/liar"
@@ -58,4 +63,110 @@ func TestADuelOnAFullDiskCostsNoLastCopy(t *testing.T) { // VE60
 	}
 	require.Subset(t, honest.segments(), waiting, "nothing else has those blocks")
 	w.until("it has let go of that room", func() bool { return ballast.Bytes() == 0 })
+}
+
+// Every answer must be that of a node with all history, and a read that needs the gap must be refused.
+func TestAVerifierThatRecordsNoMoreServesWhatItHas(t *testing.T) { // VE61
+	t.Parallel()
+	w := newWorld(t, setup{genesis: shortWindow})
+	ctx, whole, p := t.Context(), w.challenger().start(), w.watcher()
+	small, kept := w.unarchived(p)
+	small.Leave(replica.ReserveBytes / 2)
+	p.untilItRecordsNoMore()
+	end := whole.settle(w.trade(2))
+	p.reach(end)
+
+	timeOf := func(height uint64) int64 {
+		return must(whole.ListBlocks(ctx, &api.ListBlocksRequest{From: height, Limit: 1})).Blocks[0].TimeMs
+	}
+	middle := must(whole.GetTransaction(ctx, byNumber(kept.Transactions/2))).Transaction
+	early, late := timeOf(middle.Height), timeOf(end.Height)
+	trade := must(whole.ListTrades(ctx, &api.ListTradesRequest{FromTimeMs: &early, Limit: 1})).Trades[0]
+	minutesAgo := timeOf(1) - 120_000
+	for name, tc := range map[string]struct {
+		request proto.Message
+		refused bool
+	}{
+		"an account":                  {request: &api.GetAccountRequest{Account: middle.Account}},
+		"a book":                      {request: &api.GetBookRequest{}},
+		"a transaction by id":         {request: byID(middle.Id)},
+		"a transaction by number":     {request: byNumber(middle.Number)},
+		"one in the gap":              {byNumber(end.Transactions - 1), true},
+		"blocks":                      {request: &api.ListBlocksRequest{From: 1, Limit: uint32(kept.Height)}},
+		"blocks into the gap":         {&api.ListBlocksRequest{From: 1, Limit: uint32(end.Height)}, true},
+		"the latest blocks":           {&api.ListBlocksRequest{}, true},
+		"batches":                     {request: &api.ListBatchesRequest{From: 1, Limit: 2}},
+		"batches into the gap":        {&api.ListBatchesRequest{From: 1}, true},
+		"a dispute":                   {request: &api.GetDisputeRequest{Batch: 1}},
+		"trades up to a time":         {request: &api.ListTradesRequest{ToTimeMs: early, Partial: true}},
+		"trades before one":           {request: &api.ListTradesRequest{Before: trade.Id}},
+		"a page of trades after one":  {request: &api.ListTradesRequest{After: trade.Id, Limit: 1}},
+		"trades into the gap":         {&api.ListTradesRequest{After: trade.Id, Limit: 1000}, true},
+		"trades up to a time in it":   {&api.ListTradesRequest{ToTimeMs: late}, true},
+		"the latest trades":           {&api.ListTradesRequest{}, true},
+		"old candles":                 {request: &api.ListCandlesRequest{Interval: "1m", ToTimeMs: minutesAgo}},
+		"the latest candles":          {&api.ListCandlesRequest{Interval: "1m"}, true},
+		"an order as it was":          {request: &api.GetOrderRequest{Account: trade.Maker, Id: trade.MakerOrder, Before: &kept.Transactions}},
+		"an order as it is":           {&api.GetOrderRequest{Account: trade.Maker, Id: trade.MakerOrder}, true},
+		"a statement into the gap":    {&api.GetStatementRequest{Account: trade.Maker, Limit: 50_000}, true},
+		"one up to a time in the gap": {&api.GetStatementRequest{Account: trade.Maker, Limit: 50_000, ToTimeMs: late}, true},
+		"the latest lines":            {&api.GetStatementRequest{Account: trade.Maker, Latest: true}, true},
+	} {
+		got, err := p.ask(tc.request)
+		if tc.refused {
+			assert.Equal(t, connect.CodeOutOfRange, connect.CodeOf(err), "%s: %v", name, err)
+		} else if want := must(whole.ask(tc.request)); assert.NoError(t, err, name) {
+			assert.True(t, proto.Equal(want, got), "%s: want %v\ngot %v", name, want, got)
+		}
+	}
+
+	var told int
+	for account := range uint64(200) {
+		for _, request := range []*api.GetStatementRequest{{Account: account, ToTimeMs: early}, {Account: account, Limit: 1}} {
+			if got, err := p.ask(request); err != nil { // an asset with no line in what is kept may have come from the opening
+				requireCode(t, "out_of_range", err)
+			} else {
+				require.True(t, proto.Equal(must(whole.ask(request)), got), "%v gave %v", request, got)
+				told++
+			}
+		}
+	}
+	require.Positive(t, told)
+
+	feed := must(p.WatchTransactions(ctx, &api.WatchTransactionsRequest{From: new(uint64(0))}))
+	var next uint64
+	for feed.Receive() {
+		next += uint64(len(feed.Msg().Transactions))
+	}
+	requireCode(t, "out_of_range", feed.Err())
+	require.Equal(t, kept.Transactions, next)
+	for _, account := range []*uint64{nil, &trade.Maker} {
+		blocks := must(p.WatchBlocks(ctx, &api.WatchBlocksRequest{AfterHeight: new(uint64(0)), UntilHeight: kept.Height, Account: account}))
+		for blocks.Receive() {
+			next = blocks.Msg().Height
+		}
+		require.NoError(t, blocks.Err())
+		require.Equal(t, kept.Height, next)
+	}
+}
+
+// ask returns a read's answer, without what depends on the node or on when it was asked.
+func (p *peer) ask(request proto.Message) (proto.Message, error) {
+	method := strings.TrimSuffix(string(request.ProtoReflect().Descriptor().Name()), "Request")
+	results := reflect.ValueOf(p.VerifierServiceClient).MethodByName(method).Call([]reflect.Value{reflect.ValueOf(p.w.t.Context()), reflect.ValueOf(request)})
+	if err, failed := reflect.TypeAssert[error](results[1]); failed {
+		return nil, err
+	}
+	answer := results[0].Interface().(proto.Message).ProtoReflect()
+	for _, name := range []protoreflect.Name{"position", "freshness", "time_ms", "final_batch"} {
+		if field := answer.Descriptor().Fields().ByName(name); field != nil {
+			answer.Clear(field)
+		}
+	}
+	if list, ok := answer.Interface().(*api.ListBlocksResponse); ok {
+		for _, block := range list.Blocks {
+			block.LagBlocks, block.ReplayMs = 0, 0
+		}
+	}
+	return answer.Interface(), nil
 }

@@ -25,7 +25,7 @@ func (v View) LacksTransactions() bool { return v.Start().Transactions > 0 }
 
 // ByNumber returns the transaction at a place in the posted order.
 func (v View) ByNumber(number uint64) (*api.Transaction, error) {
-	for p, err := range pages(v.Scan(number)) {
+	for p, err := range pages(v.AroundTransaction(number).Scan(number)) {
 		if err != nil {
 			return nil, err
 		}

@@ -102,7 +102,7 @@ func (f *blockFeed) summary(ctx context.Context, height uint64) (block *api.Bloc
 		return new(api.BlockSummary), err
 	}
 	err := f.service.withHistory(ctx, nil, func(v history.View) (err error) {
-		block, err = v.Block(height)
+		block, err = v.AroundBlock(height).Block(height)
 		return err
 	})
 	return block, err
@@ -172,9 +172,9 @@ func (f *blockFeed) sendBlock(ctx context.Context, state *outlook) error {
 		var run *history.EventRun
 		err := f.service.withHistory(ctx, nil, func(v history.View) (err error) {
 			if block.Height+nearBlocks < v.End().Height { // nobody else should wait for the archive
-				run, err = v.EventRun(history.Filter{}, next)
+				run, err = v.AroundBlock(block.Height).EventRun(history.Filter{}, next)
 			} else {
-				run, err = f.service.eventRun(v, next)
+				run, err = f.service.eventRun(v.AroundBlock(block.Height), next)
 			}
 			return err
 		})
@@ -213,6 +213,7 @@ func (f *blockFeed) sendMatching(ctx context.Context, filter history.Filter) err
 		var run *history.EventRun
 		var block *api.BlockSummary
 		err := f.service.withHistory(ctx, nil, func(v history.View) (err error) {
+			v = v.AroundBlock(f.at.Height + 1)
 			run, err = v.Between(f.at.Height, f.until).EventRun(filter, next)
 			if err == nil {
 				block, err = v.Block(cmp.Or(run.Height, min(v.End().Height, f.until)))

@@ -104,7 +104,7 @@ func feed[T any, M interface {
 			var message M
 			view := s.Recorded.Get()
 			err := s.withHistory(ctx, nil, func(v history.View) (err error) {
-				message, err = step(v, next)
+				message, err = step(v.AroundTransaction(next), next)
 				return err
 			})
 			if err != nil {

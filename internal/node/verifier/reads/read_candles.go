@@ -26,7 +26,9 @@ func (s *Service) ListCandles(ctx context.Context, r *api.ListCandlesRequest) (o
 		return nil, err
 	}
 	err = s.withHistory(ctx, view, func(view history.View) (err error) {
-		out, err = candles(view, r, interval, int64(limit))
+		out, err = orOlder(view, func(v history.View, older bool) (*api.ListCandlesResponse, error) {
+			return candles(v, older, r, interval, int64(limit))
+		})
 		return cmp.Or(err, allowPartial(out.Partial, r.Partial))
 	})
 	if err != nil {
@@ -36,7 +38,7 @@ func (s *Service) ListCandles(ctx context.Context, r *api.ListCandlesRequest) (o
 	return out, nil
 }
 
-func candles(view history.View, r *api.ListCandlesRequest, interval int, limit int64) (*api.ListCandlesResponse, error) {
+func candles(view history.View, older bool, r *api.ListCandlesRequest, interval int, limit int64) (*api.ListCandlesResponse, error) {
 	out, each := new(api.ListCandlesResponse), history.Intervals[interval]
 	now, err := timeAt(view, view.End())
 	if err != nil {
@@ -49,6 +51,9 @@ func candles(view history.View, r *api.ListCandlesRequest, interval int, limit i
 		out.FromTimeMs = min(each.Start(*r.FromTimeMs), end)
 		out.ToTimeMs = min(out.FromTimeMs+limit*length, end)
 		out.More = out.ToTimeMs < end
+	}
+	if older && out.ToTimeMs > now {
+		return out, history.ErrDropped
 	}
 	from, lacking, err := view.AtTime(out.FromTimeMs)
 	if err != nil {

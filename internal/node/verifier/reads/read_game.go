@@ -29,6 +29,9 @@ func (s *Service) ListBatches(ctx context.Context, r *api.ListBatchesRequest) (*
 	out := new(api.ListBatchesResponse)
 	judge, _, view := s.Judge() // first, since history then has every batch that this view has dropped
 	return out, s.withHistory(ctx, nil, func(recorded history.View) (err error) {
+		if r.From != 0 && !r.Disputed && !r.Partial { // a hole then shows, and is refused
+			recorded = recorded.WithGaps()
+		}
 		if r.Periods && !r.Disputed && view.Params.IsLong() {
 			return s.tellPeriods(out, recorded, judge, view, r, limit)
 		}
@@ -135,6 +138,7 @@ func (s *Service) dispute(ctx context.Context, batch uint64, stake *uint64) (out
 // storedDispute returns the story of a final batch's period.
 func (s *Service) storedDispute(ctx context.Context, batch uint64) (out *api.GetDisputeResponse, _ error) {
 	err := s.withHistory(ctx, nil, func(recorded history.View) (err error) {
+		recorded = recorded.WithGaps()
 		out, err = recorded.Dispute(batch)
 		last := out.GetBatch().GetPeriodLast()
 		if last > batch {

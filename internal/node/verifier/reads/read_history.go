@@ -272,9 +272,16 @@ func (s *Service) GetStatement(ctx context.Context, r *api.GetStatementRequest) 
 		return nil, err
 	}
 	err = s.withHistory(ctx, view, func(view history.View) (err error) {
-		out, err = statement(view, holdings, r, limit)
+		out, err = orOlder(view, func(v history.View, older bool) (*api.GetStatementResponse, error) {
+			if older && v.End().Transactions < holdings.At {
+				return s.olderStatement(v, holdings, r, limit)
+			}
+			return statement(v, holdings, r, limit)
+		})
 		if err == nil && (r.FromTimeMs != 0 || r.ToTimeMs != 0) {
-			out.TimeMs, err = timeAt(view, h.Position)
+			if out.TimeMs = h.TimeMs; h.TimeMs == 0 {
+				out.TimeMs, err = timeAt(view, h.Position)
+			}
 		}
 		return err
 	})
@@ -283,6 +290,27 @@ func (s *Service) GetStatement(ctx context.Context, r *api.GetStatementRequest) 
 	}
 	out.Position, out.Freshness = s.stamp(h.Position)
 	return out, nil
+}
+
+// olderStatement gives a page that ends before the gap after a view. The present holdings cannot anchor it.
+func (s *Service) olderStatement(older history.View, now history.Holdings, r *api.GetStatementRequest, limit int) (*api.GetStatementResponse, error) {
+	if r.Latest || r.GetFrom() >= older.End().Transactions {
+		return nil, history.ErrDropped
+	}
+	whole, err := reaches(older, r.ToTimeMs)
+	if err != nil {
+		return nil, err
+	}
+	opening := exchange.Summary{Accounts: s.Genesis.Opening.Accounts, Totals: s.Genesis.Opening.Totals}
+	then, err := older.HoldingsAtEnd(now.Account, len(now.Amounts), opening)
+	if err != nil {
+		return nil, err
+	}
+	out, err := statement(older, then, r, limit)
+	if err == nil && !whole && !out.More {
+		return nil, history.ErrDropped
+	}
+	return out, err
 }
 
 func statement(view history.View, holdings history.Holdings, r *api.GetStatementRequest, limit int) (*api.GetStatementResponse, error) {
@@ -320,10 +348,13 @@ func (s *Service) ListBlocks(ctx context.Context, r *api.ListBlocksRequest) (*ap
 	}
 	out := new(api.ListBlocksResponse)
 	return out, s.withHistory(ctx, view, func(view history.View) (err error) {
-		if wanted := cmp.Or(r.From, view.End().Height); wanted != 0 && wanted <= view.Start().Height {
+		first, last := window(r.From, limit, view.End().Height)
+		wanted := cmp.Or(r.From, last)
+		run := view.AroundBlock(wanted)
+		if wanted != 0 && wanted <= run.Start().Height || last > run.End().Height {
 			return history.ErrDropped
 		}
-		out.Blocks, err = view.Blocks(window(r.From, limit, view.End().Height))
+		out.Blocks, err = run.Blocks(first, last)
 		out.Position, out.Freshness = s.stamp(view.End())
 		return err
 	})

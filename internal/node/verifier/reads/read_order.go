@@ -54,7 +54,7 @@ func (s *Service) GetOrder(ctx context.Context, r *api.GetOrderRequest) (out *ap
 		return nil, refuse(connect.CodeUnavailable, "this node is still indexing the orders that an earlier release recorded; retry, or ask another verifier")
 	}
 	err = s.withHistory(ctx, view, func(view history.View) (err error) {
-		out, err = view.Order(name, before, limit, rests || r.Before != nil)
+		out, err = view.AroundTransaction(max(before, 1)-1).Order(name, before, limit, rests || r.Before != nil)
 		if errors.Is(err, history.ErrNotFound) {
 			return s.notFound(h.Height, "account %d has had no order %d in market %d, as of block %d", r.Account, r.Id, r.Market, h.Height)
 		} else if errors.Is(err, history.ErrTooLong) {

@@ -30,33 +30,52 @@ func (s *Service) ListTrades(ctx context.Context, r *api.ListTradesRequest) (*ap
 	if err != nil {
 		return nil, err
 	}
-	out := new(api.ListTradesResponse)
-	return out, s.withHistory(ctx, view, func(view history.View) error {
-		from, to, short, err := transactionsBetween(view, q.From.Transaction, r.GetFromTimeMs(), r.ToTimeMs)
-		if err != nil {
-			return err
-		}
-		if from > q.From.Transaction {
-			q.From = history.TradeID{Transaction: from}
-		}
-		if to <= q.To.Transaction {
-			q.To = history.TradeID{Transaction: to}
-		}
-		var reached *history.TradeID
-		out.Trades, reached, err = view.ListTrades(q)
-		if reached != nil {
-			out.More, out.Next = true, reached.String()
-		}
-		if reached != nil && q.First && signingID != s.ID {
-			out.Next += "@" + signingID.String()
-		}
-		out.Position, out.Freshness = s.stamp(view.End())
-		out.Partial = short && (q.First || !out.More && len(out.Trades) < q.Limit)
-		if short && !out.Partial && !out.More { // the page is full, and the next cannot be told
-			out.More, out.Next = true, out.Trades[0].Id
-		}
-		return cmp.Or(err, allowPartial(out.Partial, r.Partial))
+	var out *api.ListTradesResponse
+	err = s.withHistory(ctx, view, func(view history.View) (err error) {
+		out, err = orOlder(view, func(v history.View, older bool) (*api.ListTradesResponse, error) {
+			return trades(v, older && v.End().Transactions < view.End().Transactions, r, q)
+		})
+		return cmp.Or(err, allowPartial(out.GetPartial(), r.Partial))
 	})
+	if err != nil {
+		return nil, err
+	}
+	if out.More && q.First && signingID != s.ID {
+		out.Next += "@" + signingID.String()
+	}
+	out.Position, out.Freshness = s.stamp(view.End())
+	return out, nil
+}
+
+// trades returns a page. If there are transactions after the view, it must end before those.
+func trades(view history.View, hasLater bool, r *api.ListTradesRequest, q history.TradeQuery) (*api.ListTradesResponse, error) {
+	from, to, short, err := transactionsBetween(view, q.From.Transaction, r.GetFromTimeMs(), r.ToTimeMs)
+	whole := !hasLater || q.To.Transaction < view.End().Transactions
+	if err == nil && !whole {
+		whole, err = reaches(view, r.ToTimeMs)
+	}
+	if err != nil || !whole && !q.First {
+		return nil, cmp.Or(err, history.ErrDropped)
+	}
+	if from > q.From.Transaction {
+		q.From = history.TradeID{Transaction: from}
+	}
+	if to <= q.To.Transaction {
+		q.To = history.TradeID{Transaction: to}
+	}
+	out := new(api.ListTradesResponse)
+	var reached *history.TradeID
+	out.Trades, reached, err = view.ListTrades(q)
+	if err != nil || !whole && reached == nil {
+		return nil, cmp.Or(err, history.ErrDropped)
+	} else if reached != nil {
+		out.More, out.Next = true, reached.String()
+	}
+	out.Partial = short && (q.First || !out.More && len(out.Trades) < q.Limit)
+	if short && !out.Partial && !out.More { // the page is full, and the next cannot be told
+		out.More, out.Next = true, out.Trades[0].Id
+	}
+	return out, nil
 }
 
 func (s *Service) tradeQuery(r *api.ListTradesRequest) (q history.TradeQuery, err error) {

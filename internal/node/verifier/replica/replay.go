@@ -19,6 +19,7 @@ type Head struct {
 	Truth disputelog.Truth
 	// Agreed is the last batch through which every final root is this node's too.
 	Agreed uint64
+	TimeMs int64 // of the block, or 0 if the node has run none since its start
 }
 
 // Diverged reports whether the ledger has made a root final that is not this node's.
@@ -79,7 +80,7 @@ func (r *Replica) replay(ctx context.Context) error {
 
 func (r *Replica) apply(b *Block) error {
 	before := r.Head.Get()
-	h := Head{Facts: b.Facts, Truth: before.Truth.From(min(r.Ledger.Get().Floor, before.Truth.Last()))}
+	h := Head{Facts: b.Facts, TimeMs: b.Summary.TimeMs, Truth: before.Truth.From(min(r.Ledger.Get().Floor, before.Truth.Last()))}
 	// A batch is sealed a whole window before it is final, so its root is known by now.
 	if err := errors.Join(r.CheckDecided(h.Truth, b.decided), r.checkFinal(h.Truth, game.Period{First: b.Final.Batch, Last: b.Final.Batch}, b.Final.Root)); err != nil {
 		return err

@@ -19,7 +19,7 @@
 // from a [View], which never changes, so a reader cannot hold the writer up.
 //
 // Skipped blocks and damage leave gaps between segments. A view starts after
-// the last gap, and what lies before it comes back once a [Filler] has closed it:
+// the last gap, and what lies before it is only in [View.Older] until a [Filler] has closed it:
 //
 //	blocks   1        40     70        120
 //	         ├────────┤ gap  ├─────────┤
