@@ -21,6 +21,7 @@ const (
 	// A lookout saves its header no oftener than lookInterval. It shows it that often, or every retryInterval while no node answers.
 	lookInterval  = time.Second
 	retryInterval = 100 * time.Millisecond
+	showPatience  = 2 * lookInterval
 )
 
 // ErrRestored means that a restore has lost blocks which a node's data rests on. The node then calls [Lookout.SetAside], and starts again.
@@ -223,16 +224,33 @@ func (l *Lookout) Run(ctx context.Context) error {
 
 // keepShown also asks for news of an act, which a node that follows nothing would not hear of.
 func (l *Lookout) keepShown(ctx context.Context) {
-	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
-		pause = retryInterval
+	inRounds(ctx, func(ctx context.Context) bool {
 		var shows sync.WaitGroup
 		var answered atomic.Bool
 		for _, header := range l.due() {
 			shows.Go(func() { l.show(ctx, header, &answered) })
 		}
 		shows.Wait()
-		if answered.Load() {
-			pause = lookInterval
+		return answered.Load()
+	})
+}
+
+// inRounds begins a round each lookInterval, and sooner after one that nobody answered. It does not wait for a round
+// that a silent node holds up, since the others may start meanwhile, and wait for a reader only for [era.Hearing].
+func inRounds(ctx context.Context, round func(context.Context) (answered bool)) {
+	var rounds sync.WaitGroup
+	defer rounds.Wait()
+	for ctx.Err() == nil {
+		due, ended := time.Now().Add(lookInterval), make(chan bool, 1)
+		rounds.Go(func() { ended <- round(ctx) })
+		select {
+		case answered := <-ended:
+			pause := time.Until(due)
+			if !answered {
+				pause = min(pause, retryInterval)
+			}
+			clock.Sleep(ctx, pause)
+		case <-time.After(lookInterval):
 		}
 	}
 }
@@ -251,7 +269,7 @@ func (l *Lookout) due() (headers [][]byte) {
 }
 
 func (l *Lookout) show(ctx context.Context, header []byte, answered *atomic.Bool) {
-	ctx, cancel := context.WithTimeout(ctx, 2*lookInterval)
+	ctx, cancel := context.WithTimeout(ctx, showPatience)
 	defer cancel()
 	var judges int
 	l.Show(ctx, header, func(judged bool) {

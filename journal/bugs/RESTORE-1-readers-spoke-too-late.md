@@ -25,4 +25,8 @@ after an outage the validators may be one block short, and need that block's chu
 and the header was never shown again. Posting now waits only for a validator that is up, and the header is shown until enough have judged it:
 `follow.TestPostingDoesNotWaitForAnArchiveThatHangsOverTheHeader` and `TestAHeaderThatValidatorsCouldNotJudgeIsShownAgain`.
 
+**Third reading.** A round of showing waited 2 s for a node that was silent, as a machine is while its image is put back, and the next began up to 1 s later. Validators wait only 1.5 s with blocks of 250 ms or less, and 3 s with blocks of 1 s.
+So with short blocks, one silent node could let the others sign before a running reader spoke. That is by reading: no run showed it. A round now begins each second, whatever the last still waits for:
+`follow.TestASilentNodeDoesNotKeepAHeaderFromTheOthers`.
+
 **Cost.** A ledger whose validators all restart makes its next block 5 s later. One validator's restart is no slower. A reader that is down or cut off still speaks only when it is back, which is [OP24](OP24-a-whole-restore-left-roots-undefended.md).
