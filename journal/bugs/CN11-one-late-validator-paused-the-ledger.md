@@ -18,4 +18,8 @@ The others cannot tell the two apart. A wait that fits in 8 s would give an hone
 
 **Not taken.** A wait in proportion to the bytes that the validator lacks. Peers that stall add 1.5 s to each block, however small, so it would still pass 8 s.
 
+**Tried: a shorter wait.** With `straggle` at 1.5 block times in place of 8, the test's pause fell from 20 s to 7 s, which keeps NODE-2. But round 0 then lasts 5 s at most, where it lasts 18.
+[A full block of 20 MiB took](K8-thin-links.md) 4.3 to 4.8 s to fetch at 84 Mbit/s, and 11 to 15 s at 40. So a proposer on the first link would have no slack, and one on the second would lose its turn to whoever fills the block before.
+The link that an honest validator needs would be up to 3.6 times as fast, by the ratio of the waits. That trades a pause for a risk to a challenger's clock, so it was not kept.
+
 Second reading: looked for ways to make an honest validator silent for 3 s: stalls in each order, a hidden commit, a block that is itself missing. One held, and is fixed with a test: a peer that hangs while the honest ones are busy ([DP4](DP4-one-peer-that-hung-outlasted-a-refusal.md)).

@@ -23,3 +23,12 @@ Three smaller rules were weighed on paper, and none was built.
 | A forced revocation of a dead number also looks for its public key among the account's newest few. | The command could still not confirm it, so it would still exit with 4. And a revocation by number would end a key that it does not name. |
 | `add_key` refuses a public key that the account has had. | That is the same walk, or an index with a cell for every key. |
 | A revocation takes every key of the account past a number. | It would stop the owner's other programs, just when only the ledger is up. |
+
+**Tried: the command replays the ledger.** [That patch](RU82-replay.patch) needs no new rule. When no node can say, it runs the chain in memory from its opening, and revokes each number that it finds.
+On the test's chain it found the second number, forced that revocation too, and exited with 0. It was not kept, because it works only on a young chain:
+
+- A key's number depends on the outcome of every earlier `add_key` and new account, so no block can be skipped, and only verifiers serve a later state.
+- One day at 40,000 a second is 3.5 billion operations. Even at a million a second that is an hour, and the command waits 4 minutes. On a pruned ledger it cannot begin.
+- It would hold the whole exchange's state on the owner's machine, and put off the advice to revoke by number, while a thief may be using the key.
+
+Looking through the frames for a later `add_key` of that public key reads as many bytes, and gives no number.

@@ -5,8 +5,8 @@ All 67 scenarios ran once on [seed 705642823](15a65b8-705642823.txt), in 11 minu
 
 | row | scenario | cause |
 | --- | --- | --- |
-| RESTORE-4 | `lost-key` | **Open, and probably the product's.** See below. |
-| POST-4, and so GATE-1 and BRIEF-4 | `full-disks` | **Open.** A sequencer stopped for want of space 1.9 s after its disk had room again, and dropped two requests 0.3 s before its exit. Nothing was lost. It is like PC13. |
+| RESTORE-4 | `lost-key` | The product's: see below, and [UP87](../bugs/UP87-a-half-signed-act-blocks-finishing.md), which is since fixed. |
+| POST-4, and so GATE-1 and BRIEF-4 | `full-disks` | A sequencer stopped for want of space 1.9 s after its disk had room again, and dropped two requests 0.3 s before its exit. Nothing was lost. It is like [PC13](../bugs/PC13-a-request-crosses-the-close.md#the-rest), which is since fixed. |
 | ROOT-7, and so BRIEF-2 | `window-only` | The known issue GM1. |
 | SALE-1, SALE-2, SALE-3, SALE-6, and so SALE-7 | `sales` | The checker's mistake. It could not read `GetWithdrawal`'s new number `transaction`, and so saw no sale. **Sales are unjudged on this build.** |
 | DATA-6 | `moved` | The checker's mistake. It asked for the game while the ledger was still at the act's cut, 145. The next time that it asked, the game was the open one. |
