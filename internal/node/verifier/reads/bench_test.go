@@ -45,7 +45,7 @@ func BenchmarkThousandMarkets(b *testing.B) {
 	for _, c := range []struct{ interval, limit, want int }{{minutes, 10, 10}, {minutes, 1000, 1000}, {days, 1000, 3}} {
 		b.Run(fmt.Sprint(c.limit, " candles of ", history.Intervals[c.interval].Name), func(b *testing.B) {
 			for b.Loop() {
-				out, err := candles(view, &api.ListCandlesRequest{Market: 999}, c.interval, int64(c.limit))
+				out, err := candles(view, false, &api.ListCandlesRequest{Market: 999}, c.interval, int64(c.limit))
 				require.NoError(b, err)
 				require.Len(b, out.Candles, c.want)
 			}
