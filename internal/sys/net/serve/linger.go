@@ -86,13 +86,14 @@ func (cs *connections) note(conn net.Conn, state http.ConnState) {
 	if !ok {
 		return
 	}
-	switch c := found.(*connection); {
-	case state == http.StateClosed || state == http.StateHijacked:
+	switch c := found.(*connection); state {
+	case http.StateClosed, http.StateHijacked:
 		if _, was := cs.open.LoadAndDelete(socketOf(conn)); was {
 			cs.count.Add(-1)
 			close(c.closed)
 		}
-	case state == http.StateIdle:
+	case http.StateNew, http.StateActive:
+	case http.StateIdle:
 		c.mu.Lock()
 		c.inUse = !c.http1
 		c.mu.Unlock()
