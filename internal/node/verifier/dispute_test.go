@@ -234,9 +234,12 @@ func TestStalledHistoryDoesNotStallTheDuel(t *testing.T) {
 	if s := honest.status(); s.HistoryFrom.Height < leftOut {
 		t.Errorf("history claims to start at %v, before blocks that it left out", s.HistoryFrom)
 	}
-	requireCode(t, "out_of_range", second(honest.GetTransaction(t.Context(), byNumber(0))))
+	reference := w.watcher().start()
+	reference.reach(at)
+	lost := must(reference.ListBlocks(t.Context(), &api.ListBlocksRequest{From: leftOut, Limit: 1})).Blocks[0].FirstTransaction
+	requireCode(t, "out_of_range", second(honest.GetTransaction(t.Context(), byNumber(lost))))
 	refill.open()
-	requireWhole(t, w.watcher().start(), honest, honest.settle(at))
+	requireWhole(t, reference, honest, honest.settle(at))
 }
 
 // With nobody to challenge it a false root becomes final. A watcher must never call that valid.
