@@ -155,7 +155,9 @@ func halfDecidedWithout(t *testing.T, unsure ...int) (*world, uint64) {
 	w.Stop(4)
 	open := w.status(0).GetHeight() + 10
 	deaf.Store(int64(open))
-	awaitProblem(t, w.Cluster, "stalled", 0, 1, 2, 3)
+	w.eventually("the ledger stalls at that block, and not at a slow one before it", func() bool {
+		return awaitProblem(t, w.Cluster, "stalled", 0, 1, 2, 3) == open-1
+	})
 	w.StopAll()
 	deaf.Store(math.MaxInt64)
 	return w, open
