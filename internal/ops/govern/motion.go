@@ -79,7 +79,7 @@ func (o Order) String() string {
 		if o.Return.Amount > 0 {
 			more += fmt.Sprintf(", and return %d reserved units to %s", o.Return.Amount, o.Return.Address)
 		}
-		return fmt.Sprintf("play the open game from block %d, with a bond of %d units, a window of %d and a clock of %d, with %s%s%s",
+		return fmt.Sprintf("run from block %d with a bond of %d units, a window of %d and a clock of %d, with %s%s%s",
 			o.Height, p.MinBond, p.Window, p.Clock, describeCaps(o.Terms.Limits), describeRoom(o.Terms), more)
 	case Forgive:
 		return fmt.Sprintf("forgive what stake %d owes for braking, and lift any bar on it", o.Stake)
