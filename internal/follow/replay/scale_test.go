@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"io/fs"
@@ -35,7 +36,7 @@ var (
 	fullDuels    = flag.Int("duels", 216, "for BenchmarkFullWindow")
 	fullAttack   = flag.String("attack", "", "for BenchmarkFullWindow: fill each block as this hostile operator")
 	fullCaps     = flag.String("caps", "400k", "for BenchmarkFullWindow, with -attack")
-	fullSwell    = flag.Int("swell", 0, "for BenchmarkFullWindow, with -attack: the percentage of the state's room that is used first")
+	fullSwell    = flag.Int("swell", 0, "for BenchmarkFullWindow: the percentage of the state's room that is used first")
 	fullTurns    = flag.Int("turns", 0, "for BenchmarkFullWindow, with -attack: the span of its turns")
 	fullCold     = flag.Bool("cold", false, "for BenchmarkFullWindow: drop the files from the page cache before each step")
 	fullDir      = flag.String("dir", "", "for BenchmarkFullWindow: keep the window here, and use the one that is there")
@@ -48,13 +49,13 @@ const (
 
 // traffic returns what gives each block's frames. A hostile operator first prepares the opening state.
 func traffic(population *workload.Population, setup exchange.Setup, opening *state.Store) func() [][]byte {
-	txs := *fullBlockTxs
+	txs, size := *fullBlockTxs, must(genesis.SizeNamed(*fullCaps)).Floor
+	operator := must(attacks.New(attacks.Config{
+		Chain: testChain, Population: population, Setup: setup, Attack: cmp.Or(attacks.Attack(*fullAttack), attacks.Cancels),
+		Resting: math.MaxInt, Swell: *fullSwell, ForgedEvery: 1, Turns: *fullTurns,
+	}))
+	must(0, operator.Prepare(context.Background(), opening))
 	if *fullAttack != "" {
-		size := must(genesis.SizeNamed(*fullCaps)).Floor
-		operator := must(attacks.New(attacks.Config{
-			Chain: testChain, Population: population, Setup: setup, Attack: attacks.Attack(*fullAttack), Resting: math.MaxInt, Swell: *fullSwell, ForgedEvery: 1, Turns: *fullTurns,
-		}))
-		must(0, operator.Prepare(context.Background(), opening))
 		return func() [][]byte {
 			return operator.Next(ledger.Load{Frames: size.Frames, Signatures: size.Signatures, Work: size.Work}, size.Bytes)
 		}
@@ -62,6 +63,7 @@ func traffic(population *workload.Population, setup exchange.Setup, opening *sta
 	var generators [fullShards]*workload.Generator
 	for shard := range generators {
 		generators[shard] = must(population.NewGenerator(workload.Config{Chain: testChain, Mix: workload.Exchange, Shard: shard, Shards: fullShards}))
+		generators[shard].Resume(exchange.NewView(opening))
 	}
 	return func() [][]byte {
 		frames := make([][]byte, max(1, txs/frame.MaxSignatures))

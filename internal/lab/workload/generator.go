@@ -122,6 +122,14 @@ func (p *Population) NewGenerator(config Config) (*Generator, error) {
 	return g, nil
 }
 
+// Resume takes each sender's next sequence number from a state in which it may have sent something.
+func (g *Generator) Resume(state exchange.View) {
+	for i := range g.senders {
+		key, _ := state.Key(g.population.account(g.rank(i)))
+		g.senders[i].sequence = uint32(key.NextSequence)
+	}
+}
+
 func (g *Generator) rank(sender int) uint64 { return uint64(sender*g.config.Shards + g.config.Shard) }
 
 // reserved reports whether a sender must not be drawn by its rank.
@@ -157,7 +165,7 @@ func (g *Generator) Next(buffer []byte) Tx {
 	from := g.chooseOps()
 	signer := &g.senders[from]
 	tx := Tx{Key: g.population.account(g.rank(from)), Sequence: uint64(signer.sequence), Ops: len(g.ops)}
-	if signer.sequence == 0 {
+	if signer.key == [32]byte{} {
 		signer.key = g.population.keys[tx.Key]
 		g.population.secretScalar(&signer.secret, tx.Key)
 	}
