@@ -63,3 +63,22 @@ func TestAChainWithNoFloorGetsTheSmallestCapsByDecreeAndIsBraked(t *testing.T) {
 	require.Empty(t, decode[debts](t, s.run("decree", "debts", "--json")).Debts)
 	traffic.finish()
 }
+
+func TestARunningChainTakesTheLargestCapsByDecreeAndStillBeatsALiar(t *testing.T) {
+	devnettest.Parallel(t)
+	s := found(t, 1)
+	traffic := s.pay()
+	s.run("decree", "caps", "caps.json", "--caps", "1m")
+	s.decree("caps.json")
+	largest, err := genesis.SizeNamed("1m")
+	require.NoError(t, err)
+	chain := govern.Ledger{Genesis: s.Genesis, Client: s.ledger()}
+	s.until("the caps are in force", func() bool {
+		state, err := chain.State(s.ctx)
+		require.NoError(t, err)
+		return state.Limits().Width == largest.Width && state.Limits().AtFloor() == largest.Floor
+	})
+	traffic.flows()
+	s.beatLiar(s.client)
+	traffic.finish()
+}
