@@ -10,6 +10,11 @@ import (
 	"github.com/tidewell/quayside/internal/sys/home"
 )
 
+func TestInitStatesMoreMemoryForTheLargestCaps(t *testing.T) {
+	require.Contains(t, succeed(t, found(filepath.Join(t.TempDir(), "c"))...), "with 28 GB of memory")
+	require.Contains(t, succeed(t, found(filepath.Join(t.TempDir(), "c"), "--caps", "1m")...), "with 56 GB of memory")
+}
+
 func TestInitTakesCapsByName(t *testing.T) {
 	refuse(t, "choose from 110k, 400k, 1m", found(filepath.Join(t.TempDir(), "c"), "--caps", "fast")...)
 	for _, size := range genesis.Sizes() {

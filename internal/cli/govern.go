@@ -132,7 +132,7 @@ func (f draftFlags) draft(ctx context.Context, out *Output, order govern.Order, 
 		}
 		if order.Pauses() && order.Height < govern.Never {
 			deadline = ", and must be sent within " + clock.Blocks(order.Height-2*window-state.Height(), g.BlockTime()).FromNow()
-			deadline += describePause(state, order)
+			deadline += describePause(state, order) + describeGrowth(state, order)
 		}
 		handovers, err := chain.Handovers(ctx, state)
 		if err != nil {

@@ -91,14 +91,14 @@ func (c *initCmd) Run(ctx context.Context, out *Output) error {
 	}
 	challengerGB, ledgerGB := diskGB(g.Terms())
 	return out.Result(describeNetwork(n, map[string]any{
-		"dir": c.Dir, "devnet": g.Devnet, "accounts": g.Opening.Accounts, "bond": g.Game.MinBond, "memory_gb": g.MemoryUnder(g.Terms()),
+		"dir": c.Dir, "devnet": g.Devnet, "accounts": g.Opening.Accounts, "bond": g.Game.MinBond, "memory_gb": g.MemoryNeeded(g.Terms()),
 		"window_blocks": g.Game.Window, "challenger_disk_gb": challengerGB, "ledger_disk_gb": ledgerGB,
 	}), "Founded chain %s in %s, with %s. A stake is %s, which covers the %s in use.\n"+
 		"A verifier with %d GB of memory can defend the largest state that anyone could make.\n"+
 		"%sNodes that may be down at once: %d of the ledger's, and %d of the sequencers.\n"+
 		"Copy each node's folder to its machine. Keep this folder safe and off them: it holds every key.",
 		g.ID(), c.Dir, amount.Counted(g.Opening.Accounts, "account"), assets.Format(genesis.BondAsset, g.Game.MinBond), assets.Format(genesis.BondAsset, g.InUse()),
-		g.MemoryUnder(g.Terms()), shared+describeWindow(g, g.Terms())+listHomes(plan.Nodes), len(n.Ledger)-g.Quorum(), (len(n.Sequencers)-1)/2)
+		g.MemoryNeeded(g.Terms()), shared+describeWindow(g, g.Terms())+listHomes(plan.Nodes), len(n.Ledger)-g.Quorum(), (len(n.Sequencers)-1)/2)
 }
 
 func (c *initCmd) sharesMachines() bool { return len(c.Challengers) == 0 && !c.NoSplit }

@@ -86,6 +86,15 @@ func describePause(state *ledger.State, order govern.Order) string {
 	return fmt.Sprintf(".\nIt takes effect in %s. Data stops for a few blocks, and cancels then go first for %v", when, clock.Blocks(state.Limits().ReopeningBlocks(), blockTime))
 }
 
+// describeGrowth adds to a sentence that a decree needs larger challengers, if it does.
+func describeGrowth(state *ledger.State, order govern.Order) string {
+	size := order.Terms.Limits.Size()
+	if order.Action != govern.Amend || size.Cores <= state.Limits().Size().Cores {
+		return ""
+	}
+	return fmt.Sprintf(".\nBy then every challenger needs %d cores and %d GB, as for the caps %s", size.Cores, state.Genesis().MemoryNeeded(order.Terms), size.Name)
+}
+
 // diskGB returns the disk that a challenger and a ledger node that prunes can need, when full blocks wait for a decision up to R12's limit.
 func diskGB(t genesis.Terms) (challengerGB, ledgerGB uint64) {
 	const gigabyte = 1_000_000_000
