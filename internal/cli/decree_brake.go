@@ -19,12 +19,12 @@ type decreeCapsCmd struct {
 	draftFlags
 	At   uint64            `placeholder:"BLOCK" help:"The block in which it takes effect. By default, three windows from now."`
 	Caps string            `placeholder:"NAME" help:"Take the caps and safe limit of this name, such as 400k. docs/operators/sizing.md lists them."`
-	Set  map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Change a limit in force, such as limits.floor.work=1200000. With neither flag, the chain gets the largest named caps that are within its present ones, or else 110k."`
+	Set  map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Change a limit in force, such as limits.floor.work=3000000. With neither flag, the chain gets the largest named caps that are within its present ones, or else 110k."`
 }
 
 func (decreeCapsCmd) Help() string {
 	return "Every challenger must be large enough for the safe limit before it takes effect. See docs/watchers/brake.md.\n\n" +
-		"Example:\n\n  quayside decree caps caps.json --set limits.block_signatures=200000"
+		"Example:\n\n  quayside decree caps caps.json --set limits.block_work=3000000"
 }
 
 func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
