@@ -132,3 +132,18 @@ We took the rules' thread to be waiting for memory, since the prefetcher has 45%
 ## The default caps, for the release
 
 At 4a2e9bb, seed 511405526, `400k` passed with a clock of 76, where it had used 104, and fell at most 32 behind. A cluster at 40,000 a second had the machine's other 16 cores, and shared its disk.
+
+## A million, with the machine to itself
+
+Every earlier run at `1m` had shared its cores with builds and tests, and had been denied the memory for a copy of the state. These had 24 cores alone and `--memory-gb 60`, with no change to the engine.
+
+| attack; commit; seed | clock: mob; apart; crowd | most behind | pace after the last liar | verdict |
+| --- | --- | --- | --- | --- |
+| `combs` in turns; fd0fdb2; 4197637180 | 29 until block 321 | 47 | | none: the machine was shut down as the crowd came |
+| the same; 2619832326 | 32; 28; 53 | 75 | 0.88 | **passed,** with one block of clock to spare |
+| `lanes` without turns; fd0fdb2; 2091823691 | 27; 11; 21 | 50 | 0.81 | **passed** |
+
+**Our guess that replay's pace was the limit was wrong.** With no liars it stayed 3 blocks behind. The neighbours and the stops for images had been the cause, and we did not measure those apart.
+The crowd is still the narrow place, since its journals are five times as large in turns.
+
+So `init` and `decree caps` offer `1m`, and the switch that withheld undrilled caps is gone. `init` had stated the same memory at any caps, and now adds what the larger size is stated for.
