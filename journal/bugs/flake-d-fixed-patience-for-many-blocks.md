@@ -9,3 +9,5 @@ Status: fixed
 - **Cost.** None. The product is unchanged.
 
 Second reading: read the validator's part. Its conditions are unchanged, and a halt or a wait of too many blocks still fails. Only the demand for speed is gone.
+
+One such wait was missed: the verifier's tests gave a whole attack 180 s. On starved cores, `TestTwoHundredRootsPostedWhileCutOff` ran out of those just as its last liar was beaten. That wait now counts blocks too.

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -124,9 +125,14 @@ func newWorld(t testing.TB, s setup) *world {
 // that is slow gets as many as it should have made in that time.
 func (w *world) until(what string, happened func() bool) {
 	w.t.Helper()
+	w.within(validatortest.Patience, what, happened)
+}
+
+func (w *world) within(patience time.Duration, what string, happened func() bool) {
+	w.t.Helper()
 	seen := w.up.Tip().Height
-	last := seen + uint64(validatortest.Patience/w.g.BlockTime())
-	for deadline := time.Now().Add(validatortest.Patience); !happened(); time.Sleep(10 * time.Millisecond) {
+	last := seen + uint64(patience/w.g.BlockTime())
+	for deadline := time.Now().Add(patience); !happened(); time.Sleep(10 * time.Millisecond) {
 		if w.idle != nil {
 			w.idle()
 		}
@@ -182,15 +188,19 @@ func (w *world) trade(chunks int) (at *api.Position) {
 // attack starts a liar, and returns a function that waits for its report.
 func (w *world) attack(lie liar.Lie, attack cast.Attack) func() liar.Report {
 	cfg := liar.Config{Genesis: w.g, Ledgers: w.ledger.Addresses, Key: validatortest.Key("rich"), Dir: w.t.TempDir(), Lie: lie, Attack: attack, Seed: 1}
-	ctx, cancel := context.WithTimeout(context.Background(), 2*validatortest.Patience)
+	ctx, cancel := context.WithCancel(context.Background())
 	var report liar.Report
 	var err error
+	var ended atomic.Bool
 	var running sync.WaitGroup
-	running.Go(func() { report, err = liar.Run(ctx, cfg) })
+	running.Go(func() {
+		report, err = liar.Run(ctx, cfg)
+		ended.Store(true)
+	})
 	w.t.Cleanup(func() { cancel(); running.Wait() })
 	return func() liar.Report {
 		w.t.Helper()
-		running.Wait()
+		w.within(2*validatortest.Patience, "the attack is decided", ended.Load)
 		check(w.t, err)
 		return report
 	}
