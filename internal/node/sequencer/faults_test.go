@@ -161,7 +161,7 @@ func TestWipedNodeCatchesUpAndLeads(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	l := c.startLoad(4, 5, time.Millisecond)
-	c.await("every node has a snapshot", func() bool {
+	l.until("every node has a snapshot", func() bool {
 		return !slices.ContainsFunc([]int{0, 1, 2}, func(i int) bool {
 			return len(must(filepath.Glob(filepath.Join(c.data(i), "raft/snapshot")))) == 0
 		})

@@ -33,7 +33,7 @@ func (c *cluster) beginAgain(old int, backup string) (last *api.PostedMark, rest
 	c.t.Helper()
 	l := c.startLoad(4, 5, time.Millisecond)
 	l.advance(300)
-	c.await("the disk has "+backup, func() bool {
+	l.until("the disk has "+backup, func() bool {
 		_, err := os.Stat(filepath.Join(c.data(old), "raft/snapshot"))
 		return err == nil || backup == "entries"
 	})

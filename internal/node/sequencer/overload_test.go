@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -69,7 +70,7 @@ func TestANodeThatFailsTurnsClientsAwayBeforeItClosesItsPort(t *testing.T) {
 	c.start(follower)
 	c.post(follower, c.pay(1, 0))
 	sound := time.Now()
-	m.disk.FailNextSync()
+	m.disk.FailNextSync(filepath.Join(c.data(follower), "raft", "log")) // a node bears the loss of some other files
 	c.accept(leader, c.pay(1, 1))
 	c.await("the port is closed", func() bool {
 		conn, err := net.Dial("tcp", m.cfg.Listen)

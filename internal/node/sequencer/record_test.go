@@ -149,6 +149,17 @@ func (l *load) advance(count int64) {
 	l.c.await("the load is served", func() bool { return l.settled.Load() >= goal })
 }
 
+// until waits for something that the load must bring about. A slow machine gets the time for plenty of transactions.
+func (l *load) until(what string, done func() bool) {
+	l.c.t.Helper()
+	const plenty = 20_000
+	for deadline, limit := time.Now().Add(patience), l.settled.Load()+plenty; !done(); l.advance(1) {
+		if time.Now().After(deadline) && l.settled.Load() > limit {
+			l.c.t.Fatalf("gave up waiting until %s, after %d transactions", what, l.settled.Load())
+		}
+	}
+}
+
 // landing is where a transaction is on the ledger, and what it did there.
 type landing struct {
 	position int

@@ -111,7 +111,7 @@ func TestDamageToAnyFileIsMended(t *testing.T) {
 	l := c.startLoad(4, 5, time.Millisecond)
 	for _, pattern := range []string{"chain", "posted.checkpoint", "raft/ballot", "raft/log/*.wal", "raft/snapshot"} {
 		var paths []string
-		c.await("there is a "+pattern, func() bool {
+		l.until("there is a "+pattern, func() bool {
 			l.advance(100)
 			return len(must(filepath.Glob(filepath.Join(c.data(1), pattern)))) > 0
 		})

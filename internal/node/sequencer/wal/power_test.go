@@ -77,7 +77,7 @@ func TestWhatOpensIsOnDisk(t *testing.T) {
 	for name, end := range map[string]func(*disktest.Disk, *Log){
 		"killed before its sync": func(*disktest.Disk, *Log) {},
 		"its sync failed": func(d *disktest.Disk, l *Log) {
-			d.FailNextSync()
+			d.FailNextSync(l.dir)
 			require.Error(t, l.Sync())
 		},
 	} {

@@ -39,9 +39,9 @@ type Disk struct {
 	t testing.TB
 
 	mu          sync.Mutex
-	boot        int // files that were opened in an earlier boot are dead
-	changesLeft int // until the power fails
-	failSync    bool
+	boot        int               // files that were opened in an earlier boot are dead
+	changesLeft int               // until the power fails
+	failSyncIn  string            // a folder, or empty
 	cached      map[string]*inode // nil for a path that is known to be absent
 	synced      map[string]*inode
 	unsynced    []links
@@ -70,12 +70,12 @@ func (d *Disk) PowerOffAfter(changes int) {
 	d.changesLeft = changes
 }
 
-// FailNextSync makes the next sync of a file fail as Linux's can: the writes
+// FailNextSync makes the next sync of a file under dir fail as Linux's can: the writes
 // can still be read, but no later sync will save them.
-func (d *Disk) FailNextSync() {
+func (d *Disk) FailNextSync(dir string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.failSync = true
+	d.failSyncIn = filepath.Clean(dir) + string(filepath.Separator)
 }
 
 // PowerOn leaves the files as a machine finds them after a power loss. Luck chooses
@@ -94,7 +94,7 @@ func (d *Disk) PowerOn(luck *rand.Rand) {
 			d.t.Fatal(err)
 		}
 	}
-	d.boot, d.changesLeft, d.failSync, d.unsynced = d.boot+1, math.MaxInt, false, nil
+	d.boot, d.changesLeft, d.failSyncIn, d.unsynced = d.boot+1, math.MaxInt, "", nil
 	clear(d.cached)
 	clear(d.synced)
 }

@@ -46,8 +46,12 @@ func TestOnlyWhatIsSyncedSurvives(t *testing.T) {
 		require.NoError(t, file.Truncate(1))
 		return disk.Remove(file.Name())
 	}))
+	require.Equal(t, "ab", survivor(t, nil, func(d *Disk, file disk.File, dir string) error {
+		d.FailNextSync(filepath.Join(dir, "other"))
+		return both(d, file, dir)
+	}))
 	require.Empty(t, survivor(t, nil, func(d *Disk, file disk.File, dir string) error {
-		d.FailNextSync()
+		d.FailNextSync(dir)
 		require.Error(t, file.Sync())
 		return both(d, file, dir)
 	}), "a second sync does not save what the first lost")

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -135,8 +136,8 @@ func (f *file) Sync() error {
 		}
 		writes := f.inode.unsynced
 		f.inode.unsynced = nil
-		if f.disk.failSync {
-			f.disk.failSync = false
+		if in := f.disk.failSyncIn; in != "" && strings.HasPrefix(f.Name(), in) {
+			f.disk.failSyncIn = ""
 			return &fs.PathError{Op: "sync", Path: f.Name(), Err: syscall.EIO}
 		}
 		for _, w := range writes {
