@@ -400,6 +400,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [Flake j](flake-j-a-dead-sequencers-last-chunk.md) | `chaos` panicked on a dead sequencer's last chunk | fixed |
 | [Flake k](flake-k-a-thin-link-grew-thinner.md) | on busy cores, a test's thin link grew thinner | fixed |
 | [Flake l](flake-l-a-liar-with-no-last-move.md) | a test's liar was dealt a last move that it could not make | fixed |
+| [Flake m](flake-m-the-wrong-file-took-the-fault.md) | the wrong file took a test's failed sync | fixed |
+| [Flake n](flake-n-a-slow-round-passed-for-the-stall.md) | a slow round passed for the stall that a test had arranged | fixed |
 
 ## Reported, and not in this code
 

@@ -16,4 +16,4 @@ On one core, with three copies of the test where there are busy loops:
 
 The rate is over the time for which the link was held. The test allows a wait of 39, so it still fails where it has a tenth of a core for its ledger, its liars and its challenger. With a fifth it passed, twice.
 
-`TestACrowdedChainIsJudged` is said to have timed out once on starved cores, but no log was found. It passed in 78 s on five shared cores, and in 126 s on one core beside six busy loops. It was not changed.
+`TestACrowdedChainIsJudged` is said to have timed out once on starved cores, but no log was found. It passed in 78 s on five shared cores, and in 126 s on one core beside six busy loops. Later it passed four times more, two at once on twelve crowded cores. It was not changed.
