@@ -103,11 +103,12 @@ async def compare(folder, client, http, rounds, read):
 
 
 async def choose(client):
-    trades = (await client.trades(0, limit=1000)).trades
-    counted = Counter(trade.maker for trade in trades).most_common()
+    pages = [await client.trades(market.id, limit=1000) for market in client.catalog.markets]
+    trades = [trade for page in pages for trade in page.trades]
+    counted = Counter(account for trade in trades for account in (trade.taker, trade.maker)).most_common()
     busy, quiet, last = counted[0][0], counted[-1][0], trades[-1]
     return [
-        ("order", last.maker, 0, last.maker_order),
+        ("order", last.maker, last.market, last.maker_order),
         *((kind, 0, 0, 1000) for kind in ("ticker", "tickers", "candles")),
         *((kind, busy, 0, limit) for kind in ("trades", "fills") for limit in (20, 1000)),
         *(("statement", account, 0, 50_000) for account in (quiet, busy)),
