@@ -89,12 +89,27 @@ func find(message []byte, number protowire.Number) wireField {
 	return wireField{}
 }
 
-// channels yields each that the block may have events for, some more than once.
-func (b *block) channels(yield func(channel) bool) {
+// channels yields those that the block may have events for, once each, whose numbers fall in one of so many shares.
+func (b *block) channels(share, shares uint32) iter.Seq[channel] {
+	var markets, accounts []uint32
+	pick := func(numbers []uint32, index []uint64) []uint32 {
+		for _, entry := range index {
+			if number := uint32(entry >> 32); number%shares == share {
+				numbers = append(numbers, number)
+			}
+		}
+		return numbers
+	}
 	for _, p := range b.parts {
-		for k, index := range [...][]uint64{trades: p.markets, orders: p.accounts, fills: p.accounts, payments: p.accounts} {
-			for i, entry := range index {
-				if (i == 0 || index[i-1]>>32 != entry>>32) && !yield(channel{kind: kind(k), number: uint32(entry >> 32)}) {
+		markets, accounts = pick(markets, p.markets), pick(accounts, p.accounts)
+	}
+	slices.Sort(markets)
+	slices.Sort(accounts)
+	markets, accounts = slices.Compact(markets), slices.Compact(accounts)
+	return func(yield func(channel) bool) {
+		for k, numbers := range [...][]uint32{trades: markets, orders: accounts, fills: accounts, payments: accounts} {
+			for _, number := range numbers {
+				if !yield(channel{kind: kind(k), number: number}) {
 					return
 				}
 			}
@@ -137,6 +152,15 @@ func (k kind) wants(f wireField) bool {
 		return f.number == paymentLines
 	}
 	return f.number == orderEvents && (k == orders || string(find(f.bytes, eventKind).bytes) == "filled")
+}
+
+func (b *block) updates(t *topic, at time.Time) (messages [][]byte) {
+	for items := b.items(t.channel); len(items) > 0; {
+		var message []byte
+		message, items = b.update(t.kind, t.name, items, at)
+		messages = append(messages, message)
+	}
+	return messages
 }
 
 // update returns the message for the first of a block's items on a channel, and the items that are left.

@@ -138,25 +138,20 @@ func (p *posted) keep(b *block) {
 	}
 }
 
+// eventShares is a prime, so that no pattern in accounts' numbers puts the busy ones together.
+const eventShares = 31
+
 func (p *posted) eventPosts(b *block, at time.Time) []post {
-	var topics []*topic
-	for c := range b.channels {
-		if t := p.topics[c]; t != nil && t.touched != b.height {
-			t.touched = b.height
-			topics = append(topics, t)
-		}
-	}
-	posts := make([]post, len(topics))
-	parallel.ForOn(busyCores(), len(topics), func(i int) {
-		t := topics[i]
-		posts[i] = t.post()
-		for items := b.items(t.channel); len(items) > 0; {
-			var message []byte
-			message, items = b.update(t.kind, t.name, items, at)
-			posts[i].messages = append(posts[i].messages, message)
+	var posts [eventShares][]post
+	parallel.ForOn(busyCores(), eventShares, func(share int) {
+		for c := range b.channels(uint32(share), eventShares) {
+			if t := p.topics[c]; t != nil {
+				t.touched = b.height
+				posts[share] = append(posts[share], t.post(b.updates(t, at)...))
+			}
 		}
 	})
-	return posts
+	return slices.Concat(posts[:]...)
 }
 
 // bookPosts never resets a reader's book, since every verifier has the same.

@@ -54,7 +54,7 @@ func FuzzAnyEventsGiveJSONOrAnError(f *testing.F) {
 		if b.add(events) != nil {
 			return
 		}
-		for c := range b.channels {
+		for c := range b.channels(0, 1) {
 			if items := b.items(c); len(items) > 0 {
 				message, _ := b.update(c.kind, "name", items, time.Now())
 				require.True(t, json.Valid(message), "%s", message)
