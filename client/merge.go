@@ -16,7 +16,7 @@ import (
 const (
 	mergeBeyond = 2
 	// mergeWait is the longest that reads gather, which matters on a long line.
-	mergeWait     = 2 * time.Millisecond
+	mergeWait     = 10 * time.Millisecond
 	mergePatience = time.Second
 	// maxMerged is the most that GetAccounts takes.
 	maxMerged = 128
