@@ -286,7 +286,7 @@ func (s *sender) connect(ctx context.Context) (chan<- *api.SubmitRequest, <-chan
 		}
 		return a.err == nil && ctx.Err() == nil
 	}
-	client := s.client
+	client := apiconnect.NewSequencerServiceClient(wholeMessages{s.http}, call.URL(s.takers[s.node]))
 	go func() {
 		stream, err := client.SubmitStream(ctx)
 		if err != nil {
