@@ -26,3 +26,6 @@ func WillRead[T any](items []T) {
 		willRead(unsafe.Pointer(&items[0]), uintptr(len(items))*unsafe.Sizeof(items[0]))
 	}
 }
+
+// GiveWay lets any thread run that the system has queued behind the caller's.
+func GiveWay() { yield() }

@@ -23,6 +23,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/hint"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/core/state"
@@ -398,11 +399,11 @@ func (v *View) authenticate(effects *ledger.Effects, doubted bool) []bool {
 // execute runs a block's frames, and returns their fingerprints.
 func (v *View) execute(effects *ledger.Effects, doubted bool) []Fingerprint {
 	began, frames, authentic := time.Now(), effects.Frames, v.authenticate(effects, doubted)
-	prints := make([]Fingerprint, 0, len(frames))
+	prints, spare := make([]Fingerprint, 0, len(frames)), v.Genesis.BlockTime()/16
 	for len(prints) < len(frames) {
 		asked := time.Now()
 		// A helper that decodes costs next to nothing, so it comes as soon as the block looks like taking half its time.
-		due := v.Genesis.BlockTime()/16 + v.Genesis.BlockTime()*7/16*time.Duration(len(prints))/time.Duration(len(frames))
+		due := spare + v.Genesis.BlockTime()*7/16*time.Duration(len(prints))/time.Duration(len(frames))
 		hurry := v.Hurries()
 		v.cells.Lock()
 		// On a busy machine readers are slow to leave. Keeping the lock for as long
@@ -416,6 +417,11 @@ func (v *View) execute(effects *ledger.Effects, doubted bool) []Fingerprint {
 			prints = v.runner.Run(prints, frames[first:end], authentic[first:end], hurry)
 		}
 		v.cells.Unlock()
+		// Linux takes this thread's core for a quiet one at first, and wakes others onto it, where each would wait for
+		// milliseconds. Giving way is free on an idle machine, and a busy one loses only the spare time. See journal/the-wait.md.
+		if !hurry && time.Since(began) < spare {
+			hint.GiveWay()
+		}
 	}
 	return prints
 }
