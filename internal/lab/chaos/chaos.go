@@ -145,6 +145,8 @@ func (c *Config) plan(random *rand.Rand) ([]round, error) {
 		return nil, errors.New("only a run that attaches to a cluster can leave the lying to others")
 	case !c.StallAt.IsZero():
 		return nil, errors.New("a time for the stall needs a cluster to attach to; on one machine, name the fault storm")
+	case c.stormClients() > 0 && strings.Contains(strings.Join(c.Faults, "+"), overloadFault):
+		return nil, errors.New("overload needs a chain with low caps, and a storm one with the real caps, so give each a run of its own")
 	case c.Crowded && (c.Leave || c.Censor):
 		return nil, errors.New("a crowded run cannot end with a user who leaves, since that user first rests an order")
 	case c.Gateways < 0 || c.Gateways > 0 && c.UpgradeFrom != "":

@@ -96,6 +96,7 @@ func TestABadPlanIsRefusedBeforeAnythingStarts(t *testing.T) {
 		"no shard 2 of 2":               func(c *Config) { c.Shard, c.Shards = 2, 2 },
 		"give a time for the stall":     func(c *Config) { c.Attach, c.Shards = "cluster", 2 },
 		"a cluster to attach to":        func(c *Config) { c.StallAt = time.Now() },
+		"a run of its own":              func(c *Config) { c.Faults = []string{"overload", "storm"} },
 		"at least 4":                    func(c *Config) { c.Ledgers = 3 },
 		"at least one round":            func(c *Config) { c.Rounds = 0 },
 		"at least 100 accounts":         func(c *Config) { c.Accounts = 5 },

@@ -20,6 +20,7 @@ import (
 )
 
 const (
+	overloadFault  = "overload"
 	overloadFactor = 5
 	// leastServed is the share of its capacity that an overloaded cluster must serve.
 	leastServed = 0.9

@@ -50,7 +50,7 @@ func catalogue() []fault {
 		{name: "rival-chunks", strike: (*strike).rivalChunks},
 		{name: "lost-copies", strike: (*strike).lostCopies},
 		{name: "kill-in-duel", strike: (*strike).killInDuel},
-		{name: "overload", strike: (*strike).overload},
+		{name: overloadFault, strike: (*strike).overload},
 		{name: stormFault, heavy: true, halts: true, strike: (*strike).storm},
 		{name: floodFault, heavy: true, strike: (*strike).floodEveryPort},
 	}
