@@ -1,6 +1,7 @@
 # Bugs
 
 One entry for each: how it showed, its cause, the fix, the test, the cost and what failed first. A "second reading" is by a model that did not write the fix.
+[Fresh cases](fresh-cases.md) were later tried on real processes, for the bugs of release 0.2.0.
 
 ## Not wholly fixed
 
