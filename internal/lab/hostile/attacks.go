@@ -32,7 +32,8 @@ const (
 	Crosses     Attack = "crosses"     // as Lanes, where the quote is a listed asset too, and each book has a bid
 	Scatters    Attack = "scatters"    // an order is placed in each of a dealer's lanes, and one cancel-all removes them
 	Feints      Attack = "feints"      // cancel-alls in lanes, for one unit each, with no work to remove the order that is there
-	Swaps       Attack = "swaps"       // trades in lanes that each free two balances and make two, which a turn leaves to one core
+	Swaps       Attack = "swaps"       // trades in lanes that each free two balances and make two, whose cells the rules hand out in order
+	Loner       Attack = "loner"       // one account places and cancels in every lane, so one shard has all of a turn's draws and letters
 	Replaces    Attack = "replaces"    // every book is filled, and its orders then move for ever
 	Grants      Attack = "grants"      // as Queues, by trading keys under grants
 	Walls       Attack = "walls"       // as Grants, but new grants end the orders, and takers then meet them
@@ -46,7 +47,7 @@ func Attacks() []Attack {
 	return []Attack{
 		Signatures, Transfers, Keys, Withdrawals, References, Aliases, Dust, Young, Revocations,
 		Sweeps, Cancels, Singles, Queues, Takers, Combs, Replaces, Grants, Walls, Ended, Removals, Kills,
-		Lanes, Crosses, Scatters, Feints, Swaps,
+		Lanes, Crosses, Scatters, Feints, Swaps, Loner,
 	}
 }
 
@@ -57,7 +58,7 @@ func (a Attack) isInLanes() bool {
 	return a == Lanes || a == Scatters || a == Feints || a.listsQuotes()
 }
 
-func (a Attack) listsQuotes() bool { return a == Crosses || a == Swaps }
+func (a Attack) listsQuotes() bool { return a == Crosses || a == Swaps || a == Loner }
 
 func (a Attack) usesGrants() bool { return a == Grants || a.endsOrders() }
 
@@ -101,6 +102,8 @@ func (o *Operator) heavyTx(attack Attack) tx {
 		return o.scatterTx()
 	case Feints:
 		return o.feintTx()
+	case Loner:
+		return o.lonerTx()
 	case Swaps:
 		return o.swapTx()
 	default:

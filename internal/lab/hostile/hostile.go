@@ -66,7 +66,7 @@ type Operator struct {
 	dealers    []uint64 // hold every asset
 	books      books
 	combs      combs
-	scattered  []bool               // by dealer: it has orders
+	quoted     []bool               // by dealer, or by lane for a loner: it has orders there
 	swaps      [exchange.Groups]int // transactions so far
 	dusted     int                  // transfers of dust so far
 	idle       uint64               // the last signer of a filler

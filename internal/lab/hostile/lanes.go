@@ -51,6 +51,9 @@ func (p preparer) listLanes() {
 		list(frame.ListingItem{Action: frame.ListAsset, Number: uint16(number)})
 		frames = append(frames, deposit(p.dealers[0], number, ample))
 	}
+	for number := p.Setup.Assets; number < p.lanes() && p.Attack == Loner; number++ {
+		frames = append(frames, deposit(p.dealers[1], number, ample))
+	}
 	for number := len(p.Setup.Markets); number < p.lanes(); number++ {
 		list(frame.ListingItem{Action: frame.ListMarket, Number: uint16(number), Base: uint16(number), Quote: uint16(p.quoteOf(number)), Lot: 1, Tick: 1})
 	}
@@ -121,17 +124,33 @@ func (p preparer) openPrices() {
 // scatterTx leaves the rules to find each order's market, and so its owner's balance, as they go.
 func (o *Operator) scatterTx() tx {
 	dealers, each := o.combShape()
-	if o.scattered == nil {
-		o.scattered = make([]bool, dealers)
+	if o.quoted == nil {
+		o.quoted = make([]bool, dealers)
 	}
 	dealer, nth := o.rng.IntN(dealers), 0
-	if o.scattered[dealer] = !o.scattered[dealer]; !o.scattered[dealer] {
+	if o.quoted[dealer] = !o.quoted[dealer]; !o.quoted[dealer] {
 		return tx{o.dealers[1+dealer], []frame.Op{{Kind: frame.CancelAll, Market: frame.AllMarkets}}, each * exchange.CancelWork}
 	}
 	return o.repeat(o.dealers[1+dealer], each, func() frame.Op {
 		op := inMarket(o.laneOf(dealer, nth))
 		op.Kind, op.Price = frame.PlaceOrder, lanePrices[o.rng.IntN(len(lanePrices))]
 		nth++
+		return op
+	})
+}
+
+func (o *Operator) lonerTx() tx {
+	if o.quoted == nil {
+		o.quoted = make([]bool, o.lanes())
+	}
+	lane := lanesEach + o.anyMarket() + exchange.Groups*o.rng.IntN((o.lanes()-lanesEach)/exchange.Groups)
+	op := inMarket(lane)
+	op.Kind, op.OrderID = frame.Cancel, 1
+	if o.quoted[lane] = !o.quoted[lane]; o.quoted[lane] {
+		op.Kind = frame.PlaceOrder
+	}
+	return o.repeat(o.dealers[1], combsInALane, func() frame.Op {
+		op.OrderID, op.Price = op.OrderID<<4, lanePrices[o.rng.IntN(len(lanePrices))]
 		return op
 	})
 }
