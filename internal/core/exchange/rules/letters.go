@@ -60,6 +60,7 @@ type letter struct {
 	available, held uint64
 	account         uint32
 	event           uint32 // 1 + the sender's event that wants the new balance, or 0
+	holding         ref    // where the scout last saw the balance, if it is of a listed asset
 	subject         uint16 // the asset, or else the market
 	place           uint16 // among its transaction's, of which no unit of work posts more than two
 	tx, sender      uint8
@@ -233,9 +234,13 @@ func (p *post) answer(l *letter, balance uint64) {
 
 func (h *Host) scoutLetters(letters []letter) {
 	for i := range letters {
-		if l := &letters[i]; l.kind == adjustment {
+		switch l := &letters[i]; {
+		case l.kind == adjustment && l.subject >= h.scout.assets:
+			h.searchHolding(l.account, l.subject, &l.holding)
+		case l.kind == adjustment:
 			h.scoutBalance(uint64(l.account), l.subject)
-		} else if h.bitOf(l.subject) >= marketsPerWord {
+		case h.bitOf(l.subject) >= marketsPerWord:
+			h.fetch(accountRegion | uint64(l.account))
 			h.fetch(presenceIndex(l.account))
 		}
 	}

@@ -21,6 +21,9 @@ type scout struct {
 
 	makersLeft   [frame.MaxMarkets][2]uint8 // fills until a side's makers are fetched again
 	layer, below []link
+
+	holdings []holdingSearch
+	unwanted ref // what most of those find
 }
 
 const (
@@ -54,8 +57,6 @@ const (
 	toMakers               // as many orders of a queue as the key says, and all that their fills write
 	toPurse                // an account, on the way to its balances of the two assets in the key
 	toWallet               // the table of its other balances
-	toHoldings             // an account's annex, on the way to its holding of the asset in the key
-	toHolding              // a cell of that index; the key has the digits that are left, and then the asset
 	toPresence             // an account, on the way to its orders in a market or in all
 )
 
@@ -98,7 +99,8 @@ func (h *Host) search(index uint64, g goal, market uint16, key uint64) *search {
 // finishScouting takes every search to its end.
 func (h *Host) finishScouting() {
 	s := &h.scout
-	for s.flush(); len(s.next) > 0; s.flush() {
+	for s.flush(); len(s.next)+len(s.holdings) > 0; s.flush() {
+		h.stepHoldings()
 		s.searches, s.next = s.next, s.searches[:0]
 		for i := range s.searches {
 			if at := &s.searches[i]; at.root != 0 {
@@ -187,14 +189,51 @@ func (h *Host) scoutHolding(account uint64, asset uint16) uint16 {
 	if asset < h.scout.assets {
 		return asset
 	}
-	h.search(annexIndex(uint32(account)), toHoldings, 0, account<<16|uint64(asset))
+	h.searchHolding(uint32(account), asset, &h.scout.unwanted)
 	return 0
 }
 
-func (h *Host) followHolding(at ref, digits, asset uint16) {
-	if at != 0 {
-		h.search(at.in(holdingRegion), toHolding, 0, uint64(digits)<<16|uint64(asset))
+// holdingSearch is at a cell that has been asked for: first an account's annex, and then one of its index.
+type holdingSearch struct {
+	cell          *state.Cell
+	found         *ref
+	account       uint32
+	at            ref // 0 at the annex
+	asset, digits uint16
+}
+
+// searchHolding sets found by the end of the scouting, if the account has that holding.
+func (h *Host) searchHolding(account uint32, asset uint16, found *ref) {
+	h.scout.holdings = append(h.scout.holdings, holdingSearch{h.fetch(annexIndex(account)), found, account, 0, asset, asset})
+}
+
+// stepHoldings takes each of those searches to its next cell. They have a loop of their own, since one account's can be all of a turn's.
+func (h *Host) stepHoldings() {
+	s, left := &h.scout, 0
+	for i := range s.holdings {
+		at := &s.holdings[i]
+		var next ref
+		if holding := as[holdingCell](at.cell); at.at == 0 {
+			next = *holdingsOf(as[annexCell](at.cell), at.account)
+		} else if holding.name.low == uint64(at.asset) {
+			*at.found = at.at
+		} else {
+			next, at.digits = holding.children[at.digits&3], at.digits>>2
+		}
+		if next == 0 {
+			continue
+		}
+		c := h.Find(next.in(holdingRegion))
+		if c == nil {
+			c = h.Peek(next.in(holdingRegion))
+		}
+		s.holdings[left] = holdingSearch{c, at.found, at.account, next, at.asset, at.digits}
+		left++
+		if s.want(c) {
+			s.flush()
+		}
 	}
+	s.holdings = s.holdings[:left]
 }
 
 func (a *accountCell) keepsInWallet(asset uint16) bool {
@@ -238,12 +277,6 @@ func (h *Host) advance(s *search) {
 	case toWallet:
 		h.fetch(as[table](s.at)[s.key>>16/4%16].in(walletRegion))
 		h.fetch(as[table](s.at)[s.key/4%16].in(walletRegion))
-	case toHoldings:
-		h.followHolding(*holdingsOf(as[annexCell](s.at), uint32(s.key>>16)), uint16(s.key), uint16(s.key))
-	case toHolding:
-		if holding, digits := as[holdingCell](s.at), uint16(s.key>>16); uint16(holding.name.low) != uint16(s.key) {
-			h.followHolding(holding.children[digits&3], digits>>2, uint16(s.key))
-		}
 	case toPresence:
 		h.advanceAtOwner(s, uint32(as[accountCell](s.at).orders))
 	}

@@ -40,7 +40,12 @@ func (s *shardHoldings) nth(n int) ref { return s.first + ref(n)*MaxHosts }
 func (s *shardHoldings) adjust(x *exchange, l *letter) (balance uint64) {
 	next := s.nth(len(s.names))
 	x.listed.pooled, x.listed.spare = next-1, 0
-	balance = x.adjust(l.account, l.subject, l.available, l.held)
+	// A cell that has been freed since the scout saw it is empty until the shards lodge.
+	if seen := l.holding.in(holdingRegion); l.holding != 0 && get[holdingCell](x.host, seen).name.low == uint64(l.subject) {
+		balance = x.adjustIn(purse{seen, holdingSlot}, l.available, l.held)
+	} else {
+		balance = x.adjust(l.account, l.subject, l.available, l.held)
+	}
 	if x.listed.pooled == next {
 		s.moves, s.names = append(s.moves, moveOf(l, next)), append(s.names, 0)
 	}
