@@ -34,6 +34,7 @@ const (
 	Feints      Attack = "feints"      // cancel-alls in lanes, for one unit each, with no work to remove the order that is there
 	Swaps       Attack = "swaps"       // trades in lanes that each free two balances and make two, whose cells the rules hand out in order
 	Loner       Attack = "loner"       // one account places and cancels in every lane, so one shard has all of a turn's draws and letters
+	Couple      Attack = "couple"      // as Swaps, between two accounts of one shard
 	Replaces    Attack = "replaces"    // every book is filled, and its orders then move for ever
 	Grants      Attack = "grants"      // as Queues, by trading keys under grants
 	Walls       Attack = "walls"       // as Grants, but new grants end the orders, and takers then meet them
@@ -47,7 +48,7 @@ func Attacks() []Attack {
 	return []Attack{
 		Signatures, Transfers, Keys, Withdrawals, References, Aliases, Dust, Young, Revocations,
 		Sweeps, Cancels, Singles, Queues, Takers, Combs, Replaces, Grants, Walls, Ended, Removals, Kills,
-		Lanes, Crosses, Scatters, Feints, Swaps, Loner,
+		Lanes, Crosses, Scatters, Feints, Swaps, Loner, Couple,
 	}
 }
 
@@ -58,7 +59,7 @@ func (a Attack) isInLanes() bool {
 	return a == Lanes || a == Scatters || a == Feints || a.listsQuotes()
 }
 
-func (a Attack) listsQuotes() bool { return a == Crosses || a == Swaps || a == Loner }
+func (a Attack) listsQuotes() bool { return a == Crosses || a == Swaps || a == Loner || a == Couple }
 
 func (a Attack) usesGrants() bool { return a == Grants || a.endsOrders() }
 
@@ -104,7 +105,7 @@ func (o *Operator) heavyTx(attack Attack) tx {
 		return o.feintTx()
 	case Loner:
 		return o.lonerTx()
-	case Swaps:
+	case Swaps, Couple:
 		return o.swapTx()
 	default:
 		return o.bookTx(attack)

@@ -91,7 +91,7 @@ func requireFullBlocks(t *testing.T, attack Attack, tricks Tricks, expected []ex
 	if attack != Young {
 		require.GreaterOrEqual(t, used, declared*95/100)
 	}
-	if tricks.Turns > 0 && slices.Contains([]Attack{Combs, Lanes, Crosses, Swaps, Loner, Queues, Transfers}, attack) {
+	if tricks.Turns > 0 && slices.Contains([]Attack{Combs, Lanes, Crosses, Swaps, Loner, Couple, Queues, Transfers}, attack) {
 		require.Greater(t, used, 3*declared)
 	}
 	allowed := append([]exchange.Outcome{exchange.OK, exchange.Expired}, expected...)

@@ -14,6 +14,9 @@ var lanePrices = [...]uint64{0x1000, 0x1001, 0x1010, 0x1100}
 
 // lanes returns how many numbers there are, of which the first lanesEach are not used.
 func (o *Operator) lanes() int {
+	if o.Attack == Couple { // whose orders never stay
+		return frame.MaxMarkets
+	}
 	const ordersEach = 64
 	return min(max(o.room()*len(o.books.markets)/ordersEach, 2*lanesEach), frame.MaxMarkets)
 }
@@ -54,18 +57,27 @@ func (p preparer) listLanes() {
 	for number := p.Setup.Assets; number < p.lanes() && p.Attack == Loner; number++ {
 		frames = append(frames, deposit(p.dealers[1], number, ample))
 	}
+	for lane := lanesEach; lane < p.lanes() && p.Attack == Couple; lane++ {
+		if lane&lanesEach != 0 {
+			frames = append(frames, deposit(p.partner(0), lane, 1), deposit(p.partner(1), p.quoteOf(lane), 1))
+		}
+	}
 	for number := len(p.Setup.Markets); number < p.lanes(); number++ {
 		list(frame.ListingItem{Action: frame.ListMarket, Number: uint16(number), Base: uint16(number), Quote: uint16(p.quoteOf(number)), Lot: 1, Tick: 1})
 	}
 	p.runs <- frames
-	p.buryBalances()
+	if p.Attack == Couple { // for the crowd fees
+		p.runs <- []frame.Placed{deposit(p.partner(0), exchange.FeeAsset, ample<<8), deposit(p.partner(1), exchange.FeeAsset, ample<<8)}
+	} else {
+		p.buryBalances()
+	}
 	for group := 0; group < exchange.Groups && p.Turns > 0; group++ {
 		p.growGroup(lanesEach + group)
 	}
 	switch p.Attack {
 	case Feints:
 		p.restBait()
-	case Swaps:
+	case Swaps, Couple:
 	default:
 		p.openPrices()
 	}

@@ -112,7 +112,9 @@ func (p preparer) swell() {
 	if p.Attack.isInLanes() { // only a chain that lists has room for balances of listed assets
 		const perOrder = 4
 		perComb := len(aboveBalance) + 1
-		if p.Attack.listsQuotes() {
+		if p.Attack == Couple {
+			perComb = 1
+		} else if p.Attack.listsQuotes() {
 			perComb = 2*perComb + 1 // a swap needs some room to spare
 		}
 		dealers, each := p.combShape()
