@@ -77,8 +77,8 @@ type DrillConfig struct {
 // WholeDrill returns the operator and the liars that a chain's caps must bear.
 func WholeDrill(width uint32) (hostile.Config, siege.Plan) {
 	attack, tricks := hostile.Lanes, hostile.Tricks{ForgedEvery: 16, Decoys: true}
-	if width > 1 { // a frame with decoys has no turn, and in lanes a turn would need a signature for each operation
-		attack, tricks.Decoys, tricks.Turns = hostile.Combs, false, 512
+	if width > 1 { // a frame with decoys has no turn
+		attack, tricks.Decoys, tricks.Turns = hostile.Couple, false, 512
 	}
 	return hostile.Config{Attack: attack, Tricks: tricks, Swell: wholeSwell},
 		siege.Plan{Mob: game.DefaultParams().MaxOwnDuels(), Apart: 200, Crowd: 201, Batches: 18, Delay: 280}
