@@ -59,15 +59,16 @@ func TestEveryAttackFillsItsBlocksAndDoesTheWorkThatItDeclares(t *testing.T) {
 		for _, tricks := range []Tricks{{ForgedEvery: 3}, {ForgedEvery: 5, Padding: true, Decoys: true, Echoes: true, Twins: true, Burst: true}, {ForgedEvery: 3, Turns: 512}} {
 			t.Run(fmt.Sprint(attack, tricks.Twins, tricks.Turns), func(t *testing.T) {
 				t.Parallel()
-				requireFullBlocks(t, attack, tricks, expected[attack])
+				requireFullBlocks(t, Config{Attack: attack, Tricks: tricks}, expected[attack])
 			})
 		}
 	}
 }
 
-func requireFullBlocks(t *testing.T, attack Attack, tricks Tricks, expected []exchange.Outcome) {
+func requireFullBlocks(t *testing.T, cfg Config, expected []exchange.Outcome) {
+	attack, tricks := cfg.Attack, cfg.Tricks
 	block, bytes := ledger.Load{Frames: 400, Signatures: 40_000, Work: 12 * frame.MaxFrameWork}, 2<<20
-	o, store := prepared(t, Config{Attack: attack, Tricks: tricks})
+	o, store := prepared(t, cfg)
 	host := exchange.NewHost(store)
 	host.Recorder = &exchange.Recorder{NoEvents: true}
 	var declared, used uint64
@@ -103,6 +104,11 @@ func requireFullBlocks(t *testing.T, attack Attack, tricks Tricks, expected []ex
 			require.Contains(t, allowed, exchange.Outcome(outcome), "%v, %d times", exchange.Outcome(outcome), count)
 		}
 	}
+}
+
+// The transfers that use up the room for listed balances were once made into turns, which the rules skipped.
+func TestTheDrillsAttackInTurnsWorksOnASwollenState(t *testing.T) {
+	requireFullBlocks(t, Config{Attack: Couple, ForgedEvery: 3, Turns: 512, Swell: 100}, nil)
 }
 
 func TestSwellingUsesUpTheRoom(t *testing.T) {

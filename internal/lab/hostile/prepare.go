@@ -111,15 +111,15 @@ func (p preparer) swell() {
 
 	if p.Attack.isInLanes() { // only a chain that lists has room for balances of listed assets
 		const perOrder = 4
-		perComb := len(aboveBalance) + 1
-		if p.Attack == Couple {
-			perComb = 1
-		} else if p.Attack.listsQuotes() {
-			perComb = 2*perComb + 1 // a swap needs some room to spare
-		}
 		dealers, each := p.combShape()
+		own := dealers * each * (len(aboveBalance) + 1) // the attack's
+		if p.Attack == Couple {
+			own = p.lanes() + frame.MaxSignatures
+		} else if p.Attack.listsQuotes() {
+			own = 2*own + p.lanes()
+		}
 		given = 0
-		p.block((perOrder*share(room.Orders)-perComb*dealers*each-frame.MaxAssets)/frame.MaxOps, func(int) tx {
+		p.block((perOrder*share(room.Orders)-own-frame.MaxAssets)/frame.MaxOps, func(int) tx {
 			return p.repeat(p.dealers[0], frame.MaxOps, func() frame.Op {
 				given++
 				return payment(p.Setup.Assets+given/p.Population.Size(), uint64(given%p.Population.Size()), 1)

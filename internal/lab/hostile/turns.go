@@ -24,7 +24,7 @@ func (o *Operator) anyMarket() int {
 func (o *Operator) joinTurn(extra int) {
 	d, width := &o.drafts[len(o.drafts)-1], int(o.Setup.Width)
 	tx, err := frame.ParseBody(d.bodies[len(d.bodies)-1])
-	if err == nil && tx.Desk != frame.NoDesk {
+	if err == nil && tx.Desk != frame.NoDesk && (tx.Desk.IsMarket() || int(tx.Desk.Number()) < o.Setup.Assets) {
 		tx.Extra = uint32(extra)
 		d.turn = append(d.turn, tx.Entry)
 	}
