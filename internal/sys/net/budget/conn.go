@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,7 +15,7 @@ const Window = 1 << 20
 // conn is a client's connection. The budget's lock guards its fields.
 type conn struct {
 	net.Conn
-	out     io.Writer // set by [Upgrade], and not guarded
+	out     atomic.Pointer[io.Writer] // set by [Upgrade]
 	budget  *Budget
 	client  *client
 	pass    Pass
@@ -122,8 +123,8 @@ func (c *conn) Read(p []byte) (int, error) {
 }
 
 func (c *conn) Write(p []byte) (int, error) {
-	if c.out != nil {
-		return c.out.Write(p)
+	if out := c.out.Load(); out != nil {
+		return (*out).Write(p)
 	}
 	return c.Conn.Write(p)
 }
