@@ -58,7 +58,7 @@ Those that start nodes by name got `init --no-split`, since challengers now have
 | [PC13](PC13-a-request-crosses-the-close.md) | [A payment is sent](fresh-cases/late.sh) on another idle connection every 20 ms, as a gateway stops; as a sequencer does | 24 were refused in each, 19 of the 48 by status 408, and none was taken. The later ones failed as they wrote to a closed connection. |
 | VE60, VE61 | [A challenger's disk fills](fresh-cases/gap.sh) while its archive is down and the ledger is pruned. 7,200 drawn reads go to it and to a whole node | About 4,100 were equal, and the rest `out_of_range`. It kept all 60 segments on a disk with no byte left. |
 
-The tests that those fixes replaced are as strict, by their diffs. So are the changes that mended four flaky ones, though three of those now wait for blocks or transactions, and no longer bound the time.
+The tests that those fixes replaced are as strict, by their diffs. So are the changes that mended some flaky ones, though several now wait for a count of blocks or transactions, and no longer bound the time.
 
 ## Seen and left
 

@@ -38,6 +38,7 @@ Every run of [the checker](../../promises/README.md), the failed and unfinished 
 | 15a65b8 | [705642823](15a65b8-705642823.txt), with [the causes](15a65b8.md) | **all 67;** `lost-key` did not finish | 11 min | RESTORE-4; POST-4 and so GATE-1 and BRIEF-4; ROOT-7 and so BRIEF-2; DATA-6 and five rows of SALE, by the checker's mistakes; 154 held and 24 are by hand |
 | ed61fa4 | [705642823](ed61fa4-705642823.txt) | `lost-key`, `full-disks`, `unarchived` and `rolled-back`, at 1,500 a second on eight busy cores | 6 min | none; but no act was refused and no request crossed a close, so the fixes of UP87 and PC13 were not needed |
 | 3eb6238 | [557998332](3eb6238-557998332.txt) | `sales`, `long-window`, `early-200` and `lost-key`, at 1,000 a second on eight busy cores | 6 min | none |
+| 1644264 | [887331126](1644264-887331126.txt) | `frozen-disks`, `no-room`, `restarts` and `restored-ledger`, in the same way | 4 min | none |
 
 The runs on 494f8eb, b570798, e2817a0, b917c92, dd883eb and 7076eea were each four parts side by side, each on eight cores of its own. A promise has its worst verdict among the parts.
 On b570798, `gateways` did not exercise POST-5, which GATE-1 needs. GATE-2 held there, and POST-5 held in other parts.
