@@ -49,3 +49,32 @@ End to end that is within the noise of a busy machine. These ran alternately on 
 So the target is still missed, and 0.79 did not repeat. By processor time the ratio is 0.73. The 1,000 books use 21% more work for the same count of orders, so four fifths would need about the same cost for each unit on a larger state.
 
 [A patch](listings/chaos.patch) has `chaos` list, halt and close lanes. The audit passed with it, but the tests of `chaos` ran past 400 s once on a busy machine, and why is not known.
+
+## A second look
+
+Of the three suspects, all are real, and only the prefetcher's misses could be mended. These are for `bench replay --mix exchange --txs 2400000` on Zen 3, for one transaction. The times are from one profile each, before the changes.
+
+| | 12 markets | 1,000 |
+| --- | --- | --- |
+| units of work | 5.4 | 6.6, since more orders open a price |
+| cells in the journal | 5.3 | 6.4 |
+| hashes, before; after | 30.9; 28.9 | 50.1; 44.0 |
+| SHA-256, in µs | 1.2 | 2.1 |
+| the rules' thread, in ns: prefetcher; operations; cuts | 230; 560; 70 | 460; 770; 130 |
+| all processor time on 8 cores, in µs | 8.7 to 9.1 | 11.1 to 11.9 |
+
+A genesis balance and its bit of presence are in the account's own cell. A listed order writes two more cold cells for them, and the first change to a group of cells takes 15 hashes.
+
+| change | gain by itself |
+| --- | --- |
+| The survey leaves out a group's empty cells | 6.0 hashes a transaction, and 2.0 with 12 markets |
+| The prefetcher fetches a listed book's two best prices | `reaches` had waited for 4% of the thread's time. Not timed alone |
+| Searches for listed balances have a loop of their own | not timed alone, and not in the runs on 32 cores |
+
+With [two older patches](rules-thread.md#what-was-taken), 1,000 markets went from 568, 640 and 623 thousand a second to 815, 660 and 709 on 8 cores, and from 485, 571 and 622 to 617, 600 and 658 on 32.
+But 12 markets gained too. The ratio went from 0.79, 0.75 and 0.80 to 0.88, 0.75 and 0.80 on 8 cores, and from 0.61, 0.69 and 0.71 to 0.78, 0.67 and 0.68 on 32. **So the target is still missed.** It was not run again on Zen 5.
+
+**The roofline.** At an equal cost for each unit of work the ratio would be 0.82, and on 32 cores one thread is the limit. So a unit may cost only 3% more, though its prefetcher takes twice as long.
+Only another layout, with an account's busiest listed balance and its presence in its own cell, could do that, and it would be a new edition.
+
+We weighed a table from an account and an asset to their cell, and reckoned it at 7% of the thread. It would not reach the target, and would put a cache into the rules' own look-up.

@@ -108,7 +108,7 @@ The executor alone, in processor nanoseconds for a unit of work, with the books 
 | `walls` | 30 to 128 | ordinary trade | 168 to 211 |
 
 So mending the prefetcher had made `lanes` the slowest, and the drill now uses it. It also fills the room for listed balances, which takes the state from 104 to 124 million cells.
-In a turn it needs a signature for each operation, so `combs` stays there. Not ranked: `dust`, `young`, `--twins`, `--burst`, and in turns anything but `combs`.
+In a turn it needs a signature for each operation, so `combs` stays there. [A later search](slower-blocks.md) ranked the rest, and found slower turns.
 
 ## What did not help
 

@@ -48,5 +48,5 @@ Ordinary traffic on 12 markets has a span of 27%, so at two million it would nee
 
 - The caps `1m` now have a span of 4.1 million, which carries a million with margins. [They have been drilled](million.md#a-million).
 - Transfers of listed assets, and transfers with references, are serial.
-- Balances that are made and freed wait for one core, outside the span. No attack aims at that in listed markets yet.
+- The span does not count one busy account, and [an attack uses that](slower-blocks.md). That entry also has the roofline for two million.
 - The span charges an ordinary unit as much as the coldest. Only prices that follow a trie's depth could give one market more.

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/lab/workload"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 var population = workload.NewPopulation(1, 6000)
@@ -109,6 +110,20 @@ func requireFullBlocks(t *testing.T, cfg Config, expected []exchange.Outcome) {
 // The transfers that use up the room for listed balances were once made into turns, which the rules skipped.
 func TestTheDrillsAttackInTurnsWorksOnASwollenState(t *testing.T) {
 	requireFullBlocks(t, Config{Attack: Couple, ForgedEvery: 3, Turns: 512, Swell: 100}, nil)
+}
+
+// One core makes all of an account's changes, so no turn should give it much more work than the frame declares.
+func TestATurnsSpanBoundsTheWorkOfOneShard(t *testing.T) {
+	const symptom = "one shard has over twice the span"
+	knownbug.Expect(t, knownbug.Bug{ID: "RU92", Symptom: symptom}, func(t *testing.T) {
+		o, store := prepared(t, Config{Attack: Couple, ForgedEvery: 1, Turns: 512})
+		o.Draft(ledger.Load{Frames: 8, Signatures: 2000, Work: frame.MaxFrameWork}, 1<<20)
+		host, data := exchange.NewHost(store), o.drafts[0].forge()
+		host.Recorder = &exchange.Recorder{NoEvents: true}
+		host.Apply(frame.Placed{Kind: frame.Sequenced, First: true, Height: 3, Bytes: data}, true)
+		used := tally(t, host.Recorder, new([256]int))
+		require.LessOrEqual(t, used, 2*ledger.LoadOf(frame.Sequenced, data).Work, symptom)
+	})
 }
 
 func TestSwellingUsesUpTheRoom(t *testing.T) {

@@ -1,0 +1,63 @@
+# Slower blocks than the drill's
+
+## The problem
+
+Caps are safe only if the drill's attack is the slowest, and the engine's authors had chosen it. So a model that did not write the engine read the rules and the prefetcher, ranked [what was left](million.md#the-attacks), and built six more.
+
+**Without turns, `lanes` stands. In turns, `combs` did not:** three attacks were slower. One is mended, and two are [an open bug](bugs/RU92-the-span-leaves-out-one-account.md).
+
+Figures are from `BenchmarkAttack` in `internal/lab/hostile`: the executor alone, in nanoseconds for a unit of declared work, which in turns is the span. A range is the blocks of one run, after the first two.
+All ran on 32-core Zen 3 virtual machines, up to ten at once, with 3 million accounts and **no swelling.** Swollen runs met our time limit there, and our Zen 5 was too busy to time threads that spin.
+
+## Without turns, at `400k`
+
+| attack | ns | attack | ns |
+| --- | --- | --- | --- |
+| `feints --decoys`, before its mend | 450 to 496 | `swaps --decoys` | 203 to 218 |
+| `crosses --decoys` | 430 to 494 | `queues`; with `--twins`; with `--burst` | 149 to 281; 158 to 271; 139 to 270 |
+| **`lanes --decoys`** | 395 to 594 | `takers --burst`; `grants --burst` | 146 to 233; 138 to 251 |
+| `scatters --decoys` | 394 to 424 | `sweeps`; with `--burst` | 109 to 129; 106 to 143 |
+| `combs --decoys` | 327 to 431 | `singles --twins` | 100 to 113 |
+| `lanes --twins`; `combs --twins` | 291 to 383; 232 to 361 | `dust`; `young` | 97 to 105; 34 to 46 |
+
+`young` spends its time on signatures, which this leaves out. In three more runs after the mends, the medians were 386, 393 and 334 for `lanes`, and 415, 374 and 362 for `crosses`. So those two are level.
+
+## In turns of 512, at `1m`
+
+| attack | ns | MiB of journal | attack | ns |
+| --- | --- | --- | --- | --- |
+| `loner`, before its mend | 880 to 956 | 118 | `transfers`; `dust` | 381 to 487; 259 to 582 |
+| **`couple`,** in one block with 300,000 accounts | 879 | 38 | `queues`; `grants` | 299 to 432; 333 to 431 |
+| `swaps`, before its mend | 709 to 797 | | `sweeps`; `cancels`; `singles` | 222 to 430; 180 to 433; 246 to 385 |
+| `lanes`, now with three operations to a signature | 512 to 554 | 166, swollen | `replaces`; `takers` | 210 to 318; 181 to 196 |
+| `crosses` | 484 to 516 | | `kills`; `removals`; `walls` | 110 to 293; 117 to 212; 119 to 186 |
+| `combs` | 469 to 487 | 196, swollen | | |
+
+Turns of 2,048 gave 443 to 467 for `combs`, 556 to 572 for `lanes` and 913 to 939 for `loner`. In the whole engine, `couple` took 3.7 s a block. These are the steps, from timers that were not kept:
+
+| | plan | draw | serve | close | name and lodge | cut |
+| --- | --- | --- | --- | --- | --- | --- |
+| `combs` | 28 | 19 | 306 | 43 | | 30 |
+| `swaps`, mended | 33 | 59 | 96 | 81 | 47 | 17 |
+| `loner`, mended | 54 | 156 | 256 | 262 | | 27 |
+| `couple` | 45 | 181 | 106 | 358 | 118 | 38 |
+
+## What was mended
+
+No mend changes an outcome or the guest. Each is three pairs of runs, in turn.
+
+| attack | what it used | mend | before | after |
+| --- | --- | --- | --- | --- |
+| `feints` | A cancel-all in a listed market costs one unit, and set off about 17 fetches with no budget. | It spends the budget of the work that could remove an order. | 400 to 488 | 87 to 124 |
+| `swaps` | One core made and freed every listed balance, outside the span. | Shards make theirs past the pool's end. One core works out which cells the rules would take, and the shards move them there. | 664 to 716 | 307 to 412 |
+| `loner` | One shard walked an index for every draw, and twice for every letter. | A tighter loop, and one walk for a letter. | 1,493; 806; 1,264 | 1,100; 776; 928 |
+
+The host was busy in `loner`'s first and third pairs, and the quiet one gained only 4%.
+
+## What went wrong
+
+- **We said that `combs` was the slowest again once `swaps` was mended.** The manual had named the busy account in the same sentence as the freed balances, and we had reckoned it at about 535 ns.
+- **Swelling in turns had skipped the listed balances.** Their transfers were made into turns, which the rules refuse. No drill had used `lanes` in turns.
+- The new mend's first bound on a turn's new balances was a frame's work. A sequencer's trial can use far more, so it now counts the letters.
+
+Not tried: `lanes` by trading keys under grants, takers that defeat the fetching of makers, mixes of attacks, and swaps whose makers join a price, for 16 units and not 24. We expect that last to be slower than `couple`.
