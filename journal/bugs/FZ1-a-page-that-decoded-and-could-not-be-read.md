@@ -16,3 +16,5 @@ Status: fixed
 **Tests.** `FuzzPage` calls every reader, and has the failing page's kind as a seed. `history.TestAPageIsRefusedUnlessItsEventsHaveTheirPlaces` and `history.TestAStatementRefusesAnAssetThatTheStateLacks`.
 
 **Cost.** Two comparisons an event, not measured.
+
+**Looking for more.** All 69 targets then ran for 30 s on two workers from an empty cache, and 31 for 90 s more: 19 million inputs on a busy machine, and no failure. Seven targets take only a seed and cost seconds an input under the fuzzer's counters, so 30 s gave them under 50 inputs each. The fuzzer steps a number by up to 100 at a time, so those ran as plain tests on every seed from 0 to 639 instead, also with no failure.
