@@ -90,6 +90,23 @@ All of these are scaled, for the worst case, against 114 minutes that block spac
 
 The check is in the commands and not in the ledger's rules, which would fix today's hardware in every later block.
 
+### Two hours, on a full state
+
+The formula had rested on a small state and on minutes. So `BenchmarkFullWindow -swell 100 -batches 240 -duels 2047 -cold` traded 288 million times on 104 million cells, which was all that the disk had room for.
+It had priority on 16 cores, at a load average of 130 to 550, so the times are upper bounds.
+
+| step | seconds | processor seconds | the formula allows |
+| --- | --- | --- | --- |
+| a block | 0.29; the slowest 17 | 0.55 | |
+| a restart | 31 | 73 | |
+| a move alone | 9.5; the slowest 26 | 21 | |
+| hashing and answering at one stop | 0.35 | 0.95 | 0.83 s |
+| the third splits of 2,047 duels; their witnesses | 224; 130 | 510; 360 | |
+| 2,047 whole duels | 411 | 1,151 | 1,700 s |
+
+So the clock and the caps stand. The duels still shared batches, 8 or 9 to each, and ordinary trade changes less between two stops than an attack does. A week of those stays scaled.
+The disk gave 0.66 GB/s, a third of what the formula asks for.
+
 ## Withdrawals at a week
 
 200 a second for 8 days are 138 million cells and deeds: 32 GB in a verifier, and 7.7 GB of the ledger's state. The aim that only disk grows is **missed** here. We bounded both instead, at 12 a second. Two redesigns were worked out, and [neither was built](outbox.md):
