@@ -10,6 +10,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | id | what went wrong | status |
 | --- | --- | --- |
 | [UP87](UP87-a-half-signed-act-blocks-finishing.md) | a half-signed act keeps its signers from finishing a block | fixed |
+| [FR1](FR1-a-roll-call-can-be-one-block-short.md) | a roll call can be one block short | partly fixed |
 | [GM91](GM91-false-deeds-stop-sales.md) | false deeds stop every sale for a window | open |
 | [CL20](CL20-a-hashed-reference-in-capitals.md) | a paid file was paid again once its references were in capitals | partly fixed |
 | [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -177,8 +178,7 @@ func Fetch(ctx context.Context, dir string) error {
 		return err
 	}
 	defer up.Close()
-	up.Statuses(ctx)
-	last := up.Tip().Height
+	last := lastServed(ctx, up)
 	if last == 0 {
 		return fmt.Errorf("fetching the blocks: %w", ledgerclient.ErrUnreachable)
 	}
@@ -208,6 +208,23 @@ func Fetch(ctx context.Context, dir string) error {
 		return err
 	}
 	return disk.Rename(path+".new", path)
+}
+
+// lastServed returns the last block that a reader can have been given. A node serves a block before it has run it,
+// and until then its status only claims that block.
+func lastServed(ctx context.Context, up *ledgerclient.Client) uint64 {
+	const patience = 5 * time.Second // the claim may be of a block that no node has
+	statuses := up.Statuses(ctx)
+	last := up.Tip().Height
+	if !slices.ContainsFunc(statuses, func(s ledgerclient.NodeStatus) bool { return s.Status.GetTip() > last }) {
+		return last
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if _, err := up.Block(ctx, last+1); err != nil {
+		return last
+	}
+	return last + 1
 }
 
 // Calls streams the calls of the record in dir, its annexes' too, in the order that they ended.
