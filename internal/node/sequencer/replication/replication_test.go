@@ -198,8 +198,8 @@ func TestAcknowledgementWaitsForTheLeadersDisk(t *testing.T) {
 func TestAbstainingBindsRaft(t *testing.T) {
 	s := filled(t, t.TempDir(), nil, 1, 0)
 	check(s.abstainThrough(7))
-	_, own := raft.NewInmemTransport("voter")
-	_, other := raft.NewInmemTransport("candidate")
+	_, own := raft.NewInmemTransportWithTimeout("voter", time.Hour)
+	_, other := raft.NewInmemTransportWithTimeout("candidate", time.Hour) // a vote waits for a sync
 	other.Connect("voter", own)
 	config := raft.DefaultConfig()
 	config.LocalID, config.Logger = "voter", quiet
