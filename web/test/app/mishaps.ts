@@ -141,6 +141,12 @@ export function mishapJobs(app: App): void {
     await carrier.see("You were paid 80.00 USD under this invoice number");
 
     for (const invoice of ["OLD", "NEW"]) {
+      if (invoice === "NEW") {
+        // A request dates from the last block, which must be later than that of the old one's payment.
+        await pay(shipper, number, "3.00");
+        await carrier.open();
+        await carrier.see("+3.00 USD");
+      }
       await carrier.open("request");
       await carrier.fill("Amount", "9");
       await carrier.fill("Invoice number", invoice);
