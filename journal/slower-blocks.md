@@ -54,6 +54,29 @@ No mend changes an outcome or the guest. Each is three pairs of runs, in turn.
 
 The host was busy in `loner`'s first and third pairs, and the quiet one gained only 4%.
 
+## The roofline for two million a second
+
+The target is 1.4 s for the worst block on 32 cores. This is one profile of `bench replay --attack combs --turns 256 --forged-every 16`, at a width of 8 and a span of 2.85 million, on Zen 3. Its blocks took 4.22, 3.61, 2.48 and 2.49 s.
+We raised the floor's signatures and bytes but not the block's, so they had 1.55 million signatures each, where [the earlier runs](turns.md#figures) had about 2.3 million.
+
+| part | processor seconds for a block, over all four |
+| --- | --- |
+| signatures, with the search for forged frames | 16.9 |
+| execution: desks; draws and letters; decoding and cuts | 6.8; 1.7; 1.2 |
+| its helpers' spinning | 10.8 |
+| hashing the state | 5.3 |
+| moving memory: packing journals; patching the mirror; splicing events | 2.5; 3.0; 2.1 |
+| system calls; the collector; the rest | 1.7; 0.6; 7.8 |
+| all | 60.4 |
+
+| bound | seconds | |
+| --- | --- | --- |
+| all cores, with no spinning | 1.55 | 49.6 over 32 |
+| the span, for `combs` | 1.3 | 2.85 million at the 455 ns of the executor alone, at a width of 4. Beside the other work it took 870, and its thread was nearly always busy |
+| one shard, for `couple` | 3.7 | 22.4 million units at 163 ns, on any number of cores. Reckoned from a width of 4 |
+
+**So this machine cannot reach 1.4 s, and no machine can until the span counts accounts.** We found no cheap gain. The largest waste is the spinning, but without it the first bound still stands.
+
 ## What went wrong
 
 - **We said that `combs` was the slowest again once `swaps` was mended.** The manual had named the busy account in the same sentence as the freed balances, and we had reckoned it at about 535 ns.
