@@ -36,3 +36,21 @@ Each row is one run of `BenchmarkRecovery`, on a shared 32-core AMD EPYC machine
 | the same | sequencers of one core | 100,000; 400,000 | 2 minutes | 131,000 | 1 s | 3.9 s | 7.5 s |
 
 The first two rows had 16 cores, and the others 5. The 7.5 s is probably a client that slept on its advice, which can be 6 s, and which the clients stretched by up to as much again. That alone could pass 10 s, so they now add at most one.
+
+### Again, on release 0.3.0
+
+These had two gateways and the `110k` caps, on 8 cores of a machine whose load average was over 200. Each surge offered 200,000 more, and 500 clients that reconnect each second.
+
+| seed | cores of a sequencer; a gateway | steady | for | served in the surge | streams | heaviest Go client | other Go clients |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4417 | 2; 1 | 30,000 | 2 minutes | 71,000 | 6 s | **not in 25 s** | **not in 25 s** |
+| 4417 | the same | the same | 1 minute | 110,000 | 1 s | 1.3 s | 0.4 s |
+| 4417 | the same | the same | 2 minutes | 110,000 | 1 s | 0 s | 0 s |
+| 90210 | the same | the same | 2 minutes | 105,000 | 1 s | 0 s | 0 s |
+| 7301 | 8; 2 | 50,000 | 3 minutes | 96,000 | 5 s | 0.4 s | 0 s |
+
+**We have not explained the first row.** It says that the heaviest client and at least one other had a call of over a second open when the run ended. The benchmark keeps only each client's last slow call, so a stall at the end and a client that never recovered look alike.
+A compiler and another cluster shared its cores. The other rows logged every slow call, to find the cause, and none came more than 3 s after the surge.
+
+`chaos --gateways 2` passed `overload` twice with seed 148401703, once as a gateway was killed. A storm of 2,000 clients passed with seed 2773096530, and all were served 3.6 s after a stall of 20 s.
+With seed 3945650288 all were served after 5.7 s, but it failed on 2.17% of attempts that took over 2 s, with a load average over 300. That run also named `overload`, which cannot fill the real caps that a storm keeps, so `chaos` now refuses the pair.
