@@ -258,3 +258,27 @@ func FuzzRecord(f *testing.F) {
 		}
 	})
 }
+
+func TestFreshHeightCoversABlockThatIsServedAndNotYetRun(t *testing.T) { // FR1
+	t.Parallel()
+	cluster, ctx := start(t, 1)
+	up := cluster.Client()
+	must(up.Block(ctx, 2))
+	old := up.Statuses(ctx)[0].Status
+	old.Tip = must(up.Block(ctx, old.Height+1)).Height
+	for want, serves := range map[uint64]bool{old.Tip: true, old.Height: false} {
+		running := relay(t, cluster.Addresses[0], func(r *http.Request, body []byte) []byte {
+			if strings.HasSuffix(r.URL.Path, "/GetStatus") {
+				return must(proto.Marshal(old))
+			} else if !serves {
+				return nil
+			}
+			return body
+		})
+		reader := must(ledgerclient.New(cluster.Genesis, []string{running}))
+		t.Cleanup(reader.Close)
+		if got := must(reader.FreshHeight(ctx)); got.Height != want {
+			t.Errorf("the fresh height is %d, want %d", got.Height, want)
+		}
+	}
+}

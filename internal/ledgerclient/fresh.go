@@ -5,11 +5,15 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
+
+// claimPatience is the most that a false claim of a later block can add to a roll call.
+const claimPatience = time.Second
 
 // Fresh is a height that the ledger had not passed when it was asked for. A node
 // that has reached it knows all that any earlier life of it can have known.
@@ -34,7 +38,23 @@ func (c *Client) FreshHeight(ctx context.Context) (Fresh, error) {
 	if err := c.Eras.CheckRecent(tip); err != nil {
 		return Fresh{}, fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
-	return freshHeight(c.Validators(), statuses, tip)
+	fresh, err := freshHeight(c.Validators(), statuses, tip)
+	if err == nil && fresh.Height == tip && c.servesNext(ctx, statuses, tip) {
+		fresh.Height++
+	}
+	return fresh, err
+}
+
+// servesNext reports whether the block after tip can be had. A node serves a block before it has run it,
+// and until then its status only claims that block. The claim may also be of a block that no node has.
+func (c *Client) servesNext(ctx context.Context, statuses []NodeStatus, tip uint64) bool {
+	if !slices.ContainsFunc(statuses, func(n NodeStatus) bool { return n.Status.GetTip() > tip }) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, claimPatience)
+	defer cancel()
+	_, err := c.signedHash(ctx, tip)
+	return err == nil
 }
 
 // InStep reports whether the node answered, votes, and knows of no block that it lacks.

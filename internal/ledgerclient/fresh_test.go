@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/genesis"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func TestFreshHeightCountsKeysThatRemember(t *testing.T) {
@@ -42,15 +41,4 @@ func TestFreshHeightCountsKeysThatRemember(t *testing.T) {
 		require.Equal(t, c.want, got, name)
 		require.Equal(t, c.want == Fresh{}, err != nil, name)
 	}
-}
-
-func TestFreshHeightCoversABlockThatIsServedAndNotYetRun(t *testing.T) {
-	const symptom = "a reader may have seen a later block"
-	knownbug.Expect(t, knownbug.Bug{ID: "FR1", Symptom: symptom}, func(t *testing.T) {
-		key := genesis.Address{1}
-		running := NodeStatus{Status: &api.LedgerGetStatusResponse{Validator: key[:], Voting: true, Height: 7, Tip: 8}}
-		got, err := freshHeight([]genesis.Address{key}, []NodeStatus{running}, 7)
-		require.NoError(t, err)
-		require.EqualValues(t, 8, got.Height, symptom)
-	})
 }

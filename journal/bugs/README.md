@@ -10,7 +10,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | id | what went wrong | status |
 | --- | --- | --- |
 | [UP87](UP87-a-half-signed-act-blocks-finishing.md) | a half-signed act keeps its signers from finishing a block | fixed |
-| [FR1](FR1-a-roll-call-can-be-one-block-short.md) | a roll call can be one block short | partly fixed |
 | [GM91](GM91-false-deeds-stop-sales.md) | false deeds stop every sale for a window | open |
 | [CL20](CL20-a-hashed-reference-in-capitals.md) | a paid file was paid again once its references were in capitals | partly fixed |
 | [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |
@@ -391,6 +390,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [VE36](VE36-replay-starved-by-liars-apart.md) | liars who came one by one starved replay | fixed |
 | [VE37](VE37-dispute-disk-ignored-the-width.md) | the disk for a dispute ignored the width | fixed |
 | [LI1](LI1-a-repeated-listing-said-its-name-was-taken.md) | a repeated listing said that its name was taken | fixed |
+| [FR1](FR1-a-roll-call-can-be-one-block-short.md) | a roll call can be one block short | fixed |
 | [Flake (a)](flake-a-writes-after-the-stop.md) | a ledger node wrote to its folder after it had unlocked it | fixed |
 | [Flake b](flake-b-two-errors-for-one-timeout.md) | `TestAWriteToAVanishedNodeEnds` failed now and then | fixed |
 | [Flake (c)](flake-c-a-vote-on-no-disk.md) | a test forbade repeating a vote that no disk remembered | fixed |
