@@ -165,3 +165,16 @@ So it is short of processor time: a ledger, two verifiers and the liars share on
 
 Neither is changed, since longer blocks or limits would be a looser test. Leaving the signature code out of the detector was considered, and not tried: CI would compile most packages a third time.
 The cure is a ledger whose blocks wait for the test, as in the long window's tests. Those that ran here took up to three minutes, and passed.
+
+## A run of CI at a load average of 450 to 600
+
+Other work shared its 32 cores. Its failures were sorted by reading their logs.
+
+| test | cause | now |
+| --- | --- | --- |
+| `TestThePromisesHoldAmongCheats` | Nothing was posted for 9.1 s. It failed four more times at that load, once by [FR1](bugs/FR1-a-roll-call-can-be-one-block-short.md). On four calmer cores its first round made 13 and 15 of 20 blocks, and 14 and 20 with the build of before that day's changes, with no pause. | Unchanged. |
+| `TestAbstainingBindsRaft` | Its transport gave up after 500 ms. | It waits for the answer. |
+| the app's "a request never passes for unpaid" | Probably its second request dated from the block of the first one's payment. | Another payment comes between. |
+| `TestCancelsGoFirstAfterAnOutage` | The outcomes are those of a hold that has run out. It lasts 3 s by the clock, and the test needs several blocks of it. | Unchanged. |
+| `TestWatchersAndAlerts` | Its healthy run raised the alerts of a halted ledger and a verifier that is behind. | Unchanged. |
+| `TestJobs`, `TestEachLieIsThrownOutAndHonestMoneyIsPaid`, and other tests of the app and the explorer | Deadlines passed, and orders met stale books. | Unchanged. |
