@@ -146,4 +146,11 @@ Every earlier run at `1m` had shared its cores with builds and tests, and had be
 **Our guess that replay's pace was the limit was wrong.** With no liars it stayed 3 blocks behind. The neighbours and the stops for images had been the cause, and we did not measure those apart.
 The crowd is still the narrow place, since its journals are five times as large in turns.
 
-So `init` and `decree caps` offer `1m`, and the switch that withheld undrilled caps is gone. `init` had stated the same memory at any caps, and now adds what the larger size is stated for.
+**We offered `1m` on those passes, and took it back before any release.** A reader who had not written the engine built [slower blocks](slower-blocks.md), which a drill of our own attacks could never have shown.
+On the same 24 cores, with a swollen state and some tests beside it, `couple` took 4.48, 3.93, 3.01, 2.88, 2.93 and 3.17 s a block (seed 1771533992). It kept 9 of the cores busy.
+A verifier would be a window behind within half an hour, so we ran no drill of it.
+
+That is the row's roofline under these rules: one core does 16.4 million units of work in 2.9 s, so a block time holds at most two thirds of what a million needs. [RU92](bugs/RU92-the-span-leaves-out-one-account.md) has the rule that would lift it.
+It came too late to build, attack and drill three times.
+
+One change stayed: `init` had stated the same memory at any caps, and now adds what a larger size is stated for.

@@ -135,9 +135,9 @@ func (c *initCmd) plan(out *Output) (plan deploy.Plan, err error) {
 		return plan, err
 	}
 	if c.Caps != "" {
-		size, err := genesis.SizeNamed(c.Caps)
+		size, err := drilledSize(c.Caps)
 		if err != nil {
-			return plan, usage(err)
+			return plan, err
 		}
 		terms := g.Terms()
 		terms.UseSize(size)
