@@ -48,10 +48,36 @@ Medians of 7, in ms, on a devnet with 993 markets after 300,000 operations, on 4
 | 1,000 of one account's | 25 | 28 | 33 | 95 |
 | a statement of 77 lines; 3,146 | 2.1; 31 | 2.8; 29 | 6.1; 47 | 64; 99 |
 
-Neither of the two gaps was closed. A command takes 40 ms to start, as `version` does, spread over many libraries. A read of one account decodes whole pages.
+That had no script, and no Python. `sdk/python/bench/reads.py` now gives [the table](../docs/programmers/market-data.md#each-read), on 12 markets.
+
+The worst gap is a command's start, which we had thought was spread over many libraries. A third of it was the parser, built for every command before one was chosen.
+With only the named command's, `version` took 45, 45 and 45 ms against 68, 63 and 66, alternately on a saturated machine.
+The rest is the linked packages' initialisation, with the three collections that its 6 MB cause: `GOGC=off` took `tickers --help` from 37 ms to 30.
+That comes before `main`, so only a second program with no node in it would end it. It was not built.
+
+The next gap is open: a read of one account decodes whole pages.
 Passing over other accounts' events looked like a cure, but a profile put 45% of that in the transactions, whose lengths must be read anyway.
 
 ## Account reads
 
 `bench reads` gives [the figures](../docs/programmers/market-data.md#speed). Our first guess was the one lock of `net/budget`, which a call takes a dozen times. All locks came to 1.5% of the verifier's time.
 The read itself is 6%. With JSON, system calls take 19% and `protojson` 19%. Go's HTTP/2 server passes each call between goroutines and writes it in several pieces, so only a third of its time is in handlers.
+
+So the Go client got 46,000 a second, where raw requests over HTTP/1.1 got 143,000. The first three options were weighed on paper.
+
+| option | trouble |
+| --- | --- |
+| HTTP/1.1 for the client's reads | a connection and a handshake for each read at once, no pings to find a dead node, and proxies that speak only HTTP/2 |
+| not flushing a small answer, which saves a write | a client that never reads would keep its streams with nothing charged |
+| a stream of reads | the same goroutines for each message, and failover written a second time |
+| **`GetAccounts`, which overlapping calls of `Account` share** | it does nothing for a client that makes one read at a time; chosen |
+
+A shared request asks one verifier once. A read that it leaves unanswered goes alone, so retries, staleness and errors have one implementation.
+
+| build | 64 clients with 16 reads at once, a second | |
+| --- | --- | --- |
+| a call for each read | 40,800 | on 7.1 of the verifier's cores |
+| reads gather for 2 ms at most | 97,700 | on 3.8, with others' work on half of the cores; 176,000 from 4 clients with 256 |
+| 2 ms, and 10 ms | 11,600; 11,500; 12,900, and 15,800; 24,700; 19,900 | alternately, with everything on 8 saturated cores |
+
+We took the limit for a matter of long lines only. But a loaded verifier also answers in over 2 ms, so the timer split requests just when sharing mattered.

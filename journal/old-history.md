@@ -48,6 +48,10 @@ Bytes for a transaction of the exchange mix, 3 million accounts.
 - A search decoded and cached every record of each chunk that it met. Decoding only those that it wants took a year's page, with its files in memory, from 29 MB of allocation to 18, and 12% off its processor time, in three alternating runs.
   `bench age` then gave a cold p99 of 219 ms, where it had given 305. But the old code gave 228 in 30 rounds that day, so most of that is the machine. What is left is three reads for each volume, with no large part in the profile.
 - Taking closing balances from a page's own lines gained nothing that three runs could show, and was dropped. Reading a small volume whole would help the benchmark, and no real volume, so it was not tried.
+- A cold page makes up to 2,800 reads, and each grew a new goroutine's stack, formatted its key twice and made four needless system calls in `os.Open`.
+  Without those, a full page from 14 days' files in memory took 73, 67 and 68 ms of processor time against 83, 79 and 79, alternately. The three were not timed apart.
+  On a year's cold files the gain was 7%, since the kernel's part is larger.
+- [Searching for the closing balances side by side](old-history/side-by-side.patch) should have saved 17 chains of cold reads. Over 12 cold pages of a year, twice, the medians were 79 and 63 ms against 81 and 68. That is noise, so it was dropped.
 
 ## Joining
 
