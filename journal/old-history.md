@@ -52,6 +52,8 @@ Bytes for a transaction of the exchange mix, 3 million accounts.
   Without those, a full page from 14 days' files in memory took 73, 67 and 68 ms of processor time against 83, 79 and 79, alternately. The three were not timed apart.
   On a year's cold files the gain was 7%, since the kernel's part is larger.
 - [Searching for the closing balances side by side](old-history/side-by-side.patch) should have saved 17 chains of cold reads. Over 12 cold pages of a year, twice, the medians were 79 and 63 ms against 81 and 68. That is noise, so it was dropped.
+- `bench age` for a year then gave a cold p99 of 279 ms, on 8 cores of a machine with a load of over 130. A second run was given up, and none had a quiet machine.
+  In a fresh store with no node round it, a page of 2,800 cold reads took 99 ms at the median of 14 and 116 at worst, on those cores. So the target may hold on 8 free cores, but that is not shown.
 
 ## Joining
 

@@ -46,6 +46,29 @@ gorilla/websocket was linked already, through CometBFT.
 | writing frame headers ourselves | 0.33, 0.33 and 0.33 of a core against 0.37, 0.35 and 0.37, alternately, with 1,500 readers of 12 books |
 | fetching the 64 blocks before a relay's start | With both relays killed, 2,000 readers took 13.4 s on 4 shared cores, at one call to the verifier for each channel. Now 14,000 take 6.5 s on 16, of which 4 s is the outage. The runs are not alike. |
 
+## Writers, lanes and cohorts
+
+With a goroutine for each reader, an `instant` reader waited behind a tick's 10,000 writes, since Go has no priorities: its p99 went from 14 ms to 72. And the last of those 10,000 books was 25 ms old when it left.
+
+| change | why |
+| --- | --- |
+| one writer for each core but one, with two lanes that take turns | Go polls its sockets only on an idle core, or every 10 ms |
+| a writer tries the socket beneath TLS, and is replaced if it must wait | a watchdog would cost each stalled reader a writer's millisecond, and a deadline breaks a TLS stream |
+| ten cohorts for the paced books, 10 ms apart | spreading markets over time, in place of readers, would cost a reader of 12 books 12 writes |
+| a block's channels are found in 31 shares | one goroutine spent 30 ms on that. `BenchmarkEncodeBlock` gave 72, 57 and 70 ms against 80, 81 and 89, alternately on saturated cores |
+
+These runs had 14,000 readers, 10,000 with a book, and 8 cores for the relay. In all of them other work took about half of every core, or more.
+
+| build | delivery p50, p99 in ms | order to book p50, p99 | MB |
+| --- | --- | --- | --- |
+| before | 31, 294; 34, 243; 45, 310 | 25, 130; 55, 198; 33, 256 | 526; 514; 523 |
+| writers alone, at the busiest time | 62, 619 | 54, 396 | 455 |
+| and cohorts | 5.7, 230; 4.9, 200; 9.3, 402 | 30, 196; 17, 152; 47, 209 | 413; 442; 397 |
+| and shares | 12, 259; 8.4, 243 | 15, 158; 13, 72 | 412; 431 |
+
+So the cohorts gain the median, and the writers 100 MB. Those tails are the machine's as much as the relay's.
+In a profile the kernel has 57% of the relay's time, at 11 µs a write, and over half of that is the loopback's receiving side.
+
 ## Wrong guesses
 
 - Delays first ran from a block's *first* part, and showed 160 ms at the median on an idle relay. That was the verifier making the other parts.
@@ -59,5 +82,4 @@ gorilla/websocket was linked already, through CometBFT.
 The machine's hard limit was 20,000 open files, so no run had over 14,000 readers. Each block wakes every reader, and 100,000 writes of 12 µs take 150 ms on 8 cores.
 So we expect p99 to miss 100 ms there, unless a real network card costs less than loopback, where the sender also does the receiver's work. Batching writes with io_uring would save only the calls' entry.
 
-An `instant` reader waits behind a tick's 10,000 writes, since Go has no priorities: its p99 went from 14 ms to 72. Keeping a core free for such readers is untried.
-So are TLS under load, and any rate above 40,000 a second, with the tap's cost to a follower there.
+TLS under load is untried, and so is any rate above 40,000 a second, with the tap's cost to a follower there.
