@@ -79,5 +79,6 @@ A shared request asks one verifier once. A read that it leaves unanswered goes a
 | a call for each read | 40,800 | on 7.1 of the verifier's cores |
 | reads gather for 2 ms at most | 97,700 | on 3.8, with others' work on half of the cores; 176,000 from 4 clients with 256 |
 | 2 ms, and 10 ms | 11,600; 11,500; 12,900, and 15,800; 24,700; 19,900 | alternately, with everything on 8 saturated cores |
+| 10 ms | 159,000 | on 5.3, with the machine to itself; 49,200 while other work filled it |
 
 We took the limit for a matter of long lines only. But a loaded verifier also answers in over 2 ms, so the timer split requests just when sharing mattered.

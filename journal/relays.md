@@ -66,7 +66,12 @@ These runs had 14,000 readers, 10,000 with a book, and 8 cores for the relay. In
 | and cohorts | 5.7, 230; 4.9, 200; 9.3, 402 | 30, 196; 17, 152; 47, 209 | 413; 442; 397 |
 | and shares | 12, 259; 8.4, 243 | 15, 158; 13, 72 | 412; 431 |
 
-So the cohorts gain the median, and the writers 100 MB. Those tails are the machine's as much as the relay's.
+With 28 cores to itself, the build from before gave 15, 112 ms for delivery, 3.5, 61 ms from order to book, and 477 MB, in one run. [The new one's three](../docs/operators/relays.md#speed) came before and after it.
+So the cohorts gain the median of delivery, and the writers 15 to 100 MB. **The p99 of delivery did not gain, and was worse in all three.** It is a block's, which must be encoded whole before its first write, and now on one core fewer.
+From order to book, the p99 was better in two and the median worse in all. We suspect the probe, which shares a process with readers who are now woken every 10 ms, but have not shown that.
+Encoding each part of a block as it arrives is the next thing to try. The relay waits about 160 ms for a block's parts anyway.
+
+The build from before, on 16 cores in all, gave 15, 35 ms and 3.5, 14 ms with 100 readers. With 14,000, of whom 1,000 had an `instant` book, it gave 3.4, 104 ms and 13, 112 ms, at 287,000 messages a second.
 In a profile the kernel has 57% of the relay's time, at 11 µs a write, and over half of that is the loopback's receiving side.
 
 ## Wrong guesses
