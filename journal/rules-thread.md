@@ -2,7 +2,7 @@
 
 ## The problem
 
-Without [speculation](marks.md), `bench replay --mix exchange` on 32 cores [is a quarter to 44% slower](../docs/evaluators/performance.md#replay) than a1dfb71. Those runs were of 89b71c87.
+Without [speculation](marks.md), `bench replay --mix exchange` on 32 cores was a quarter to 44% slower than a1dfb71. Those runs were of 89b71c87: 683, 794 and 883 thousand a second against 677, 1,055 and 1,342, and in longer runs 841, 1,044 and 921 against 984, 1,705 and 1,642.
 We looked for what one thread could win back. Two small gains were ready only after 0.3.0 was first frozen, and [were taken later](#what-was-taken).
 
 All figures are from 32-core Zen 3 virtual machines, with 3 million accounts. [The comparison with go-ethereum](../docs/evaluators/performance.md#replay) was run again at 15a65b8b, on 8 of those cores.
@@ -48,7 +48,7 @@ Both patches, but not the shorter look ahead, with [the changes for listed marke
 | its first block, in ms | 570; 399; 320 | 290; 267; 240 |
 | transfers, 32 cores | 1,892; 2,196; 2,200 | 2,202; 2,427; 2,219 |
 
-So they give about 8% on 32 cores, much of it once in a chain's life. A new profile had the rules' thread busy for 2.3 s of a run's 2.7, as before.
+So they give about 8% on 32 cores, much of it once in a chain's life. A long run [is still 37 to 44% slower](../docs/evaluators/performance.md#replay) than a1dfb71's. A new profile had the rules' thread busy for 2.3 s of a run's 2.7, as before.
 
 | weighed, and not built | why not |
 | --- | --- |
