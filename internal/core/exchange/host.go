@@ -85,14 +85,21 @@ func (h *Host) Width() uint32 { return rules.NewView(h.State).Width() }
 
 // The limits of a turn.
 const (
-	Groups    = rules.Groups
-	LeastSpan = rules.LeastSpan
-	MaxWidth  = opening.MaxWidth
+	Groups      = rules.Groups
+	LeastSpan   = rules.LeastSpan
+	ListedWidth = rules.ListedWidth
+	MaxWidth    = opening.MaxWidth
 )
 
+// Spread is [rules.Spread].
+type Spread = rules.Spread
+
+// SpreadOf returns that of a new chain.
+func SpreadOf(s Setup) Spread { return Spread{Width: max(s.Width, 1), Founded: uint16(len(s.Markets))} }
+
 // SpanOf is [rules.SpanOf].
-func SpanOf(width uint32, txs []frame.Entry, turn frame.Turn) (span, work uint32) {
-	return rules.SpanOf(width, txs, turn)
+func SpanOf(s Spread, txs []frame.Entry, turn frame.Turn) (span, work uint32) {
+	return rules.SpanOf(s, txs, turn)
 }
 
 // SignerKey finds the public key that a transaction names, before its frame is executed.

@@ -51,3 +51,22 @@ func TestATurnNeedsAWidthAndItsSpan(t *testing.T) {
 	require.Empty(t, x.inTurn(frame.MaxFrameWork, withdraw(usd, 1)))
 	require.Len(t, x.inTurn(span, payments...), len(payments))
 }
+
+func TestListedMarketsGetAWidthOfTwo(t *testing.T) { // RU92
+	const spare, each = 32, frame.MaxSignatures / 4 * exchange.CancelWork
+	x := openWide(t, funds)
+	_, last := x.lanes(2 * exchange.Groups)
+	first := last/exchange.Groups*exchange.Groups - exchange.Groups // listed, and in the group of market 0
+	for name, c := range map[string]struct {
+		markets []uint16
+		span    uint32
+	}{
+		"four listed":              {[]uint16{first, first + 1, first + 2, first + 3}, 4 * (each + spare) / 2},
+		"two founding, two listed": {[]uint16{0, 1, first + 2, first + 3}, 2*(each+spare)/4 + 2*(each+spare)/2},
+		"one of each in a group":   {[]uint16{0, first, 1, first + 1, first + 2, first + 3, first + 4, first + 5}, each/4 + (3*each+6*spare)/2},
+	} {
+		cancels := many(frame.MaxSignatures, func(i uint32) frame.Op { return in(c.markets[int(i)%len(c.markets)], cancel(i)) })
+		require.Empty(t, x.inTurn(c.span-1, cancels...), name)
+		require.Len(t, x.inTurn(c.span, cancels...), len(cancels), name)
+	}
+}

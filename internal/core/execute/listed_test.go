@@ -94,7 +94,7 @@ func TestNoPlannedTurnRefusesAnOrderThatTheReserveHasRoomFor(t *testing.T) {
 			outcomes, inTurns = append(outcomes, foreseen.Outcomes...), inTurns+turns[0]
 			v.add(sequenced(frame.MaxFrameWork, ordered...), true)
 			extras := slices.Repeat([]uint32{exchange.FillWork}, accounts)
-			v.frames[0].Bytes = withTurn(t, setup.Width, ordered, frame.Turn{Txs: turns[0]}, extras, accounts*exchange.YoungKeyWork).Bytes
+			v.frames[0].Bytes = withTurn(t, exchange.SpreadOf(setup), ordered, frame.Turn{Txs: turns[0]}, extras, accounts*exchange.YoungKeyWork).Bytes
 			x.catchUp(t, v)
 		}
 		require.Equal(t, 4*share+share*3/4, slices.Index(outcomes, exchange.StateFull))
@@ -133,7 +133,7 @@ func TestShardsMakeAndFreeHoldingsInTheCellsThatTheRulesWouldTake(t *testing.T) 
 					op := frame.Op{Kind: frame.PlaceOrder, Market: uint16(n(lanes)), Side: frame.Side(n(2)), OrderID: uint32(n(1 << 20)), Price: 1, Lots: 1}
 					txs[i] = v.tx(n(accounts), op)
 				}
-				v.add(withTurn(t, setup.Width, txs, frame.Turn{Txs: len(txs)}, slices.Repeat([]uint32{exchange.FillWork}, len(txs)), frame.MaxFrameWork), true)
+				v.add(withTurn(t, exchange.SpreadOf(setup), txs, frame.Turn{Txs: len(txs)}, slices.Repeat([]uint32{exchange.FillWork}, len(txs)), frame.MaxFrameWork), true)
 			}
 			x.catchUp(t, v)
 		}

@@ -74,7 +74,7 @@ func TestTurnsThatATeamTriesGiveWhatItForesawAndTheSerialStatements(t *testing.T
 					results, inTurns, putOff = results[len(txs):], inTurns+turns[n], putOff+len(txs)-turns[n]
 					require.Equal(t, slices.SortedStableFunc(slices.Values(txs), byAccount), slices.SortedStableFunc(slices.Values(ordered), byAccount))
 					g.add(sequenced(frame.MaxFrameWork, ordered...), true)
-					g.frames[n].Bytes = withTurn(t, g.Width(), ordered, frame.Turn{Txs: turns[n]}, extras, len(txs)*exchange.YoungKeyWork).Bytes
+					g.frames[n].Bytes = withTurn(t, g.Spread(), ordered, frame.Turn{Txs: turns[n]}, extras, len(txs)*exchange.YoungKeyWork).Bytes
 				}
 				requireEqual(t, "foreseen outcome", g.record.Outcomes, foreseen.Outcomes)
 				requireEqual(t, "foreseen event", g.record.Events, foreseen.Events)

@@ -50,13 +50,13 @@ func parseAll(tb testing.TB, txs [][]byte) []frame.Tx {
 }
 
 // withTurn returns a frame that declares its span, and so much more.
-func withTurn(tb testing.TB, width uint32, txs [][]byte, turn frame.Turn, extras []uint32, more int) frame.Placed {
+func withTurn(tb testing.TB, spread exchange.Spread, txs [][]byte, turn frame.Turn, extras []uint32, more int) frame.Placed {
 	entries := make([]frame.Entry, len(txs))
 	for i, tx := range parseAll(tb, txs) {
 		entries[i] = tx.Entry
 		entries[i].Extra = extras[i]
 	}
-	span, _ := exchange.SpanOf(width, entries, turn)
+	span, _ := exchange.SpanOf(spread, entries, turn)
 	return frame.Placed{Bytes: frame.AppendTurn(nil, sequenced(0, txs...).Bytes, uint32(min(int(span)+more, frame.MaxFrameWork)), turn, extras)}
 }
 
@@ -73,7 +73,7 @@ func (g *traffic) turnFrame() frame.Placed {
 		}
 		extras[i] = uint32(g.random.IntN(4) * exchange.FillWork)
 	}
-	return withTurn(g.tb, g.Width(), txs, turn, extras, g.random.IntN(12)-1)
+	return withTurn(g.tb, g.Spread(), txs, turn, extras, g.random.IntN(12)-1)
 }
 
 func (g *traffic) setFees() frame.Placed {
@@ -93,7 +93,7 @@ func planFrame(tb testing.TB, preview *Executor, txs [][]byte, height uint64, re
 	for n, i := range order {
 		ordered[n], extras[n] = txs[i], exchange.WorkToDeclare(record, &parsed[i].Entry, &record.Txs[n])-exchange.FixedWork(&parsed[i].Entry)
 	}
-	p := withTurn(tb, preview.host.Width(), ordered, frame.Turn{Txs: turn}, extras, len(txs)*exchange.YoungKeyWork)
+	p := withTurn(tb, exchange.NewView(preview.host.State).Spread(), ordered, frame.Turn{Txs: turn}, extras, len(txs)*exchange.YoungKeyWork)
 	p.Height = height
 	return p, ordered, turn
 }

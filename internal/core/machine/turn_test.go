@@ -80,7 +80,7 @@ func (d *turnDealer) frame() frame.Placed {
 			sent[tx.Key]++
 		}
 	}
-	span, _ := exchange.SpanOf(d.Width(), entries, turn)
+	span, _ := exchange.SpanOf(d.Spread(), entries, turn)
 	young := uint32(count) * exchange.YoungKeyWork
 	declared := []uint32{span - 1, span, span + young - 1, span + young, span + young, frame.MaxFrameWork, frame.MaxFrameWork}[d.random.IntN(7)]
 	data := aggregate(txs, slices.Repeat([][32]byte{publicKey(0)}, count), 0)

@@ -250,7 +250,7 @@ func (g *hostile) turn() []byte {
 		entries[i], extras[i] = must(frame.ParseTx(txs[i])).Entry, pick[uint32](g, 0, 8, 16)
 		entries[i].Extra = extras[i]
 	}
-	span, _ := exchange.SpanOf(g.Width(), entries, turn)
+	span, _ := exchange.SpanOf(g.Spread(), entries, turn)
 	young := uint32(len(txs)) * exchange.YoungKeyWork
 	return frame.AppendTurn(nil, data, min(pick(g, span-1, span, span+young, frame.MaxFrameWork, frame.MaxFrameWork), frame.MaxFrameWork), turn, extras)
 }

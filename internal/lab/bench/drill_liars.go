@@ -93,10 +93,9 @@ func (w *drillWatch) spy(r *referee, v *ledgerView) {
 
 // width returns how many times its declared work each of the operator's frames should use.
 func (w *drillWatch) width() int {
-	if w.Hostile.Turns == 0 {
-		return 1
-	}
-	return int(w.cluster.Genesis.Limits.Width)
+	operator := w.Hostile
+	operator.Setup.Width = w.cluster.Genesis.Limits.Width
+	return operator.Width()
 }
 
 // lie does what the gang wants after a block, and reports whether all its waves are out.

@@ -35,7 +35,7 @@ func (d *postedData) addTurns(ctx context.Context, generator *workload.Generator
 			entries, signers, bodies, extras = append(entries, tx.Entry), append(signers, tx.Key), append(bodies, tx.Body), append(extras, tx.Extra)
 		}
 		turn := frame.Turn{Txs: count}
-		span, _ := exchange.SpanOf(d.setup.Width, entries, turn)
+		span, _ := exchange.SpanOf(exchange.SpreadOf(d.setup), entries, turn)
 		d.add(frame.AppendTurn(nil, d.population.SignFrame(d.chain, signers, bodies, 0), span, turn, extras))
 	}
 	return ctx.Err()

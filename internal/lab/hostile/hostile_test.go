@@ -13,7 +13,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/lab/workload"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 var population = workload.NewPopulation(1, 6000)
@@ -94,7 +93,7 @@ func requireFullBlocks(t *testing.T, cfg Config, expected []exchange.Outcome) {
 		require.GreaterOrEqual(t, used, declared*95/100)
 	}
 	if tricks.Turns > 0 && slices.Contains([]Attack{Combs, Lanes, Crosses, Swaps, Loner, Couple, Queues, Transfers}, attack) {
-		require.Greater(t, used, 3*declared)
+		require.Greater(t, used, uint64(o.Width())*declared*3/4)
 	}
 	allowed := append([]exchange.Outcome{exchange.OK, exchange.Expired}, expected...)
 	if tricks.Twins {
@@ -113,17 +112,14 @@ func TestTheDrillsAttackInTurnsWorksOnASwollenState(t *testing.T) {
 }
 
 // One core makes all of an account's changes, so no turn should give it much more work than the frame declares.
-func TestATurnsSpanBoundsTheWorkOfOneShard(t *testing.T) {
-	const symptom = "one shard has over twice the span"
-	knownbug.Expect(t, knownbug.Bug{ID: "RU92", Symptom: symptom}, func(t *testing.T) {
-		o, store := prepared(t, Config{Attack: Couple, ForgedEvery: 1, Turns: 512})
-		o.Draft(ledger.Load{Frames: 8, Signatures: 2000, Work: frame.MaxFrameWork}, 1<<20)
-		host, data := exchange.NewHost(store), o.drafts[0].forge()
-		host.Recorder = &exchange.Recorder{NoEvents: true}
-		host.Apply(frame.Placed{Kind: frame.Sequenced, First: true, Height: 3, Bytes: data}, true)
-		used := tally(t, host.Recorder, new([256]int))
-		require.LessOrEqual(t, used, 2*ledger.LoadOf(frame.Sequenced, data).Work, symptom)
-	})
+func TestATurnsSpanBoundsTheWorkOfOneShard(t *testing.T) { // RU92
+	o, store := prepared(t, Config{Attack: Couple, ForgedEvery: 1, Turns: 512})
+	o.Draft(ledger.Load{Frames: 8, Signatures: 2000, Work: frame.MaxFrameWork}, 1<<20)
+	host, data := exchange.NewHost(store), o.drafts[0].forge()
+	host.Recorder = &exchange.Recorder{NoEvents: true}
+	host.Apply(frame.Placed{Kind: frame.Sequenced, First: true, Height: 3, Bytes: data}, true)
+	used := tally(t, host.Recorder, new([256]int))
+	require.LessOrEqual(t, used, 2*ledger.LoadOf(frame.Sequenced, data).Work)
 }
 
 func TestSwellingUsesUpTheRoom(t *testing.T) {

@@ -7,6 +7,17 @@ import (
 
 // The most work for a span goes evenly to as many markets as the width. They are others in each frame, so no core's cache has them.
 
+// Width returns how many times its declared work each of the operator's frames uses.
+func (c Config) Width() int {
+	switch {
+	case c.Turns == 0:
+		return 1
+	case c.Attack.isInLanes():
+		return exchange.ListedWidth
+	}
+	return int(c.Setup.Width)
+}
+
 // anyMarket returns that of the next transaction.
 func (o *Operator) anyMarket() int {
 	markets := len(o.books.markets)
@@ -17,12 +28,12 @@ func (o *Operator) anyMarket() int {
 		o.firstMarket = o.rng.IntN(markets)
 		return o.firstMarket
 	}
-	return (o.firstMarket + len(o.drafts[len(o.drafts)-1].bodies)%int(o.Setup.Width)) % markets
+	return (o.firstMarket + len(o.drafts[len(o.drafts)-1].bodies)%o.Width()) % markets
 }
 
 // joinTurn is for the transaction that was last added. If that cannot be in a turn, its frame has none.
 func (o *Operator) joinTurn(extra int) {
-	d, width := &o.drafts[len(o.drafts)-1], int(o.Setup.Width)
+	d, width := &o.drafts[len(o.drafts)-1], o.Width()
 	tx, err := frame.ParseBody(d.bodies[len(d.bodies)-1])
 	if err == nil && tx.Desk != frame.NoDesk && (tx.Desk.IsMarket() || int(tx.Desk.Number()) < o.Setup.Assets) {
 		tx.Extra = uint32(extra)
@@ -43,7 +54,7 @@ func (o *Operator) endTurn() {
 	}
 	d := &o.drafts[len(o.drafts)-1]
 	if len(d.turn) == len(d.bodies) && d.extras == nil {
-		if span, _ := exchange.SpanOf(o.Setup.Width, d.turn, frame.Turn{Txs: len(d.turn)}); span < d.work {
+		if span, _ := exchange.SpanOf(exchange.SpreadOf(o.Setup), d.turn, frame.Turn{Txs: len(d.turn)}); span < d.work {
 			o.left.Work, d.work = o.left.Work+uint64(d.work-span), span
 			for i := range d.turn {
 				d.extras = append(d.extras, d.turn[i].Extra)

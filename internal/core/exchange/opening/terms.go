@@ -36,5 +36,5 @@ type Fees struct {
 	Withdrawal  uint64
 }
 
-// MaxWidth bounds what one account can ask of one core in a turn, which its span does not count.
+// MaxWidth bounds what one account can ask of one core in a turn of founding markets.
 const MaxWidth = 8

@@ -20,6 +20,16 @@ import (
 // LeastSpan pays for handing a turn to other cores, and for waiting for them.
 const LeastSpan = 128
 
+// ListedWidth is the most width that listed markets get. One core makes all the changes to an account, and any turn's may all be
+// one maker's, who signs nothing in it. That is quick for founding assets. A listed one is in an index, which makes it twice as slow.
+const ListedWidth = 2
+
+// Spread is what the spans of a chain's turns depend on.
+type Spread struct {
+	Width   uint32
+	Founded uint16 // markets. Later ones are listed.
+}
+
 // draw is what a transaction of a turn may spend.
 type draw struct {
 	aside
@@ -65,11 +75,13 @@ func (x *exchange) fitsTurn(tx *frame.Entry) bool {
 
 // SpanOf returns the least that a frame with a turn may declare, apart from young keys, and all the work that it can then use, which
 // must not pass [frame.MaxFrameWork]. The entries are all the frame's, with their extras. Expired ones count, so no block changes it.
-func SpanOf(width uint32, txs []frame.Entry, turn frame.Turn) (span, work uint32) {
-	var sums byGroup
-	var busiest, wide, tail uint32
+func SpanOf(s Spread, txs []frame.Entry, turn frame.Turn) (span, work uint32) {
+	var sums, founding byGroup // of the second, only the fixed work, since an extra can pass to a listed market
+	var hasListed [Groups]bool
+	var busiest, wide, listed, tail uint32
 	for i := range txs {
-		kept, group := FixedWork(&txs[i])+txs[i].Extra, groupOf(&txs[i])
+		fixed := FixedWork(&txs[i])
+		kept, group := fixed+txs[i].Extra, groupOf(&txs[i])
 		switch {
 		case i == turn.Txs:
 			tail = kept + turn.Spare
@@ -83,9 +95,20 @@ func SpanOf(width uint32, txs []frame.Entry, turn frame.Turn) (span, work uint32
 			}
 			sums[group] += kept
 			busiest, wide = max(busiest, sums[group]), wide+kept
+			if txs[i].Desk.Number() < s.Founded {
+				founding[group] += fixed
+			} else {
+				hasListed[group] = true
+			}
 		}
 	}
-	return max(busiest, (wide+width-1)/width, LeastSpan) + tail, wide + tail
+	for group := range hasListed {
+		if hasListed[group] {
+			listed += sums[group] - founding[group]
+		}
+	}
+	share := (wide-listed+s.Width-1)/s.Width + (listed+ListedWidth-1)/ListedWidth
+	return max(busiest, share, LeastSpan) + tail, wide + tail
 }
 
 // checkTurn returns the span of a frame that has a turn, if that is allowed.
@@ -97,7 +120,7 @@ func (x *exchange) checkTurn(txs []frame.Entry, turn frame.Turn) (span uint32, a
 			return 0, false
 		}
 	}
-	span, work := SpanOf(width, txs, turn)
+	span, work := SpanOf(Spread{width, x.host.founded}, txs, turn)
 	return span, work <= frame.MaxFrameWork
 }
 

@@ -11,6 +11,9 @@ import (
 // Width returns how many times its span a turn's work may be. At 1 no frame may have a turn.
 func (v View) Width() uint32 { return max(uint32(read[terms](v, termsIndex).width), 1) }
 
+// Spread returns what [SpanOf] needs.
+func (v View) Spread() Spread { return Spread{v.Width(), uint16(read[params](v, paramsIndex).markets)} }
+
 // delay says which of an account's transactions must follow the turn.
 type delay uint8
 

@@ -6,9 +6,10 @@ import (
 )
 
 const (
-	groups    = 16
-	leastSpan = 128
-	maxWidth  = 8
+	groups      = 16
+	leastSpan   = 128
+	maxWidth    = 8
+	listedWidth = 2
 )
 
 // desk is the market or the asset of a transaction in a turn.
@@ -46,8 +47,8 @@ func (x *Exchange) deskOf(tx *Tx) (d desk, ok bool) {
 }
 
 func (x *Exchange) affordsTurn(f Frame) bool {
-	byGroup := map[uint16]uint64{}
-	var turn, tail, busiest uint64
+	byGroup, foundingFixed, hasListed := map[uint16]uint64{}, map[uint16]uint64{}, map[uint16]bool{}
+	var turn, listed, tail, busiest uint64
 	for i, tx := range f.Txs {
 		tx.lastBlock = 0
 		work := x.fixedWork(&tx) + tx.extra
@@ -60,15 +61,23 @@ func (x *Exchange) affordsTurn(f Frame) bool {
 			turn += work
 		default:
 			byGroup[d.number%groups] += work
+			if int(d.number) >= x.foundingMarkets {
+				hasListed[d.number%groups] = true
+			} else {
+				foundingFixed[d.number%groups] += work - tx.extra
+			}
 		}
 	}
 	for _, work := range byGroup {
 		turn, busiest = turn+work+f.spare, max(busiest, work+f.spare)
 	}
+	for group := range hasListed {
+		listed += byGroup[group] + f.spare - foundingFixed[group]
+	}
 	if f.turn < len(f.Txs) {
 		tail += f.spare
 	}
-	span := tail + max(busiest, (turn+x.terms.Width-1)/x.terms.Width, leastSpan)
+	span := tail + max(busiest, (turn-listed+x.terms.Width-1)/x.terms.Width+(listed+listedWidth-1)/listedWidth, leastSpan)
 	return turn+tail <= maxFrameWork && f.work >= span+x.youngKeyWork(f, false)
 }
 

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
@@ -72,7 +73,7 @@ type builder struct {
 	settled uint64 // the last doubt whose block the preview agrees with
 
 	// The rules, as of the batch in progress.
-	width     uint32
+	spread    exchange.Spread
 	keepsWork bool // for each transaction
 
 	// The chunk in progress.

@@ -26,7 +26,7 @@ func (b *builder) measure(d *drafts, next batch) {
 	if marks := b.replica.Log().MarksFrom(next.doubt); len(marks) > 0 && b.pen.Agrees(marks[0].Height) {
 		b.settled = next.doubt
 	}
-	b.work, b.width, b.keepsWork = b.work[:0], b.pen.View().Width(), b.pen.ReadsExtras()
+	b.work, b.spread, b.keepsWork = b.work[:0], b.pen.View().Spread(), b.pen.ReadsExtras()
 	if d.wide {
 		b.tryTurns(d, next.hurry)
 	} else {

@@ -80,7 +80,7 @@ func putOff[T any](items []T, order []int, turn int) {
 // turnOf returns a frame's turn and what it must then declare. It has none if that would be no less than its serial work.
 // Each market has the spare work of a whole serial frame, or as much as the frame's limit allows.
 func (b *builder) turnOf(t *tried, serial uint32, room float64) (frame.Turn, uint32) {
-	if t.turn < 2 || b.width == 1 {
+	if t.turn < 2 || b.spread.Width == 1 {
 		return frame.Turn{}, serial
 	}
 	b.entries = b.entries[:0]
@@ -89,7 +89,7 @@ func (b *builder) turnOf(t *tried, serial uint32, room float64) (frame.Turn, uin
 		b.entries[i].Extra = b.extras[i]
 	}
 	for turn := (frame.Turn{Txs: t.turn, Spare: granted(maxMargin, room)}); turn.Spare >= minMargin; turn.Spare /= 2 {
-		if span, work := exchange.SpanOf(b.width, b.entries, turn); work <= frame.MaxFrameWork && span+t.young < serial {
+		if span, work := exchange.SpanOf(b.spread, b.entries, turn); work <= frame.MaxFrameWork && span+t.young < serial {
 			return turn, span + t.young
 		}
 	}
