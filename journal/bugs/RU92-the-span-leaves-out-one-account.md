@@ -1,6 +1,6 @@
 # RU92: a turn's span does not count what one account does
 
-Status: open
+Status: fixed
 
 **How it showed.** By [looking for a slower block](../slower-blocks.md). Two accounts trade all their listed balances back and forth, in four groups of markets at once.
 A block at the caps `1m` then took 3.7 s on 32 Zen 3 cores, where the drill's `combs` takes about half of that. Only a hostile operator can post it, and only on a chain with a width.

@@ -85,10 +85,9 @@ func (h *Host) Width() uint32 { return rules.NewView(h.State).Width() }
 
 // The limits of a turn.
 const (
-	Groups      = rules.Groups
-	LeastSpan   = rules.LeastSpan
-	ListedWidth = rules.ListedWidth
-	MaxWidth    = opening.MaxWidth
+	Groups    = rules.Groups
+	LeastSpan = rules.LeastSpan
+	MaxWidth  = opening.MaxWidth
 )
 
 // Spread is [rules.Spread].

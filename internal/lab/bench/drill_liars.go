@@ -45,7 +45,7 @@ func (w *drillWatch) shadow(r *referee) error {
 		if targets > 0 {
 			w.gang.Learn(batch)
 		}
-		w.result.WorkUsed = float64(shadow.Used+1) / float64(shadow.Declared+1) / float64(w.width())
+		w.result.WorkUsed = float64(shadow.Used+1) / float64(shadow.Declared+1) / w.gain()
 		w.shadowed = batch.Number
 		return nil
 	})
@@ -87,15 +87,15 @@ func (w *drillWatch) spy(r *referee, v *ledgerView) {
 	roots, unwritten := replay.StretchRoots(replay.Config{Dir: filepath.Join(w.files, "replay"), Chain: w.operator.Chain}, next)
 	if unwritten == nil || next <= v.Final().Batch { // a final batch has no survey, and needs none
 		r.truth.LoadOrStore(next, backed.Root)
-		w.gang.Learn(siege.Steal(backed, roots, w.works[next-1], w.width(), targets))
+		w.gang.Learn(siege.Steal(backed, roots, w.works[next-1], w.gain(), targets))
 	}
 }
 
-// width returns how many times its declared work each of the operator's frames should use.
-func (w *drillWatch) width() int {
+// gain returns how many times its declared work each of the operator's frames should use.
+func (w *drillWatch) gain() float64 {
 	operator := w.Hostile
 	operator.Setup.Width = w.cluster.Genesis.Limits.Width
-	return operator.Width()
+	return operator.Gain()
 }
 
 // lie does what the gang wants after a block, and reports whether all its waves are out.

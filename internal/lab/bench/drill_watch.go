@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"math"
 	"regexp"
 	"sync"
 	"time"
@@ -213,7 +214,7 @@ func (w *drillWatch) finish(referee *referee) {
 	for _, node := range w.cluster.Of(deploy.Verifier) {
 		r.VerifierRSSMB = max(r.VerifierRSSMB, node.PeakRSS()>>20)
 	}
-	operator, liars := WholeDrill(uint32(w.width())) // a width is drilled twice: with turns and without
+	operator, liars := WholeDrill(uint32(math.Ceil(w.gain()))) // a width is drilled twice: with turns and without
 	r.Eased = []string{}
 	ease := func(when bool, how string) {
 		if when {

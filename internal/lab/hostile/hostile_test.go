@@ -93,7 +93,7 @@ func requireFullBlocks(t *testing.T, cfg Config, expected []exchange.Outcome) {
 		require.GreaterOrEqual(t, used, declared*95/100)
 	}
 	if tricks.Turns > 0 && slices.Contains([]Attack{Combs, Lanes, Crosses, Swaps, Loner, Couple, Queues, Transfers}, attack) {
-		require.Greater(t, used, uint64(o.Width())*declared*3/4)
+		require.Greater(t, float64(used), 0.75*o.Gain()*float64(declared))
 	}
 	allowed := append([]exchange.Outcome{exchange.OK, exchange.Expired}, expected...)
 	if tricks.Twins {

@@ -7,15 +7,16 @@ import (
 
 // The most work for a span goes evenly to as many markets as the width. They are others in each frame, so no core's cache has them.
 
-// Width returns how many times its declared work each of the operator's frames uses.
-func (c Config) Width() int {
+// Gain returns how many times its declared work each of the operator's frames uses.
+func (c Config) Gain() float64 {
+	width := float64(c.Setup.Width)
 	switch {
 	case c.Turns == 0:
 		return 1
 	case c.Attack.isInLanes():
-		return exchange.ListedWidth
+		return 2 * width / (width + 1)
 	}
-	return int(c.Setup.Width)
+	return width
 }
 
 // anyMarket returns that of the next transaction.
@@ -28,12 +29,12 @@ func (o *Operator) anyMarket() int {
 		o.firstMarket = o.rng.IntN(markets)
 		return o.firstMarket
 	}
-	return (o.firstMarket + len(o.drafts[len(o.drafts)-1].bodies)%o.Width()) % markets
+	return (o.firstMarket + len(o.drafts[len(o.drafts)-1].bodies)%int(o.Setup.Width)) % markets
 }
 
 // joinTurn is for the transaction that was last added. If that cannot be in a turn, its frame has none.
 func (o *Operator) joinTurn(extra int) {
-	d, width := &o.drafts[len(o.drafts)-1], o.Width()
+	d, width := &o.drafts[len(o.drafts)-1], int(o.Setup.Width)
 	tx, err := frame.ParseBody(d.bodies[len(d.bodies)-1])
 	if err == nil && tx.Desk != frame.NoDesk && (tx.Desk.IsMarket() || int(tx.Desk.Number()) < o.Setup.Assets) {
 		tx.Extra = uint32(extra)

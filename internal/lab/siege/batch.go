@@ -39,14 +39,14 @@ func Works(frames []frame.Placed) (works []int) {
 }
 
 // Steal is [Shadow.Replay] for liars that split second, and have seen the root before each stretch. Frames use so many times the work that they declare.
-func Steal(backed game.Entry, roots []merkle.Hash, works []int, times, targets int) *Batch {
+func Steal(backed game.Entry, roots []merkle.Hash, works []int, times float64, targets int) *Batch {
 	b := &Batch{Number: backed.Batch, Parent: backed.Parent, Root: backed.Root, roots: map[uint32]merkle.Hash{}}
 	for i, root := range roots {
 		b.roots[uint32(i*stretchFrames)] = root
 	}
 	rng := rand.New(rand.NewChaCha8(b.Root))
 	for _, target := range heaviest(rng, works, targets, false) {
-		b.aim(rng, target, uint64(min(works[target]*times, frame.MaxFrameWork)))
+		b.aim(rng, target, uint64(min(float64(works[target])*times, frame.MaxFrameWork)))
 	}
 	return b
 }

@@ -17,19 +17,6 @@ import (
 // Here the transactions still run one after another, and draws last only for the frame. But no group of markets
 // now needs anything of another, so a [Split] can run them side by side, and the frame need declare only its span.
 
-// LeastSpan pays for handing a turn to other cores, and for waiting for them.
-const LeastSpan = 128
-
-// ListedWidth is the most width that listed markets get. One core makes all the changes to an account, and any turn's may all be
-// one maker's, who signs nothing in it. That is quick for founding assets. A listed one is in an index, which makes it twice as slow.
-const ListedWidth = 2
-
-// Spread is what the spans of a chain's turns depend on.
-type Spread struct {
-	Width   uint32
-	Founded uint16 // markets. Later ones are listed.
-}
-
 // draw is what a transaction of a turn may spend.
 type draw struct {
 	aside
@@ -71,44 +58,6 @@ func (x *exchange) fitsTurn(tx *frame.Entry) bool {
 		return uint64(tx.Desk.Number()) < x.marketCount()
 	}
 	return tx.Desk != frame.NoDesk && !x.isListed(tx.Desk.Number())
-}
-
-// SpanOf returns the least that a frame with a turn may declare, apart from young keys, and all the work that it can then use, which
-// must not pass [frame.MaxFrameWork]. The entries are all the frame's, with their extras. Expired ones count, so no block changes it.
-func SpanOf(s Spread, txs []frame.Entry, turn frame.Turn) (span, work uint32) {
-	var sums, founding byGroup // of the second, only the fixed work, since an extra can pass to a listed market
-	var hasListed [Groups]bool
-	var busiest, wide, listed, tail uint32
-	for i := range txs {
-		fixed := FixedWork(&txs[i])
-		kept, group := fixed+txs[i].Extra, groupOf(&txs[i])
-		switch {
-		case i == turn.Txs:
-			tail = kept + turn.Spare
-		case i > turn.Txs:
-			tail += kept
-		case group == transferGroup:
-			wide += kept
-		default:
-			if sums[group] == 0 {
-				kept += turn.Spare
-			}
-			sums[group] += kept
-			busiest, wide = max(busiest, sums[group]), wide+kept
-			if txs[i].Desk.Number() < s.Founded {
-				founding[group] += fixed
-			} else {
-				hasListed[group] = true
-			}
-		}
-	}
-	for group := range hasListed {
-		if hasListed[group] {
-			listed += sums[group] - founding[group]
-		}
-	}
-	share := (wide-listed+s.Width-1)/s.Width + (listed+ListedWidth-1)/ListedWidth
-	return max(busiest, share, LeastSpan) + tail, wide + tail
 }
 
 // checkTurn returns the span of a frame that has a turn, if that is allowed.

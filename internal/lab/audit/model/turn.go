@@ -6,10 +6,9 @@ import (
 )
 
 const (
-	groups      = 16
-	leastSpan   = 128
-	maxWidth    = 8
-	listedWidth = 2
+	groups    = 16
+	leastSpan = 128
+	maxWidth  = 8
 )
 
 // desk is the market or the asset of a transaction in a turn.
@@ -60,6 +59,11 @@ func (x *Exchange) affordsTurn(f Frame) bool {
 		case d.pays:
 			turn += work
 		default:
+			for _, o := range tx.ops {
+				if o.kind == cancelAll {
+					work += 3
+				}
+			}
 			byGroup[d.number%groups] += work
 			if int(d.number) >= x.foundingMarkets {
 				hasListed[d.number%groups] = true
@@ -68,16 +72,17 @@ func (x *Exchange) affordsTurn(f Frame) bool {
 			}
 		}
 	}
-	for _, work := range byGroup {
-		turn, busiest = turn+work+f.spare, max(busiest, work+f.spare)
-	}
-	for group := range hasListed {
-		listed += byGroup[group] + f.spare - foundingFixed[group]
+	for group, work := range byGroup {
+		var own uint64
+		if work += f.spare; hasListed[group] {
+			own = work - foundingFixed[group]
+		}
+		turn, listed, busiest = turn+work, listed+own, max(busiest, work-own/2)
 	}
 	if f.turn < len(f.Txs) {
 		tail += f.spare
 	}
-	span := tail + max(busiest, (turn-listed+x.terms.Width-1)/x.terms.Width+(listed+listedWidth-1)/listedWidth, leastSpan)
+	span := tail + max(listed/2+max(busiest, (turn-listed+x.terms.Width-1)/x.terms.Width), leastSpan)
 	return turn+tail <= maxFrameWork && f.work >= span+x.youngKeyWork(f, false)
 }
 
