@@ -11,7 +11,7 @@ import {
 import { failureOf, isUnderWay } from "./act.js";
 import type { Session } from "./session.js";
 import { settings } from "./settings.js";
-import { changeDevice, load } from "./store.js";
+import { changeDevice, type Device, load } from "./store.js";
 
 /** Long enough to try a second node after a silent one. */
 const PATIENCE_MS = 12_000;
@@ -97,6 +97,13 @@ export async function readStanding(client: Client): Promise<Standing> {
 export const liveKey = (state: verifier.GetAccountResponse, publicKey?: string) =>
   state.keys.find((key) => key.publicKey === publicKey && !key.revoked && !key.tradeOnly);
 
+/** Whether a takeover's first transaction left no unwanted key working. Any later key then comes from one that was kept. */
+function tookOverAtOnce({ phone, unwanted, listed }: Device, keys: verifier.Key[]): boolean {
+  const cameNext = listed !== undefined && keys[listed]?.publicKey === phone.publicKey;
+  const old = keys.filter(({ publicKey }) => unwanted.includes(publicKey));
+  return cameNext && old.length <= MOST_REVOCATIONS && old.every(({ revoked }) => revoked);
+}
+
 /** Brings the account's keys one step nearer to what the phone wants: its own and a spare, and none unwanted. */
 export async function keepKeys({ client, device, state, actions, available, act, entry }: Session): Promise<void> {
   const { phone, nextSpare } = device;
@@ -115,6 +122,9 @@ export async function keepKeys({ client, device, state, actions, available, act,
           }
         : {},
     );
+  }
+  if (device.kept && tookOverAtOnce(device, state.keys)) {
+    return changeDevice(() => ({ kept: undefined }));
   }
   if (device.kept) {
     // An old key can add others for as long as it works, so the list that the user saw may be short.

@@ -17,6 +17,8 @@ export interface Device {
   unwanted: string[];
   /** During a takeover, the keys that the user keeps. Any other becomes unwanted, until there is none to add or revoke. */
   kept?: string[];
+  /** How many keys the account had had when the takeover listed them. */
+  listed?: number;
   /** A price for the phone’s key that is above the usual one, and that the user has accepted. */
   agreedKeyFee?: bigint;
   account?: bigint;

@@ -6,19 +6,23 @@ import type { AddressInfo } from "node:net";
 import { basename, extname, join } from "node:path";
 import { test } from "node:test";
 import { parseAccount } from "@tidewell/quayside";
+import type { Route } from "playwright-core";
 import { eventually, run } from "../../../sdk/typescript/test/devnet.js";
-import { pay } from "./payments.js";
+import { pay, SUBMIT } from "./payments.js";
 import type { App, Phone } from "./stage.js";
+
+const STORED_DEVICE = `(async () => {
+  const result = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
+  const db = await result(indexedDB.open((await indexedDB.databases())[0].name));
+  return (await result(db.transaction("device").objectStore("device").getAll()))[0];
+})()`;
 
 /** Whether each key that the phone has stored can be read out, by its name. */
 function storedKeys({ page }: Phone): Promise<Record<string, boolean>> {
-  return page.evaluate(`(async () => {
-    const result = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
-    const db = await result(indexedDB.open((await indexedDB.databases())[0].name));
-    const [{ phone, spare, purses }] = await result(db.transaction("device").objectStore("device").getAll());
+  return page.evaluate(`${STORED_DEVICE}.then(({ phone, spare, purses }) => {
     const held = Object.entries({ phone, spare, purse: purses[0] }).filter(([, key]) => key);
     return Object.fromEntries(held.map(([name, key]) => [name, key.secret.extractable]));
-  })()`);
+  })`);
 }
 
 export async function takeOver(phone: Phone, spare: string, number = ""): Promise<void> {
@@ -121,6 +125,27 @@ export function keyJobs({ devnet, client, origin, newPhone }: App): void {
     await thief.see("This phone is signed out");
     await eventually(async () => (await liveKeys(account)) === "true,true,false,true");
     await Promise.all([old.close(), thief.close(), next.close()]);
+  });
+
+  test("a phone that is closed during its takeover spares the keys that are added after it", async () => {
+    const [first, second] = await Promise.all([newPhone(), newPhone()]);
+    const { spare, account } = await first.signUp();
+    await takeOver(second, spare);
+    await second.page.getByLabel("Revoke key").uncheck();
+    const held = new Promise<Route>((hold) => void second.page.route(SUBMIT, hold));
+    await second.tap("Use this phone");
+    const sent = (await held).request();
+    await second.page.goto("about:blank");
+    await second.page.unrouteAll({ behavior: "ignoreErrors" });
+    await second.page.request.fetch(sent);
+    await eventually(async () => (await liveKeys(account)) === "true,true,true");
+    await first.open("spare");
+    await first.keepSpare("Replace the spare key");
+    await eventually(async () => (await liveKeys(account)) === "false,true,true,true");
+    await second.open();
+    await eventually(() => second.page.evaluate<boolean>(`${STORED_DEVICE}.then(({ kept }) => !kept)`));
+    assert.equal(await liveKeys(account), "false,true,true,true");
+    await Promise.all([first.close(), second.close()]);
   });
 
   test("a page that is not secure says so, and makes no keys", async () => {

@@ -14,7 +14,7 @@ import { createDevice, type Device } from "../store.js";
 async function setUp(
   spare: Spare,
   state?: verifier.GetAccountResponse,
-  keys: Pick<Device, "unwanted" | "kept"> = { unwanted: [] },
+  keys: Pick<Device, "unwanted" | "kept" | "listed"> = { unwanted: [] },
 ): Promise<void> {
   const [phone, key] = await Promise.all([newKey(), spare.key()]);
   const earlier = await Promise.all(
@@ -89,7 +89,7 @@ function TakeOver({
   const unwanted = others.map((key) => key.publicKey).filter((key) => !kept.includes(key));
   return (
     <Screen title="Move to this phone" back={onBack}>
-      <Form label="Use this phone" onSubmit={() => setUp(spare, state, { unwanted, kept })}>
+      <Form label="Use this phone" onSubmit={() => setUp(spare, state, { unwanted, kept, listed: state.keys.length })}>
         <Card title="Your account">
           <Facts of={{ Number: formatAccount(state.account) }} />
           {others.length > 0 && (
