@@ -316,8 +316,10 @@ type LedgerGetStatusResponse struct {
 	ArchivedHeight uint64 `protobuf:"varint,16,opt,name=archived_height,json=archivedHeight,proto3" json:"archived_height,omitempty"`
 	// What is wrong with its archive, in words. That costs only reads of old blocks.
 	ArchiveProblem string `protobuf:"bytes,17,opt,name=archive_problem,json=archiveProblem,proto3" json:"archive_problem,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// True unless it is set to prune, whether or not it has begun. Releases before 0.3.0 never set it.
+	KeepsAll      bool `protobuf:"varint,18,opt,name=keeps_all,json=keepsAll,proto3" json:"keeps_all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerGetStatusResponse) Reset() {
@@ -467,6 +469,13 @@ func (x *LedgerGetStatusResponse) GetArchiveProblem() string {
 		return x.ArchiveProblem
 	}
 	return ""
+}
+
+func (x *LedgerGetStatusResponse) GetKeepsAll() bool {
+	if x != nil {
+		return x.KeepsAll
+	}
+	return false
 }
 
 type LedgerGetAccountRequest struct {
@@ -1937,7 +1946,7 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\"\x18\n" +
-	"\x16LedgerGetStatusRequest\"\xa0\x04\n" +
+	"\x16LedgerGetStatusRequest\"\xbd\x04\n" +
 	"\x17LedgerGetStatusResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\fR\achainId\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\fR\tvalidator\x12:\n" +
@@ -1958,7 +1967,8 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x03gap\x18\x0e \x01(\bR\x03gap\x12\x10\n" +
 	"\x03era\x18\x0f \x01(\x04R\x03era\x12'\n" +
 	"\x0farchived_height\x18\x10 \x01(\x04R\x0earchivedHeight\x12'\n" +
-	"\x0farchive_problem\x18\x11 \x01(\tR\x0earchiveProblem\"3\n" +
+	"\x0farchive_problem\x18\x11 \x01(\tR\x0earchiveProblem\x12\x1b\n" +
+	"\tkeeps_all\x18\x12 \x01(\bR\bkeepsAll\"3\n" +
 	"\x17LedgerGetAccountRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\"\xce\x01\n" +
 	"\x18LedgerGetAccountResponse\x12\x16\n" +

@@ -38,6 +38,8 @@ func (c *Client) Statuses(ctx context.Context) []NodeStatus {
 type Pruning struct {
 	// ByAny says that a node has pruned it, and Kept that more have it than may lie.
 	ByAny, Kept bool
+	// Threatened and Lasting say the same of the future: they count a node that is set to prune as if it had.
+	Threatened, Lasting bool
 	// Through is how far more nodes have pruned than may lie, or 0 if that is short of the block.
 	// A shortcut must lead that far, or a liar could lead its reader along by old ones.
 	Through uint64
@@ -46,16 +48,22 @@ type Pruning struct {
 // Pruning asks every node about the next block that a reader needs.
 func (c *Client) Pruning(ctx context.Context, next uint64) Pruning {
 	var gone []uint64
-	var keepers int
+	var keepers, lasting, pruners int
 	for _, s := range c.Statuses(ctx) {
+		if s.Err == nil && !s.Status.KeepsAll {
+			pruners++
+		}
 		if oldest := s.Status.GetOldestHeight(); oldest > next {
 			gone = append(gone, oldest-1)
 		} else if s.Status.GetHeight() >= next {
 			keepers++
+			if s.Status.GetKeepsAll() {
+				lasting++
+			}
 		}
 	}
 	slices.Sort(gone)
-	p := Pruning{ByAny: len(gone) > 0, Kept: keepers > c.faulty()}
+	p := Pruning{ByAny: len(gone) > 0, Kept: keepers > c.faulty(), Threatened: len(gone)+pruners > 0, Lasting: lasting > c.faulty()}
 	if len(gone) > c.faulty() {
 		p.Through = gone[len(gone)-1-c.faulty()]
 	}

@@ -42,4 +42,4 @@ So the duel gets the room that dropping history would have given it, and no last
 **Cost.** On a pruned ledger, history that waits counts twice against the disk, so a full disk stops it sooner. A challenger asks the ledger nodes for their status every 15 blocks.
 One whose disk is already full when its ledger is first pruned can get no ballast. It has only its reserve, and has raised `low_disk`. A file system that compresses or copies on write may not hold the room.
 
-**What remains.** A second reader found that a ledger with `keep_blocks` counts as able to refill history until it first prunes. Its nodes would have to report that setting. That is not built, and has no test.
+A second reader found that a ledger with `keep_blocks` counted as able to refill history until it first pruned. That is [VE62](VE62-history-was-dropped-before-the-first-pruning.md).

@@ -24,7 +24,7 @@ func (n *node) status() *api.LedgerGetStatusResponse {
 		Height: uint64(p.Height), Tip: uint64(tip), OldestHeight: uint64(n.store.oldestHeight()),
 		IdleMillis:      uint64(idle.Milliseconds()),
 		ValidatorsHeard: uint32(standing.Heard), Quorum: uint32(members.Quorum()),
-		Voting: standing.Voting, Era: n.eras.list().Newest().Number,
+		Voting: standing.Voting, Era: n.eras.list().Newest().Number, KeepsAll: n.store.keepsAll,
 	}
 	s.Gap = n.store.keepsAll && s.OldestHeight > 1
 	if n.store.keepsAll {

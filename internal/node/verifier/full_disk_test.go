@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -63,6 +64,41 @@ func TestADuelOnAFullDiskCostsNoLastCopy(t *testing.T) { // VE60
 	}
 	require.Subset(t, honest.segments(), waiting, "nothing else has those blocks")
 	w.until("it has let go of that room", func() bool { return ballast.Bytes() == 0 })
+}
+
+func TestAFullDiskCostsNoHistoryThatTheLedgerIsAboutToPrune(t *testing.T) { // VE62
+	t.Parallel()
+	const outlastsTheTest = 1 << 30
+	for name, keepBlocks := range map[string]uint64{"it will prune": outlastsTheTest, "it keeps all": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, setup{genesis: shortWindow})
+			w.ledger.Stop(0)
+			w.ledger.Nodes[0].Config.KeepBlocks = keepBlocks
+			w.ledger.Restart(0)
+			w.ledger.AwaitReady(0)
+			honest := w.challenger()
+			small, _ := w.unarchived(honest)
+			ballast := disk.Ballast(filepath.Join(honest.home, home.DataDir, home.BallastFile))
+			if keepBlocks != 0 {
+				w.until("it holds room for a duel", func() bool { return ballast.Bytes() > 0 })
+			}
+			waiting, batch := honest.segments(), honest.status().SealedBatch+1
+
+			small.Leave(replica.ReserveBytes / 2)
+			report := w.attack(liar.WrongHalt, cast.Attack{Batch: batch})
+			w.trade(2)
+			if r := report(); r.Removed != 1 || r.Final != 0 {
+				t.Fatalf("%+v", r)
+			}
+			w.until("it holds no room back", func() bool { return ballast.Bytes() == 0 })
+			if keepBlocks != 0 {
+				require.Subset(t, honest.segments(), waiting, "the ledger will delete those blocks")
+			} else {
+				w.until("history has given way", func() bool { return !slices.Contains(honest.segments(), waiting[0]) })
+			}
+		})
+	}
 }
 
 // Every answer must be that of a node with all history, and a read that needs the gap must be refused.

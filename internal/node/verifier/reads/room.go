@@ -23,7 +23,7 @@ type diskUse struct {
 	reserve, dispute int64 // what replay needs free, and what a long dispute can add
 	waiting          int64 // of history that the archive lacks
 	free, ballast    int64
-	// More ledger nodes than may lie have every block, or some have pruned and fewer do. Only a challenger with an archive asks.
+	// More ledger nodes than may lie keep every block for good, or fewer do and some are set to prune. Only a challenger with an archive asks.
 	refillable, pruned bool
 }
 
@@ -64,7 +64,7 @@ func (h *Historian) leaveRoom(ctx context.Context, reserve int64, due bool) {
 			ctx, cancel := context.WithTimeout(ctx, h.Genesis.BlockTime())
 			defer cancel()
 			first := h.Up.Pruning(ctx, 1)
-			u.refillable, u.pruned = first.Kept, !first.Kept && (first.ByAny || u.pruned)
+			u.refillable, u.pruned = first.Lasting, !first.Lasting && (first.Threatened || u.pruned)
 		}
 	}
 	if h.ledgerPruned = u.pruned; u.pruned {
