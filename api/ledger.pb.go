@@ -317,7 +317,9 @@ type LedgerGetStatusResponse struct {
 	// What is wrong with its archive, in words. That costs only reads of old blocks.
 	ArchiveProblem string `protobuf:"bytes,17,opt,name=archive_problem,json=archiveProblem,proto3" json:"archive_problem,omitempty"`
 	// True unless it is set to prune, whether or not it has begun. Releases before 0.3.0 never set it.
-	KeepsAll      bool `protobuf:"varint,18,opt,name=keeps_all,json=keepsAll,proto3" json:"keeps_all,omitempty"`
+	KeepsAll bool `protobuf:"varint,18,opt,name=keeps_all,json=keepsAll,proto3" json:"keeps_all,omitempty"`
+	// The signatures on a later block than `height`, if it serves one that it has yet to apply. As `commit`.
+	ServedCommit  []byte `protobuf:"bytes,19,opt,name=served_commit,json=servedCommit,proto3" json:"served_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +478,13 @@ func (x *LedgerGetStatusResponse) GetKeepsAll() bool {
 		return x.KeepsAll
 	}
 	return false
+}
+
+func (x *LedgerGetStatusResponse) GetServedCommit() []byte {
+	if x != nil {
+		return x.ServedCommit
+	}
+	return nil
 }
 
 type LedgerGetAccountRequest struct {
@@ -1946,7 +1955,7 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\"\x18\n" +
-	"\x16LedgerGetStatusRequest\"\xbd\x04\n" +
+	"\x16LedgerGetStatusRequest\"\xe2\x04\n" +
 	"\x17LedgerGetStatusResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\fR\achainId\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\fR\tvalidator\x12:\n" +
@@ -1968,7 +1977,8 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x03era\x18\x0f \x01(\x04R\x03era\x12'\n" +
 	"\x0farchived_height\x18\x10 \x01(\x04R\x0earchivedHeight\x12'\n" +
 	"\x0farchive_problem\x18\x11 \x01(\tR\x0earchiveProblem\x12\x1b\n" +
-	"\tkeeps_all\x18\x12 \x01(\bR\bkeepsAll\"3\n" +
+	"\tkeeps_all\x18\x12 \x01(\bR\bkeepsAll\x12#\n" +
+	"\rserved_commit\x18\x13 \x01(\fR\fservedCommit\"3\n" +
 	"\x17LedgerGetAccountRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\"\xce\x01\n" +
 	"\x18LedgerGetAccountResponse\x12\x16\n" +

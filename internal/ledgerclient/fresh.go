@@ -45,9 +45,14 @@ func (c *Client) FreshHeight(ctx context.Context) (Fresh, error) {
 	return fresh, err
 }
 
-// servesNext reports whether the block after tip can be had. A node serves a block before it has run it,
-// and until then its status only claims that block. The claim may also be of a block that no node has.
+// servesNext reports whether the block after tip can be had. A node serves a block before it has run it, and its status proves that.
+// A node of an earlier release only claims the block, and a claim may also be of one that no node has.
 func (c *Client) servesNext(ctx context.Context, statuses []NodeStatus, tip uint64) bool {
+	for _, node := range statuses {
+		if served, err := c.Eras.List().Commit(node.Status.GetServedCommit()); err == nil && served > tip {
+			return true
+		}
+	}
 	if !slices.ContainsFunc(statuses, func(n NodeStatus) bool { return n.Status.GetTip() > tip }) {
 		return false
 	}

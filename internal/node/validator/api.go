@@ -90,6 +90,9 @@ func (s *service) Submit(ctx context.Context, r *api.LedgerSubmitRequest) (*api.
 func (s *service) GetStatus(context.Context, *api.LedgerGetStatusRequest) (*api.LedgerGetStatusResponse, error) {
 	status := s.status()
 	status.Commit = s.lastCommit(status.Height)
+	if served := uint64(s.store.Height()); served > status.Height {
+		status.ServedCommit = s.lastCommit(served)
+	}
 	return status, nil
 }
 

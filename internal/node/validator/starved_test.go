@@ -2,6 +2,7 @@ package validator_test
 
 import (
 	"math"
+	"net/http"
 	"path/filepath"
 	"testing"
 	"time"
@@ -9,7 +10,10 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/comet"
 	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
@@ -25,6 +29,39 @@ func (s slowUpTo) WriteSync(message consensus.WALMessage) error {
 		time.Sleep(time.Second)
 	}
 	return s.WAL.WriteSync(message)
+}
+
+// heldAt is the log of a node that saves a block, and does not run it until its release.
+type heldAt struct {
+	consensus.WAL
+	height  int64
+	release <-chan struct{}
+}
+
+func (h heldAt) WriteSync(message consensus.WALMessage) error {
+	if end, ok := message.(consensus.EndHeightMessage); ok && end.Height == h.height {
+		<-h.release
+	}
+	return h.WAL.WriteSync(message)
+}
+
+func TestARollCallCoversAServedBlockThoughNoHeaderComes(t *testing.T) { // FR1
+	t.Parallel()
+	const served = 5
+	w := newWorld(t, 1)
+	w.Nodes[0].Hooks.WAL = func(wal consensus.WAL) consensus.WAL { return heldAt{wal, served, t.Context().Done()} }
+	w.Nodes[0].Hooks.Serve = func(node http.Handler) http.Handler {
+		return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == apiconnect.LedgerServiceGetHeaderProcedure {
+				<-t.Context().Done()
+			}
+			node.ServeHTTP(out, r)
+		})
+	}
+	w.Restart(0)
+	w.followUntil("the block that it holds", func(b ledgerclient.Block, _ *ledger.Effects) bool { return b.Height == served })
+	require.EqualValues(t, served-1, w.status(0).GetHeight())
+	require.Equal(t, ledgerclient.Fresh{Height: served, Proven: true}, must(w.Client().FreshHeight(t.Context())))
 }
 
 // To run the blocks that it lacks would take the node over three minutes, and NODE-1 allows 45 s.

@@ -70,7 +70,7 @@ func (n *node) status() *api.LedgerGetStatusResponse {
 	return s
 }
 
-// lastCommit returns the encoded commit of a block that was just applied.
+// lastCommit returns the encoded commit of a block that was just saved or applied.
 func (n *node) lastCommit(height uint64) []byte {
 	if b := n.store.cached(int64(height)); b != nil {
 		return b.Commit
