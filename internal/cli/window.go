@@ -21,7 +21,7 @@ const maxWindow = 365 * 43_200
 // windowFlag is a challenge window, as a time or in blocks.
 type windowFlag struct {
 	// Short by default: see game.Params.Long for what a long one gains and when, and journal/long-window.md.
-	Window string `placeholder:"TIME|BLOCKS" help:"The challenge window: a time such as 7d or 36h, or a number of blocks. The game's other terms, and the caps, follow from it. A new chain has 300 blocks by default."`
+	Window string `placeholder:"TIME|BLOCKS" help:"The challenge window: a time such as 20m or 7d, or a number of blocks. The game's other terms, and the caps, follow from it. A new chain has 300 blocks by default. Outside a devnet, one between 600 blocks and about 6d is refused unless other terms make it safe."`
 }
 
 func (f windowFlag) blocks(blockTime time.Duration) (uint64, error) {
@@ -37,7 +37,7 @@ func (f windowFlag) blocks(blockTime time.Duration) (uint64, error) {
 		blocks = (uint64(max(span.Milliseconds(), 0))*unit + each - 1) / each
 	}
 	if err != nil || blocks == 0 || blocks > maxWindow {
-		return 0, usage(fmt.Errorf("--window is %.40q; give a time such as 7d or 36h, or a number of blocks, for 1 to %s blocks of %v", f.Window, amount.Count(maxWindow), blockTime))
+		return 0, usage(fmt.Errorf("--window is %.40q; give a time such as 20m or 7d, or a number of blocks, for 1 to %s blocks of %v", f.Window, amount.Count(maxWindow), blockTime))
 	}
 	return blocks, nil
 }

@@ -42,7 +42,7 @@ func (g *Genesis) checkWindow(p *problems, params game.Params) {
 	if params.IsLong() && !g.Devnet {
 		p.need(params.EarlyLiarsLast() < params.Window,
 			"a liar could stall for %d blocks of a window of %d, and so beat a verifier that watched all of it; "+
-				"outside a devnet, give a window of up to %d blocks, or of 38 clocks (%d blocks) or more",
+				"outside a devnet, give a window of up to %d blocks, or a long one such as 7d; whatever its other terms, a long one needs about 38 clocks (%d blocks)",
 			params.EarlyLiarsLast(), params.Window, game.LongestShortWindow, 38*params.Clock)
 		p.need(params.Tables.Stakes <= game.LongStakes, "under a long window one verifier can duel at most %d stakes in time, and not %d", game.LongStakes, params.Tables.Stakes)
 	}
