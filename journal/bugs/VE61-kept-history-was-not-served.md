@@ -19,6 +19,6 @@ The manual said that it refused every read of history. In fact lookups by id and
 **Tests.** `verifier.TestAVerifierThatRecordsNoMoreServesWhatItHas` compares each kind of answer with a whole node's, and wants a refusal of those that touch the gap. `history.TestEachRunBeforeAGapHasAViewOfItsOwn`.
 
 **The limit.** An account of the opening state has no statement there until it has a line in every opening asset, since the node keeps no opening balances. In that test's chain, which has only such accounts, 2 of 400 requests were answered.
-Tickers and the feeds of books and orders need the newest blocks, and are still refused.
+Tickers and the feeds of books and orders were still refused, until [VE63](VE63-tickers-and-feeds-that-needed-no-gap.md).
 
 **Cost.** A refused read first looks at each older run, which may reach the archive.

@@ -186,6 +186,84 @@ func TestAVerifierThatRecordsNoMoreServesWhatItHas(t *testing.T) { // VE61
 	}
 }
 
+func TestTickersAndFeedsAreRefusedOnlyWhereTheyNeedTheGap(t *testing.T) { // VE63
+	t.Parallel()
+	w := newWorld(t, setup{genesis: shortWindow})
+	ctx, whole, p := t.Context(), w.challenger().start(), w.watcher()
+	small, kept := w.unarchived(p)
+	small.Leave(replica.ReserveBytes / 2)
+	p.untilItRecordsNoMore()
+	whole.reach(kept)
+	account := must(whole.ListTrades(ctx, &api.ListTradesRequest{Limit: 1})).Trades[0].Maker
+	// orders reads the account's feed as far as what is kept. Orders end with no transaction, so it leaves those events out.
+	orders := func(p *peer) (events []string, rest *connect.ServerStreamForClient[api.WatchOrdersResponse]) {
+		feed := must(p.WatchOrders(patiently(t), &api.WatchOrdersRequest{Account: account, From: new(uint64(0))}))
+		for next := uint64(0); next < kept.Transactions; next = feed.Msg().Next {
+			require.True(t, feed.Receive(), feed.Err())
+			for _, e := range feed.Msg().Events {
+				if e.Kind != "ended" && e.Transaction < kept.Transactions {
+					events = append(events, e.String())
+				}
+			}
+		}
+		return events, feed
+	}
+	wantOrders, _ := orders(whole)
+	require.NotEmpty(t, wantOrders)
+
+	// So far the gap has no transaction.
+	gotOrders, _ := orders(p)
+	require.Equal(t, wantOrders, gotOrders)
+	wantTickers := must(whole.ListTickers(ctx, &api.ListTickersRequest{})).Tickers
+	gotTickers, err := p.ListTickers(ctx, &api.ListTickersRequest{})
+	require.NoError(t, err)
+	for market, want := range wantTickers {
+		got := gotTickers.Tickers[market]
+		require.True(t, want.LastPrice == got.LastPrice && proto.Equal(want.Day, got.Day), "want %v\ngot %v", want, got)
+	}
+	book := must(p.WatchBook(patiently(t), &api.WatchBookRequest{From: new(uint64(0))}))
+	for next := uint64(0); next < kept.Transactions; next = book.Msg().Next {
+		require.True(t, book.Receive(), book.Err())
+	}
+	require.NotEmpty(t, book.Msg().Changes)
+
+	p.reach(w.trade(1))
+	gotOrders, rest := orders(p)
+	require.Equal(t, wantOrders, gotOrders)
+	for rest.Receive() {
+		require.Equal(t, kept.Transactions, rest.Msg().Next)
+	}
+	requireCode(t, "out_of_range", rest.Err())
+	for book.Receive() {
+		require.Equal(t, kept.Transactions, book.Msg().Next)
+	}
+	requireCode(t, "out_of_range", book.Err())
+	requireCode(t, "out_of_range", second(p.ListTickers(ctx, &api.ListTickersRequest{Partial: true})))
+}
+
+func TestAFeedOfBlocksStartsBetweenTwoGaps(t *testing.T) { // VE63
+	t.Parallel()
+	w := newWorld(t, setup{genesis: shortWindow})
+	w.challenger().start()
+	p := w.watcher()
+	small, _ := w.unarchived(p)
+	w.prune(1, 1) // or the first gap would be refilled
+	small.Leave(replica.ReserveBytes / 2)
+	p.untilItRecordsNoMore()
+	small.Leave(100 * replica.ReserveBytes)
+	run := p.until("it records again", func(s *status) bool { return s.HistoryTo.GetHeight() > s.HistoryFrom.GetHeight() })
+	small.Leave(replica.ReserveBytes / 2)
+	p.until("a second gap", func(s *status) bool { return s.HistoryFrom.GetHeight() > run.HistoryTo.Height })
+
+	last := run.HistoryFrom.Height
+	blocks := must(p.WatchBlocks(patiently(t), &api.WatchBlocksRequest{AfterHeight: new(last), UntilHeight: run.HistoryTo.Height}))
+	for blocks.Receive() {
+		last = blocks.Msg().Height
+	}
+	require.NoError(t, blocks.Err())
+	require.Equal(t, run.HistoryTo.Height, last)
+}
+
 // ask returns a read's answer, without what depends on the node or on when it was asked.
 func (p *peer) ask(request proto.Message) (proto.Message, error) {
 	method := strings.TrimSuffix(string(request.ProtoReflect().Descriptor().Name()), "Request")

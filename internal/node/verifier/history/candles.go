@@ -200,6 +200,22 @@ func (v View) Candles(from, to Position, interval int, market uint16, visit Cand
 	return f.short, err
 }
 
+// CandlesSince is [View.Candles] for all markets from a time on. It goes back past any gap that has no transactions,
+// and also returns true if history lacks some that may be that late.
+func (v View) CandlesSince(ms int64, to Position, interval int, visit CandleVisitor) (short bool, _ error) {
+	from, short, err := v.AtTime(ms)
+	if short {
+		if older := v.AroundTransaction(from.Transactions - 1); older.End() != v.End() {
+			short, err = older.CandlesSince(ms, older.End(), interval, visit)
+		}
+	}
+	if err != nil {
+		return false, err
+	}
+	untallied, err := v.Candles(from, to, interval, frame.AllMarkets, visit)
+	return short || untallied, err
+}
+
 // untalliedTransactions take about a second to read.
 const untalliedTransactions = 8_000_000
 

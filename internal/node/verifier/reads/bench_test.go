@@ -31,12 +31,12 @@ func busyMarkets(b *testing.B) history.View {
 
 func BenchmarkThousandMarkets(b *testing.B) {
 	view := busyMarkets(b)
-	before, err := trading{}.advanced(view, history.Position{Height: view.End().Height - 1, Transactions: view.End().Transactions - 1})
+	before, err := trading{}.advanced(view, history.Position{Height: view.End().Height - 1, Transactions: view.End().Transactions - 1}, 0)
 	require.NoError(b, err)
 	for name, from := range map[string]trading{"tickers after a start": {}, "tickers after a block": before} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				sums, err := from.advanced(view, view.End())
+				sums, err := from.advanced(view, view.End(), 0)
 				require.NoError(b, err)
 				require.EqualValues(b, 24*180+2, sums.day[999].Trades)
 			}

@@ -110,7 +110,7 @@ func (f *blockFeed) summary(ctx context.Context, height uint64) (block *api.Bloc
 
 // moveTo puts the reader after a block.
 func (f *blockFeed) moveTo(ctx context.Context, height uint64) error {
-	f.at = f.service.Recorded.Get().Start()
+	f.at = f.service.Recorded.Get().AroundBlock(height + 1).Start()
 	if f.at.Height == height {
 		return nil
 	}

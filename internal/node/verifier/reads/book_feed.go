@@ -91,6 +91,7 @@ func (f *bookFeed) gather(v history.View, from, to uint64) (history.Position, er
 	if f.overflows() {
 		return history.Position{Transactions: to}, nil
 	}
+	v = v.AroundTransaction(from)
 	if !isLive(v, f.arrived) {
 		return v.Levels(from, to, f.changes.market, f.changes.set)
 	}

@@ -22,10 +22,13 @@ type orderFeed struct {
 	told  map[exchange.EndedOrder]bool
 	sent  history.Position
 	exact bool // the reader knows which orders have ended there
+	// beforeGap says that what it has gathered must not wait for a head, which it may never reach.
+	beforeGap bool
 }
 
 func (f *orderFeed) gather(v history.View, from, to uint64) (history.Position, error) {
-	page, err := v.Orders(from, f.account)
+	f.beforeGap = from < v.Start().Transactions
+	page, err := v.AroundTransaction(from).Orders(from, f.account)
 	for _, e := range page.Events {
 		if e.Transaction < to {
 			f.held, f.told = append(f.held, e), nil // an equal order may have been placed again
@@ -34,7 +37,7 @@ func (f *orderFeed) gather(v history.View, from, to uint64) (history.Position, e
 	return history.Position{Height: page.Height, Transactions: min(page.Next, to)}, err
 }
 
-func (f *orderFeed) isFull() bool { return len(f.held) >= HeldEvents }
+func (f *orderFeed) isFull() bool { return len(f.held) >= HeldEvents || f.beforeGap }
 
 func (f *orderFeed) interim(gathered history.Position) error {
 	if gathered.Transactions > f.sent.Transactions {
@@ -61,7 +64,7 @@ func (f *orderFeed) send() error {
 		Next: f.sent.Transactions, Height: f.sent.Height, Freshness: f.service.feedFreshness(f.sent.Height),
 		Events: f.held, CatchingUp: !f.exact,
 	}
-	f.held = nil
+	f.held, f.beforeGap = nil, false
 	return f.stream.Send(out)
 }
 

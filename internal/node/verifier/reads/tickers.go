@@ -2,6 +2,7 @@ package reads
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,8 +22,14 @@ type tickers struct {
 	list    []*api.Ticker
 	candles map[candleName]history.Candle
 	timeMs  int64
-	partial bool
-	err     error // in place of the rest
+	// History lacked blocks for the last prices, and for the rest.
+	fewPrices, partial bool
+	err                error // in place of all that
+}
+
+// lacksHistoryFor reports whether missing blocks could change any of some of the tickers.
+func (t *tickers) lacksHistoryFor(some []*api.Ticker) bool {
+	return t.partial || t.fewPrices && slices.ContainsFunc(some, func(ticker *api.Ticker) bool { return ticker.LastPrice == 0 })
 }
 
 // keepTickers makes them once for each block that somebody asks about. It is a task, so that no reader's leaving wastes that work.
@@ -39,21 +46,23 @@ func (s *Service) keepTickers(ctx context.Context) error {
 			continue
 		}
 		made := new(tickers)
-		made.sighting = s.sight(func(v exchange.View, ended *exchange.Ended) { made.list = bestPrices(v, ended) })
+		made.sighting = s.sight(func(v exchange.View, ended *exchange.Ended) {
+			made.list, made.timeMs = bestPrices(v, ended), s.Head.Get().TimeMs
+		})
 		view := s.Recorded.Await(ctx, func(v *history.View) bool { return v.End().Height >= made.Height })
 		if view == nil {
 			return ctx.Err()
 		}
 		var err error
-		sums, err = sums.advanced(view.WithArchive(ctx, nil), made.Position)
-		made.candles, made.timeMs, made.partial, made.err = sums.candles, sums.timeMs, sums.partial, s.refusal(ctx, err)
+		sums, err = sums.advanced(view.WithArchive(ctx, nil), made.Position, made.timeMs)
+		made.candles, made.timeMs, made.err = sums.candles, sums.timeMs, s.refusal(ctx, err)
+		made.fewPrices, made.partial = sums.fewPrices, sums.partial
 		for _, ticker := range made.list {
 			ticker.LastPrice = sums.lastPrices[uint16(ticker.Market)]
 			day, traded := sums.day[uint16(ticker.Market)]
 			if traded {
 				ticker.Day = describeCandle(sums.dayBegan(), day)
 			}
-			made.partial = made.partial || ticker.LastPrice == 0 && sums.fewPrices
 		}
 		s.tickers.Set(made)
 	}
@@ -103,12 +112,13 @@ func (s *Service) ListTickers(ctx context.Context, r *api.ListTickersRequest) (*
 		return nil, refuse(connect.CodeUnavailable, "this node is still summing up the trades; retry, or ask another verifier")
 	case t.err != nil:
 		return nil, t.err
-	case t.partial && !r.Partial:
-		return nil, s.outOfRange()
 	}
-	out := &api.ListTickersResponse{Tickers: t.list, TimeMs: t.timeMs, Partial: t.partial}
+	out := &api.ListTickersResponse{Tickers: t.list, TimeMs: t.timeMs}
 	if r.Market != nil {
 		out.Tickers = t.list[*r.Market:][:1]
+	}
+	if out.Partial = t.lacksHistoryFor(out.Tickers); out.Partial && !r.Partial {
+		return nil, s.outOfRange()
 	}
 	out.Position, out.Freshness = s.stamp(t.Position)
 	return out, nil

@@ -94,12 +94,12 @@ func (t *toldState) arrive(o *outlook) (messages []*api.WatchBlocksResponse) {
 	if o.books != nil {
 		*t = toldState{books: o.books}
 	}
-	room := 0
+	room, partial := 0, o.tickers == nil || o.tickers.lacksHistoryFor(o.tickers.list)
 	// roomFor returns the message in which so many items go.
 	roomFor := func(items int) *api.WatchBlocksResponse {
 		if room < items {
 			room = stateItems
-			messages = append(messages, &api.WatchBlocksResponse{More: true, Snapshot: o.books != nil, Partial: o.tickers == nil || o.tickers.partial})
+			messages = append(messages, &api.WatchBlocksResponse{More: true, Snapshot: o.books != nil, Partial: partial})
 		}
 		room -= items
 		return messages[len(messages)-1]

@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"errors"
 	"maps"
 
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -35,11 +36,15 @@ type trading struct {
 }
 
 // advanced returns the sums at a later position. Within a minute it reads only the new blocks.
-func (t trading) advanced(view history.View, to history.Position) (_ trading, err error) {
+// It needs toMs, the time of that block or else 0, only if the block is in a gap.
+func (t trading) advanced(view history.View, to history.Position, toMs int64) (_ trading, err error) {
 	last := t
 	t.at, t.kept = to, view.Start()
 	t.timeMs, err = timeAt(view, to)
-	if err != nil {
+	inGap := errors.Is(err, history.ErrDropped) && toMs != 0 && to.Transactions == t.kept.Transactions
+	if inGap {
+		t.timeMs, err = toMs, nil
+	} else if err != nil {
 		return last, err
 	}
 	goesOn := func(interval int) bool {
@@ -48,14 +53,12 @@ func (t trading) advanced(view history.View, to history.Position) (_ trading, er
 	}
 	// since reads from a time on, or else from the last position. It reports whether history lacks some.
 	since := func(fresh bool, ms int64, interval int, visit history.CandleVisitor) (short bool) {
-		from, untallied := last.at, false
-		if fresh && err == nil {
-			from, short, err = view.AtTime(ms)
+		if err == nil && fresh {
+			short, err = view.CandlesSince(ms, to, interval, visit)
+		} else if err == nil {
+			short, err = view.Candles(last.at, to, interval, frame.AllMarkets, visit)
 		}
-		if err == nil {
-			untallied, err = view.Candles(from, to, interval, frame.AllMarkets, visit)
-		}
-		return short || untallied
+		return short
 	}
 	minute, day := history.Intervals[minutes], history.Intervals[days]
 
@@ -78,6 +81,8 @@ func (t trading) advanced(view history.View, to history.Position) (_ trading, er
 	}
 	if err != nil {
 		return last, err
+	} else if inGap && t.partial { // clients take a partial answer, and another verifier has a better one
+		return last, history.ErrDropped
 	}
 	return t, nil
 }

@@ -36,9 +36,9 @@ func TestSumsThatAreCarriedFromBlockToBlockAreThoseOfANewNode(t *testing.T) {
 		tradesAt[now] = b.Summary.Trades
 
 		view := store.View()
-		running, err = running.advanced(view, view.End())
+		running, err = running.advanced(view, view.End(), 0)
 		require.NoError(t, err)
-		fresh, err := trading{}.advanced(view, view.End())
+		fresh, err := trading{}.advanced(view, view.End(), 0)
 		require.NoError(t, err)
 		require.Equal(t, fresh, running)
 
@@ -54,4 +54,60 @@ func TestSumsThatAreCarriedFromBlockToBlockAreThoseOfANewNode(t *testing.T) {
 		require.Equal(t, want, got)
 	}
 	require.NotEmpty(t, running.lastPrices)
+}
+
+func TestSumsAreWholeUnlessAGapHasTransactions(t *testing.T) { // VE63
+	people, cells, random := workload.NewPopulation(1, 100), state.New(), rand.New(rand.NewPCG(1, 2))
+	_, err := exchange.Open(cells, workload.Setup(), people.Opening())
+	require.NoError(t, err)
+	traffic, err := people.NewGenerator(workload.Config{Mix: workload.Exchange})
+	require.NoError(t, err)
+	open := func() *history.Store {
+		store, err := history.Open(t.TempDir(), frame.ChainID{}, 1<<30, history.Position{})
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = store.Close() })
+		return store
+	}
+	whole, gapped, host, now := open(), open(), exchange.NewHost(cells), int64(1_800_000_000_000)
+	var want, got trading
+	block := func(trades, recorded bool) (err error) {
+		now += 1 + random.Int64N(1<<random.IntN(28)) // up to 2 days
+		b, at := &history.Block{Results: new(exchange.Recorder)}, whole.View().End()
+		if trades {
+			b.Frames, host.Recorder = []frame.Placed{{First: true, Bytes: traffic.Frame(40)}}, b.Results
+			host.Apply(b.Frames[0], true)
+		}
+		b.Summary = &api.BlockSummary{Height: at.Height + 1, TimeMs: now, FirstTransaction: at.Transactions, Transactions: uint32(len(b.Results.Txs))}
+		require.NoError(t, whole.Append(b))
+		if at = whole.View().End(); recorded {
+			b.Summary = &api.BlockSummary{Height: at.Height, TimeMs: now, FirstTransaction: b.Summary.FirstTransaction, Transactions: b.Summary.Transactions}
+			require.NoError(t, gapped.Append(b))
+		} else {
+			require.NoError(t, gapped.Skip(at))
+		}
+		want, err = want.advanced(whole.View(), at, 0)
+		require.NoError(t, err)
+		got, err = got.advanced(gapped.View(), at, now)
+		return err
+	}
+	for range 200 {
+		trades := random.IntN(2) == 0
+		require.NoError(t, block(trades, trades || random.IntN(3) > 0))
+		same := got
+		same.kept = want.kept
+		require.Equal(t, want, same)
+	}
+	require.NotEmpty(t, got.lastPrices)
+
+	require.ErrorIs(t, block(true, false), history.ErrDropped)
+	require.ErrorIs(t, block(false, false), history.ErrDropped)
+	require.NoError(t, block(true, true))
+	require.True(t, got.partial && got.fewPrices)
+}
+
+func TestAQuietMarketsLostPriceLeavesOtherTickersWhole(t *testing.T) { // VE63
+	made := tickers{list: []*api.Ticker{{LastPrice: 25}, {Market: 1}}, fewPrices: true}
+	require.False(t, made.lacksHistoryFor(made.list[:1]))
+	require.True(t, made.lacksHistoryFor(made.list[1:]))
+	require.True(t, made.lacksHistoryFor(made.list))
 }
