@@ -64,6 +64,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [GM90](GM90-refunds-could-fill-a-verifiers-memory.md) | under a long window, refunds could fill every verifier's memory | fixed, within a stated limit |
 | [SQ13](SQ13-a-hedged-request-delayed-its-answer.md) | a hedged request could delay its answer | fixed |
 | [SQ14](SQ14-a-copy-of-a-running-log-looked-damaged.md) | a copy of a running sequencer's log could look damaged | fixed |
+| [SQ15](SQ15-a-pause-put-off-the-next-sweeps.md) | a pause in a search put off the next sweeps | fixed |
 | [UP80](UP80-a-lost-key-stopped-configure.md) | a validator whose key was lost could not be given a successor | fixed |
 | [UP81](UP81-removing-a-node-broke-earlier-clients.md) | removing a node broke earlier clients | fixed |
 | [UP82](UP82-retired-keys-spoke-for-the-present.md) | retired keys misled readers that had the handovers | fixed, within a stated limit |

@@ -126,6 +126,11 @@ func TestATakerGetsPastAnyWallOfEndedOrders(t *testing.T) { // RU85
 		c.post(0, txs...)
 		require.Equal(t, make([]exchange.Outcome, wall), c.outcomesOf(txs...))
 	}
+	awaitAll := func(height uint64) {
+		for i := range c.members {
+			c.awaitHeight(i, height)
+		}
+	}
 	requirePasses := func(cause string) {
 		c.post(0, sign(bystander, ask(1, 101))...)
 		taking := sign(taker, take(101))
@@ -142,13 +147,13 @@ func TestATakerGetsPastAnyWallOfEndedOrders(t *testing.T) { // RU85
 
 	last := c.height() + 40
 	build(maker, last)
-	c.awaitHeight(0, last)
+	awaitAll(last)
 	requirePasses("a last block")
 
 	build(maker, 0)
 	last = c.height() + 5
 	c.post(0, sign(maker, frame.Op{Kind: frame.CancelAfter, LastBlock: last})...)
-	c.awaitHeight(0, last)
+	awaitAll(last)
 	requirePasses("a dead man's switch")
 }
 

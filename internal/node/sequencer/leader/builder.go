@@ -93,7 +93,7 @@ func newBuilder(o *Options, w *writer, pen *preview.Pen, pace *pace, flights cha
 		margins: margins{fading{span: blockTime}}, height: head.Height, room: head.Room, blockTime: blockTime,
 		// A forced order can be kept waiting for no longer than the inbox's blocks.
 		outage:  outage{patience: o.Patience, grace: min(o.Patience, time.Duration(limits.InboxBlocks)*blockTime), lastOpen: time.UnixMilli(log.Open)},
-		sweeper: sweeper{batchBlocks: limits.BatchBlocks},
+		sweeper: sweeper{blockTime: blockTime, batchBlocks: limits.BatchBlocks},
 	}
 }
 

@@ -56,6 +56,8 @@ type Options struct {
 	// Ready is called once the session takes jobs. It ends when session does.
 	Ready func(session context.Context, orderer job.Orderer)
 	Log   *slog.Logger
+
+	loadSpan time.Duration // over which the load is summed; 0 is a block time
 }
 
 // Lead runs one session, and returns why it ended.

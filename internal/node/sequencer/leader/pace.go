@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -45,8 +46,9 @@ type pace struct {
 	gather atomic.Int64 // the time from one batch to the next
 }
 
-func newPace(blockTime time.Duration) *pace {
-	return &pace{work: fading{span: blockTime}, excess: fading{span: blockTime}}
+func newPace(o *Options) *pace {
+	blockTime := o.Genesis.BlockTime()
+	return &pace{work: fading{span: cmp.Or(o.loadSpan, blockTime)}, excess: fading{span: blockTime}}
 }
 
 func (p *pace) ran(work uint32, now time.Time) { p.work.add(float64(work), now) }

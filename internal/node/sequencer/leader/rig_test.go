@@ -95,7 +95,7 @@ type atTip struct{ posted.Ledger }
 func (atTip) Tip() ledgerclient.Tip { return ledgerclient.Tip{Height: 1} }
 
 // startRig returns a rig whose leader takes jobs. Unless allRun is set, its followers only keep the log.
-func startRig(t testing.TB, g *genesis.Genesis, population *workload.Population, allRun bool) *rig {
+func startRig(t testing.TB, g *genesis.Genesis, population *workload.Population, allRun bool, adjust ...func(*leader.Options)) *rig {
 	r, dir, log := &rig{genesis: g}, t.TempDir(), slog.New(slog.DiscardHandler)
 	ctx, stop := context.WithCancel(context.Background())
 	var parts sync.WaitGroup
@@ -148,11 +148,15 @@ func startRig(t testing.TB, g *genesis.Genesis, population *workload.Population,
 	parts.Go(func() { r.makeBlocks(ctx, running) })
 
 	ready, n := make(chan job.Orderer), r.leader
+	options := leader.Options{Genesis: g, Raft: n.member.Raft(), Term: n.member.Raft().CurrentTerm(), Unbroken: true,
+		Replica: n.replica, View: n.view, Preview: n.preview, Standby: new(leader.Standby),
+		Closed: func() job.Verdict { return job.NoRefusal }, Patience: time.Hour, Log: log,
+		Ready: func(_ context.Context, orderer job.Orderer) { ready <- orderer }}
+	for _, change := range adjust {
+		change(&options)
+	}
 	parts.Go(func() {
-		err := leader.Lead(ctx, leader.Options{Genesis: g, Raft: n.member.Raft(), Term: n.member.Raft().CurrentTerm(), Unbroken: true,
-			Replica: n.replica, View: n.view, Preview: n.preview, Standby: new(leader.Standby),
-			Closed: func() job.Verdict { return job.NoRefusal }, Patience: time.Hour, Log: log,
-			Ready: func(_ context.Context, orderer job.Orderer) { ready <- orderer }})
+		err := leader.Lead(ctx, options)
 		if ctx.Err() == nil {
 			panic(err)
 		}

@@ -60,7 +60,7 @@ type session struct {
 
 func newSession(options Options, known *sequences) *session {
 	return &session{Options: options, logID: options.Replica.Log().ID, sequences: known, arrived: make(chan struct{}, 1),
-		ripe: make(chan struct{}, 1), pace: newPace(options.Genesis.BlockTime()), doubts: doubts{blockTime: options.Genesis.BlockTime()}}
+		ripe: make(chan struct{}, 1), pace: newPace(&options), doubts: doubts{blockTime: options.Genesis.BlockTime()}}
 }
 
 // Order implements [job.Orderer].

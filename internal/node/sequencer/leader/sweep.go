@@ -2,11 +2,13 @@ package leader
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 // The leader removes ended orders ahead of the takers who would meet them: at each block, and after a transaction that may have ended more
@@ -15,7 +17,7 @@ import (
 const (
 	// sweepShare of a block's work may go on removals, so that a mass of orders that end together shuts out no cancel.
 	sweepShare = 0.5
-	// After a search the next waits for searchRest times as long, so that no state of the books can keep the leader searching.
+	// After a search the next waits for searchRest times its processor time, so that no books can keep the leader searching.
 	searchRest = 7
 	// maxSplits bounds how often a batch stops for removals, so that cheap grants cannot break it into single transactions.
 	maxSplits = 3
@@ -37,9 +39,10 @@ func tripsSwitch(tx *frame.Tx, swept uint64) bool {
 }
 
 type sweeper struct {
-	due     bool
-	left    int // removals, until the next block
-	restsTo time.Time
+	due       bool
+	left      int // removals, until the next block
+	restsTo   time.Time
+	blockTime time.Duration
 
 	batchBlocks uint64
 	collected   uint64 // the height when fees last were
@@ -50,24 +53,31 @@ func (s *sweeper) newBlock(blockWork uint64) {
 }
 
 func (b *builder) sweep() {
-	s, began := &b.sweeper, time.Now()
-	if !s.due || s.left == 0 || began.Before(s.restsTo) {
-		return
+	if b.sweeper.due {
+		b.own(b.sweeper.removals(time.Now(), b.pen.Ended(b.height+1))...)
 	}
-	var ops []frame.Op
-	for o := range b.pen.Ended(b.height + 1) {
-		ops = append(ops, frame.Op{Kind: frame.RemoveEnded, Market: o.Market, Account: o.Account, OrderID: o.ID})
-		if len(ops) == s.left {
-			break
+}
+
+// removals searches, unless the block's share is used or it must rest.
+func (s *sweeper) removals(now time.Time, ended iter.Seq[exchange.EndedOrder]) (ops []frame.Op) {
+	if s.left == 0 || now.Before(s.restsTo) {
+		return nil
+	}
+	took := clock.Busy(func() {
+		for o := range ended {
+			ops = append(ops, frame.Op{Kind: frame.RemoveEnded, Market: o.Market, Account: o.Account, OrderID: o.ID})
+			if len(ops) == s.left {
+				break
+			}
 		}
-	}
+	})
 	// A rest starts no earlier than the last ended, less a block: so quick searches never wait.
-	from := began.Add(-b.blockTime)
+	from := now.Add(-s.blockTime)
 	if s.restsTo.After(from) {
 		from = s.restsTo
 	}
-	s.due, s.left, s.restsTo = false, s.left-len(ops), from.Add((1+searchRest)*time.Since(began))
-	b.own(ops...)
+	s.due, s.left, s.restsTo = false, s.left-len(ops), from.Add((1+searchRest)*took)
+	return ops
 }
 
 func (b *builder) collectFees() {

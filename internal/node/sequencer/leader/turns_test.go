@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell/quayside/internal/follow/replay"
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/node/sequencer/leader"
 )
 
 // venue is a rig that keeps all that it posts.
@@ -41,7 +42,7 @@ func startVenue(t *testing.T) *venue {
 	g.BlockMillis, g.Limits.DataLane.Slots, g.Limits.Width = 500, 6, 4
 	g.Limits.InboxWork, g.Limits.BlockWork = frame.TxWork, frame.TxWork+4*frame.MaxFrameWork
 	v := &venue{t: t, population: workload.NewPopulation(1, venueAccounts), sequences: map[uint64]uint64{}, owners: map[uint64]uint64{}}
-	v.rig = startRig(t, g, v.population, true)
+	v.rig = startRig(t, g, v.population, true, leader.RememberLoad)
 	v.opening, _ = v.leader.view.Fork()
 	v.making.Lock()
 	defer v.making.Unlock()
