@@ -52,7 +52,7 @@ func TestATurnNeedsAWidthAndItsSpan(t *testing.T) {
 	require.Len(t, x.inTurn(span, payments...), len(payments))
 }
 
-func TestHalfOfListedMarketsWorkCountsAsSerial(t *testing.T) { // RU92
+func TestThreeQuartersOfListedMarketsWorkCountsAsSerial(t *testing.T) { // RU92
 	const spare, each = 32, frame.MaxSignatures / 4 * exchange.CancelWork
 	x := openWide(t, funds)
 	_, last := x.lanes(2 * exchange.Groups)
@@ -61,9 +61,9 @@ func TestHalfOfListedMarketsWorkCountsAsSerial(t *testing.T) { // RU92
 		markets []uint16
 		span    uint32
 	}{
-		"four listed":              {[]uint16{first, first + 1, first + 2, first + 3}, (4 + 1) * (each + spare) / 2},
-		"two founding, two listed": {[]uint16{0, 1, first + 2, first + 3}, 2*(each+spare)/2 + each + spare},
-		"one of each in a group":   {[]uint16{0, first, 1, first + 1, first + 2, first + 3, first + 4, first + 5}, (3*each+6*spare)/2 + each/2 + (each/2+spare)/2},
+		"four listed":              {[]uint16{first, first + 1, first + 2, first + 3}, (3*4 + 1) * (each + spare) / 4},
+		"two founding, two listed": {[]uint16{0, 1, first + 2, first + 3}, 2*(each+spare)*3/4 + each + spare},
+		"one of each in a group":   {[]uint16{0, first, 1, first + 1, first + 2, first + 3, first + 4, first + 5}, (3*each+6*spare)*3/4 + each/2 + (each/2+spare)/4},
 	} {
 		cancels := many(frame.MaxSignatures, func(i uint32) frame.Op { return in(c.markets[int(i)%len(c.markets)], cancel(i)) })
 		require.Empty(t, x.inTurn(c.span-1, cancels...), name)

@@ -14,7 +14,7 @@ func (c Config) Gain() float64 {
 	case c.Turns == 0:
 		return 1
 	case c.Attack.isInLanes():
-		return 2 * width / (width + 1)
+		return 4 * width / (3*width + 1)
 	}
 	return width
 }

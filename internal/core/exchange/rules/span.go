@@ -4,7 +4,7 @@ import "github.com/tidewell/quayside/internal/core/frame"
 
 // A turn takes as long as its busiest group of markets, and then its busiest account, since one core makes all of that one's changes.
 // Any turn's changes may be those of one maker, who signs nothing in it. They are quick for founding assets, so the width bounds them.
-// A listed asset's balance is in an index, and can take half the time of its operation. So half of such work counts as serial.
+// A listed asset's balance is in an index, and can take most of the time of its operation. So most of such work counts as serial.
 
 const (
 	// LeastSpan pays for handing a turn to other cores, and for waiting for them.
@@ -46,10 +46,12 @@ func SpanOf(s Spread, txs []frame.Entry, turn frame.Turn) (span, work uint32) {
 	var busiest, listed uint32
 	for n := range groups {
 		g := &groups[n]
-		busiest, wide, listed = max(busiest, g.work-g.listed()/2), wide+g.work, listed+g.listed()
+		busiest, wide, listed = max(busiest, g.work-serialPart(g.listed())), wide+g.work, listed+g.listed()
 	}
-	return tail + max(listed/2+max(busiest, (wide-listed+s.Width-1)/s.Width), LeastSpan), tail + wide
+	return tail + max(serialPart(listed)+max(busiest, (wide-listed+s.Width-1)/s.Width), LeastSpan), tail + wide
 }
+
+func serialPart(listed uint32) uint32 { return listed * 3 / 4 }
 
 func (g *groupLoad) add(tx *frame.Entry, isListed bool, spare uint32) {
 	if g.work == 0 {

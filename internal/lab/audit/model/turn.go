@@ -77,12 +77,12 @@ func (x *Exchange) affordsTurn(f Frame) bool {
 		if work += f.spare; hasListed[group] {
 			own = work - foundingFixed[group]
 		}
-		turn, listed, busiest = turn+work, listed+own, max(busiest, work-own/2)
+		turn, listed, busiest = turn+work, listed+own, max(busiest, work-3*own/4)
 	}
 	if f.turn < len(f.Txs) {
 		tail += f.spare
 	}
-	span := tail + max(listed/2+max(busiest, (turn-listed+x.terms.Width-1)/x.terms.Width), leastSpan)
+	span := tail + max(3*listed/4+max(busiest, (turn-listed+x.terms.Width-1)/x.terms.Width), leastSpan)
 	return turn+tail <= maxFrameWork && f.work >= span+x.youngKeyWork(f, false)
 }
 
