@@ -27,7 +27,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [RU82](RU82-a-revocation-left-funds-held.md) | a revocation left its orders' funds held, and could not be finished | partly fixed |
 | [RU84](RU84-cancels-do-not-go-first-after-an-outage.md) | cancels do not go first after the sequencers were down, or the ledger halted | partly fixed |
 | [RU85](RU85-ended-orders-stay-in-the-book.md) | ended orders stay in the book until they are swept | partly fixed |
-| [RU92](RU92-the-span-leaves-out-one-account.md) | a turn's span does not count what one account does | fixed |
+| [RU92](RU92-the-span-leaves-out-one-account.md) | a turn's span did not count what one account does | fixed |
 | [SQ5](SQ5-wrong-signatures-on-new-connections.md) | wrong signatures on new connections shut out every new client | partly fixed |
 | [SQ3](SQ3-one-user-spends-others-work.md) | one user voided other people's accepted transfers | partly fixed |
 | [UP84](UP84-retired-keys-forge-their-own-time.md) | retired keys can forge a proof of their own time | partly fixed |
