@@ -9,7 +9,7 @@ import (
 	"github.com/tidewell/quayside/client"
 )
 
-const lacksTrades = "No verifier keeps the whole history, so earlier trades may be missing."
+const lacksTrades = "No verifier keeps the whole history, so trades may be missing, before these or among them."
 
 type tickersCmd struct {
 	clusterFlags

@@ -50,6 +50,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [VE61](VE61-kept-history-was-not-served.md) | a verifier that recorded no more refused the history that it kept | fixed, within a stated limit |
 | [VE62](VE62-history-was-dropped-before-the-first-pruning.md) | a challenger dropped history that the ledger was about to prune | fixed |
 | [VE63](VE63-tickers-and-feeds-that-needed-no-gap.md) | a gap in history stopped tickers and feeds that needed nothing from it | fixed |
+| [VE64](VE64-a-partial-statement-stopped-at-a-gap.md) | a partial statement began before a gap, and could not be finished | fixed |
 | [RESTORE-1](RESTORE-1-readers-spoke-too-late.md) | a rolled-back ledger ran for 39 blocks beside readers that knew better | fixed |
 | [LV5](LV5-a-number-names-no-history.md) | a feed that was resumed by number missed a restore | fixed |
 | [LV6](LV6-a-false-height-stopped-reads.md) | a false height from a sequencer or a relay stopped a client's reads | fixed |

@@ -164,6 +164,8 @@ func TestAVerifierThatRecordsNoMoreServesWhatItHas(t *testing.T) { // VE61
 			} else {
 				require.True(t, proto.Equal(must(whole.ask(request)), got), "%v gave %v", request, got)
 				told++
+				request.Partial = true // VE64: it must start where its reader can go on to the end
+				require.Equal(t, request.ToTimeMs == 0, must(p.GetStatement(ctx, request)).Partial, "%v", request)
 			}
 		}
 	}

@@ -300,6 +300,8 @@ func (s *Service) olderStatement(older history.View, now history.Holdings, r *ap
 	whole, err := reaches(older, r.ToTimeMs)
 	if err != nil {
 		return nil, err
+	} else if !whole && r.Partial { // it starts after the gap instead, so that its later pages can be had
+		return nil, history.ErrDropped
 	}
 	opening := exchange.Summary{Accounts: s.Genesis.Opening.Accounts, Totals: s.Genesis.Opening.Totals}
 	then, err := older.HoldingsAtEnd(now.Account, len(now.Amounts), opening)
