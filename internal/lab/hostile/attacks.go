@@ -35,6 +35,7 @@ const (
 	Swaps       Attack = "swaps"       // trades in lanes that each free two balances and make two, whose cells the rules hand out in order
 	Loner       Attack = "loner"       // one account places and cancels in every lane, so one shard has all of a turn's draws and letters
 	Couple      Attack = "couple"      // as Swaps, between two accounts of one shard
+	Quartet     Attack = "quartet"     // as Couple, among four, whose makers join a price for a third of the work
 	Replaces    Attack = "replaces"    // every book is filled, and its orders then move for ever
 	Grants      Attack = "grants"      // as Queues, by trading keys under grants
 	Walls       Attack = "walls"       // as Grants, but new grants end the orders, and takers then meet them
@@ -48,7 +49,7 @@ func Attacks() []Attack {
 	return []Attack{
 		Signatures, Transfers, Keys, Withdrawals, References, Aliases, Dust, Young, Revocations,
 		Sweeps, Cancels, Singles, Queues, Takers, Combs, Replaces, Grants, Walls, Ended, Removals, Kills,
-		Lanes, Crosses, Scatters, Feints, Swaps, Loner, Couple,
+		Lanes, Crosses, Scatters, Feints, Swaps, Loner, Couple, Quartet,
 	}
 }
 
@@ -59,7 +60,21 @@ func (a Attack) isInLanes() bool {
 	return a == Lanes || a == Scatters || a == Feints || a.listsQuotes()
 }
 
-func (a Attack) listsQuotes() bool { return a == Crosses || a == Swaps || a == Loner || a == Couple }
+func (a Attack) listsQuotes() bool {
+	return a == Crosses || a == Swaps || a == Loner || a.partners() > 0
+}
+
+// partners returns how many neighbouring accounts swap in every lane.
+func (a Attack) partners() int {
+	switch a {
+	case Couple:
+		return 2
+	case Quartet:
+		return quartetMakers + 1
+	default:
+		return 0
+	}
+}
 
 func (a Attack) usesGrants() bool { return a == Grants || a.endsOrders() }
 
@@ -107,6 +122,8 @@ func (o *Operator) heavyTx(attack Attack) tx {
 		return o.lonerTx()
 	case Swaps, Couple:
 		return o.swapTx()
+	case Quartet:
+		return o.quartetTx()
 	default:
 		return o.bookTx(attack)
 	}

@@ -68,6 +68,7 @@ type Operator struct {
 	combs      combs
 	quoted     []bool               // by dealer, or by lane for a loner: it has orders there
 	swaps      [exchange.Groups]int // transactions so far
+	dealt      int                  // a quartet's transactions so far
 	dusted     int                  // transfers of dust so far
 	idle       uint64               // the last signer of a filler
 	opened     uint64               // accounts made so far

@@ -92,7 +92,7 @@ func requireFullBlocks(t *testing.T, cfg Config, expected []exchange.Outcome) {
 	if attack != Young {
 		require.GreaterOrEqual(t, used, declared*95/100)
 	}
-	if tricks.Turns > 0 && slices.Contains([]Attack{Combs, Lanes, Crosses, Swaps, Loner, Couple, Queues, Transfers}, attack) {
+	if tricks.Turns > 0 && slices.Contains([]Attack{Combs, Lanes, Crosses, Swaps, Loner, Couple, Quartet, Queues, Transfers}, attack) {
 		require.Greater(t, float64(used), 0.75*o.Gain()*float64(declared))
 	}
 	allowed := append([]exchange.Outcome{exchange.OK, exchange.Expired}, expected...)
@@ -109,6 +109,7 @@ func requireFullBlocks(t *testing.T, cfg Config, expected []exchange.Outcome) {
 // The transfers that use up the room for listed balances were once made into turns, which the rules skipped.
 func TestTheDrillsAttackInTurnsWorksOnASwollenState(t *testing.T) {
 	requireFullBlocks(t, Config{Attack: Couple, ForgedEvery: 3, Turns: 512, Swell: 100}, nil)
+	requireFullBlocks(t, Config{Attack: Quartet, ForgedEvery: 3, Turns: 512, Swell: 100}, nil)
 }
 
 // One core makes all of an account's changes, so no turn should give it much more work than the frame declares.

@@ -14,7 +14,7 @@ var lanePrices = [...]uint64{0x1000, 0x1001, 0x1010, 0x1100}
 
 // lanes returns how many numbers there are, of which the first lanesEach are not used.
 func (o *Operator) lanes() int {
-	if o.Attack == Couple { // whose orders never stay
+	if o.Attack.partners() > 0 { // few of whose orders stay
 		return frame.MaxMarkets
 	}
 	const ordersEach = 64
@@ -66,9 +66,10 @@ func (p preparer) listLanes() {
 		list(frame.ListingItem{Action: frame.ListMarket, Number: uint16(number), Base: uint16(number), Quote: uint16(p.quoteOf(number)), Lot: 1, Tick: 1})
 	}
 	p.runs <- frames
-	if p.Attack == Couple { // for the crowd fees
-		p.runs <- []frame.Placed{deposit(p.partner(0), exchange.FeeAsset, ample<<8), deposit(p.partner(1), exchange.FeeAsset, ample<<8)}
-	} else {
+	for n := range p.Attack.partners() { // for the crowd fees
+		p.runs <- []frame.Placed{deposit(p.partner(n), exchange.FeeAsset, ample<<8)}
+	}
+	if p.Attack.partners() == 0 {
 		p.buryBalances()
 	}
 	for group := 0; group < exchange.Groups && p.Turns > 0; group++ {
@@ -77,6 +78,8 @@ func (p preparer) listLanes() {
 	switch p.Attack {
 	case Feints:
 		p.restBait()
+	case Quartet:
+		p.seatQuartet()
 	case Swaps, Couple:
 	default:
 		p.openPrices()

@@ -113,8 +113,8 @@ func (p preparer) swell() {
 		const perOrder = 4
 		dealers, each := p.combShape()
 		own := dealers * each * (len(aboveBalance) + 1) // the attack's
-		if p.Attack == Couple {
-			own = p.lanes() + frame.MaxSignatures
+		if partners := p.Attack.partners(); partners > 0 {
+			own = partners*p.lanes()/2 + frame.MaxSignatures
 		} else if p.Attack.listsQuotes() {
 			own = 2*own + p.lanes()
 		}

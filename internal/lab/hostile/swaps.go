@@ -30,5 +30,55 @@ func (o *Operator) swapTx() tx {
 	return tx{signer, []frame.Op{op}, exchange.FillWork}
 }
 
-// partner returns one of two neighbours, who share a cell and so a shard.
+// partner returns one of four neighbours, who share a cell and so a shard.
 func (o *Operator) partner(side int) uint64 { return o.dealers[1] ^ uint64(side) }
+
+// In a quartet three makers take turns, and the fourth account buys. They use pairs of lanes, each of which sells the other's quote.
+// A maker joins the one ask in a lane, and the taker buys that older ask. Its owner then offers the proceeds in the other lane.
+// So no price is ever new, and a swap costs 16 units where a couple's costs 24.
+const quartetMakers = 3
+
+// pairs returns how many pairs of lanes each group has.
+func (o *Operator) pairs() int { return (o.lanes()/2 - lanesEach) / exchange.Groups }
+
+// pairedLane returns the first of a group's nth pair.
+func pairedLane(group, nth int) int {
+	const rowsApart = lanesEach / exchange.Groups
+	return (1+nth/rowsApart)*2*lanesEach + nth%rowsApart*exchange.Groups + group
+}
+
+func (o *Operator) offer(maker, lane int) tx {
+	op := inMarket(lane)
+	op.Kind, op.Price = frame.PlaceOrder, 1
+	return tx{o.partner(maker), []frame.Op{op}, 0}
+}
+
+func (o *Operator) quartetTx() tx {
+	group, swap, takes := o.dealt/2%exchange.Groups, o.dealt/o.round(), o.dealt%2 == 1
+	o.dealt++
+	pairs := o.pairs()
+	lap := swap / pairs
+	t := o.offer(lap%quartetMakers, pairedLane(group, (swap+group*group)%pairs*scatter%pairs)+lap%2*lanesEach)
+	if takes {
+		t.key, t.extra = o.partner(quartetMakers), exchange.FillWork
+		t.ops[0].Side, t.ops[0].TimeInForce = frame.Buy, frame.ImmediateOrCancel
+	}
+	return t
+}
+
+// seatQuartet has the second maker's ask rest in each pair's first lane, and the third's in the other.
+func (p preparer) seatQuartet() {
+	var frames []frame.Placed
+	var asks []tx
+	for i := range p.pairs() * exchange.Groups {
+		lane := pairedLane(i%exchange.Groups, i/exchange.Groups)
+		other := p.quoteOf(lane)
+		for n, asset := range []int{lane, lane, other, other} {
+			frames = append(frames, deposit(p.partner(n), asset, 1))
+		}
+		asks = append(asks, p.offer(1, lane), p.offer(2, other))
+	}
+	p.runs <- frames
+	// A second operation keeps each out of a turn, where its group's room could not grow.
+	p.block(len(asks), func(i int) tx { return tx{asks[i].key, append(asks[i].ops, cheapest), exchange.FillWork} })
+}
