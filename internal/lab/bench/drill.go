@@ -78,7 +78,7 @@ type DrillConfig struct {
 func WholeDrill(width uint32) (hostile.Config, siege.Plan) {
 	attack, tricks := hostile.Lanes, hostile.Tricks{ForgedEvery: 16, Decoys: true}
 	if width > 1 { // a frame with decoys has no turn
-		attack, tricks.Decoys, tricks.Turns = hostile.Couple, false, 512
+		attack, tricks.Decoys, tricks.Turns = hostile.Combs, false, 512
 	}
 	return hostile.Config{Attack: attack, Tricks: tricks, Swell: wholeSwell},
 		siege.Plan{Mob: game.DefaultParams().MaxOwnDuels(), Apart: 200, Crowd: 201, Batches: 18, Delay: 280}

@@ -109,6 +109,7 @@ func requireFullBlocks(t *testing.T, cfg Config, expected []exchange.Outcome) {
 // The transfers that use up the room for listed balances were once made into turns, which the rules skipped.
 func TestTheDrillsAttackInTurnsWorksOnASwollenState(t *testing.T) {
 	requireFullBlocks(t, Config{Attack: Couple, ForgedEvery: 3, Turns: 512, Swell: 100}, nil)
+	requireFullBlocks(t, Config{Attack: Combs, ForgedEvery: 3, Turns: 512, Swell: 100}, nil)
 	requireFullBlocks(t, Config{Attack: Quartet, ForgedEvery: 3, Turns: 512, Swell: 100}, nil)
 }
 
