@@ -4,7 +4,7 @@
 
 Caps are safe only if the drill's attack is the slowest, and the engine's authors had chosen it. So a model that did not write the engine read the rules and the prefetcher, ranked [what was left](million.md#the-attacks), and built six more.
 
-**Without turns, `lanes` stands. In turns, `combs` did not:** three attacks were slower. One is mended, and two are [an open bug](bugs/RU92-the-span-leaves-out-one-account.md).
+**Without turns, `lanes` stands. In turns, `combs` did not:** three attacks were slower. One is mended, and two [changed the span's rule](bugs/RU92-the-span-leaves-out-one-account.md). Figures are under the old rule, until [the last section](#against-the-new-rule).
 
 Figures are from `BenchmarkAttack` in `internal/lab/hostile`: the executor alone, in nanoseconds for a unit of declared work, which in turns is the span. A range is the blocks of one run, after the first two.
 All ran on 32-core Zen 3 virtual machines, up to ten at once, with 3 million accounts and **no swelling.** Swollen runs met our time limit there, and our Zen 5 was too busy to time threads that spin.
@@ -83,4 +83,30 @@ We raised the floor's signatures and bytes but not the block's, so they had 1.55
 - **Swelling in turns had skipped the listed balances.** Their transfers were made into turns, which the rules refuse. No drill had used `lanes` in turns.
 - The new mend's first bound on a turn's new balances was a frame's work. A sequencer's trial can use far more, so it now counts the letters.
 
-Not tried: `lanes` by trading keys under grants, takers that defeat the fetching of makers, mixes of attacks, and swaps whose makers join a price, for 16 units and not 24. We expect that last to be slower than `couple`.
+## Against the new rule
+
+A model that did not write the rule attacked each draft of it.
+
+| draft | objection | result |
+| --- | --- | --- |
+| Count what neighbours sign | By reading. A fee can take all of a fill's proceeds, so a maker who signs nothing makes and frees a balance each time. And two busy couples share a shard in one process of eight. | dropped |
+| Give listed markets a width of 2 | By arithmetic. The steps' times add up, so one market of `combs` beside 1.5 spans of swaps would take 1.6 times as long as `combs`. Also, a cancel-all draws and walks a cold path for one unit. | The span became a sum, and a cancel-all counts 4. |
+| Count half of listed gas as serial | Measured. `quartet` took 1.5 times as long as `combs` on the executor. Its makers join a price, so a swap costs 16 units and not 24. | Three quarters now count. |
+
+These figures are under the third draft, in turns of 512, with 3 million accounts on 12 cores. The machine was busy, and `combs` alone varied by half from run to run.
+
+| | load average | `combs` | `quartet` | `couple` | `spikes` |
+| --- | --- | --- | --- | --- | --- |
+| the executor: median ns of three blocks, in one run | 45 to 62 | 302 | 459 | 272 | 221 |
+| the same, swollen | 23 to 44 | 460 | 714, while profiled | | |
+| MiB of journal, with no swelling | | 187 | 55 | 19 | 101 |
+| `bench replay`, with no swelling: seconds for the slower of blocks 3 and 4, in two runs | 111 to 141 | 2.81; 1.75 | 2.24; 3.14 | | |
+
+In that profile `quartet` spent 6.7 s closing and 3.4 s drawing, nearly all for one shard, and 12.6 s serving on eight cores.
+
+**The last rule was not timed here.** It cuts `quartet`'s gas from 1.88 spans to 1.31, so we reckon 1.05 to 1.1 times `combs` on the executor. The drill uses `combs`, which has far more to hash and write.
+
+`spikes` was a wrong guess, and is not in the tree. One market of each turn only cancelled orders at lone, deep prices, while three others placed them for thrice the gas. We expected 1.3 times `combs`.
+
+Not timed: `combs` beside `dust`, whose new balances are made on one core; one payer or payee of all transfers; one maker in all genesis markets; fees that free a balance; ended orders of one owner;
+`lanes` by trading keys under grants; and takers that defeat the fetching of makers. A fee account gets no letters, since fees gather in their market.
