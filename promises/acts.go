@@ -120,6 +120,12 @@ func (r *Run) actLosingNothing(promise string, running, newcomers []*Node, flags
 	if !r.check(promise, "an act that is refused says how to lose nothing", block > 0, refusal) {
 		abort("no act was signed")
 	}
+	r.finishBlock(promise, signers, block)
+	return r.act(promise, slices.Concat(r.stopFurthestFirst(signers), newcomers), flags...)
+}
+
+// finishBlock starts stopped validators, to decide that block and no more.
+func (r *Run) finishBlock(promise string, signers []*Node, block Num) {
 	for _, n := range signers {
 		r.need("act", "--finish", fmt.Sprint(block), "--home", n.Home)
 	}
@@ -128,7 +134,6 @@ func (r *Run) actLosingNothing(promise string, running, newcomers []*Node, flags
 		return !slices.ContainsFunc(signers, func(n *Node) bool { return zeroIfNil(r.askLedger(n, "GetStatus", "")).Height < block })
 	})
 	r.check(promise, "the validators finish the block that they had voted for", finished, signers[0].lastWords())
-	return r.act(promise, slices.Concat(r.stopFurthestFirst(signers), newcomers), flags...)
 }
 
 // halted reports whether the ledger comes to a stop, and stays there.

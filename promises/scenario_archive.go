@@ -216,9 +216,9 @@ func (r *Run) fetch(n *Node, height Num) bool {
 	return ok
 }
 
-// reread records a feed from an old transaction, for as long as goOn says.
-func (r *Run) reread(n *Node, from Num, goOn func(Answer) bool) {
-	watch(r.ctx, r.api, n, "VerifierService/WatchTransactions", Query{From: new(from), SigningID: r.restoredID()}, func(page Answer) bool {
+// reread records a feed from an old transaction, for as long as goOn says. It returns what else ended the feed.
+func (r *Run) reread(n *Node, from Num, goOn func(Answer) bool) *Failure {
+	return watch(r.ctx, r.api, n, "VerifierService/WatchTransactions", Query{From: new(from), SigningID: r.restoredID()}, func(page Answer) bool {
 		r.rec.add(Event{Node: n.Name, Read: &Read{Reader: "old", Method: "WatchTransactions", Query: Query{From: new(from)}, Answer: page}})
 		from = page.Next
 		return goOn(page)

@@ -105,12 +105,24 @@ func (r *Run) askHistory(when, id string, account Num) {
 
 // beginPruned starts a chain on which every ledger node keeps as little as it may.
 func (r *Run) beginPruned() {
-	r.prepare(quick)
+	r.preparePruned(quick)
+	r.launch()
+}
+
+func (r *Run) preparePruned(f Founding) {
+	r.prepare(f)
 	r.prunes = true
 	for _, n := range r.ledgers() {
 		n.configure("keep_blocks = 300\n", "")
 	}
-	r.launch()
+}
+
+func (r *Run) awaitPruning() {
+	if !r.within(1500, func() bool {
+		return !slices.ContainsFunc(r.ledgers(), func(n *Node) bool { return zeroIfNil(r.askLedger(n, "GetStatus", "")).OldestHeight < 100 })
+	}) {
+		abort("the ledger nodes did not prune")
+	}
 }
 
 // playPrunedFaults takes the posted order from a watcher that is never struck, since no other can replay the chain.
@@ -123,11 +135,7 @@ func playPrunedFaults(r *Run) {
 	r.load(r.options.Rate / 5)
 	time.Sleep(2 * time.Second)
 	backUpLive(r.Nodes...)
-	if !r.within(1500, func() bool {
-		return !slices.ContainsFunc(r.ledgers(), func(n *Node) bool { return zeroIfNil(r.askLedger(n, "GetStatus", "")).OldestHeight < 100 })
-	}) {
-		abort("the ledger nodes did not prune")
-	}
+	r.awaitPruning()
 	// The backups are now from before any block that a ledger node has.
 	for _, kinds := range [][]string{{"old disk"}, {"empty disk"}, {"empty disk", "old disk", "crash loop"}, faultKinds, faultKinds} {
 		if !r.strikeMinority(r.oneOfEach(), r.drawFaults(kinds)) {

@@ -31,26 +31,16 @@ func playUnarchived(r *Run) {
 		r.reread(n, 0, func(page Answer) bool { reached = page.Height; return reached < height })
 		return reached >= height
 	}
-	// The node later refills from the ledger, so only its files show what it has kept.
-	segments := slices.DeleteFunc(filesUnder(filepath.Join(n.data(), "history")), func(f storedFile) bool { return filepath.Ext(f.Key) != ".log" })
-	if len(segments) <= 2 {
-		abort("only %d segments of history wait for the archive", len(segments))
-	}
-	ballast := filepath.Join(n.Home, "ballast")
-	n.note("full", "")
-	tool("fallocate", "--length", fmt.Sprint(n.diskBytes()-512<<20), ballast)
+	segments, filler := n.waitingSegments(), n.takeHalfTheReserve()
 	r.during(Span{Kind: "minority", Promise: "ARCH-3", Detail: "a full disk and no archive"}, func() {
 		for _, when := range []string{"on a full disk", "through a kill on a full disk"} {
 			r.reach(r.ledger("GetCursors", "").Height + 60)
-			for _, was := range segments {
-				now := filesUnder(was.Key)
-				r.check("ARCH-9", n.Name+" keeps unarchived history "+when, len(now) == 1 && now[0].Size >= was.Size, fmt.Sprint(now, " of ", was))
-			}
+			r.keepsSegments(n, segments, when)
 			r.strike("kill", 0, n)
 			r.rejoined("NODE-1", "a kill on a full disk", n)
 		}
 	})
-	must(os.Remove(ballast))
+	must(os.Remove(filler))
 	n.note("room", "")
 	s.set(sound)
 	r.drain()
@@ -58,6 +48,30 @@ func playUnarchived(r *Run) {
 	whole := r.within(mendBlocks, func() bool { time.Sleep(3 * time.Second); return hasAll(last) })
 	r.check("ARCH-9", n.Name+" has all its history once there is room", whole, n.lastWords())
 	r.audit()
+}
+
+// waitingSegments are history's files. The node later refills from the ledger, so only they show what it has kept.
+func (n *Node) waitingSegments() []storedFile {
+	segments := slices.DeleteFunc(filesUnder(filepath.Join(n.data(), "history")), func(f storedFile) bool { return filepath.Ext(f.Key) != ".log" })
+	if len(segments) <= 2 {
+		abort("only %d segments of history wait for the archive", len(segments))
+	}
+	return segments
+}
+
+func (r *Run) keepsSegments(n *Node, segments []storedFile, when string) {
+	for _, was := range segments {
+		now := filesUnder(was.Key)
+		r.check("ARCH-9", n.Name+" keeps unarchived history "+when, len(now) == 1 && now[0].Size >= was.Size, fmt.Sprint(now, " of ", was))
+	}
+}
+
+// takeHalfTheReserve returns the file that fills the node's small disk so far.
+func (n *Node) takeHalfTheReserve() (filler string) {
+	filler = filepath.Join(n.Home, "filler")
+	n.note("full", "")
+	tool("fallocate", "--length", fmt.Sprint(n.diskBytes()-512<<20), filler)
+	return filler
 }
 
 // playIdle sends nothing at all, so only the ledger's own frame can make a batch.
