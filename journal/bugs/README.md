@@ -395,6 +395,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [VE36](VE36-replay-starved-by-liars-apart.md) | liars who came one by one starved replay | fixed |
 | [VE37](VE37-dispute-disk-ignored-the-width.md) | the disk for a dispute ignored the width | fixed |
 | [LI1](LI1-a-repeated-listing-said-its-name-was-taken.md) | a repeated listing said that its name was taken | fixed |
+| [AP6](AP6-a-request-was-checked-for-ever-at-a-gap.md) | the app checked a request for ever if a gap in history followed its first page | fixed |
 | [CL94](CL94-init-suggested-a-window-that-it-refused.md) | `init` suggested a window that it refused | fixed |
 | [FR1](FR1-a-roll-call-can-be-one-block-short.md) | a roll call can be one block short | fixed |
 | [Flake (a)](flake-a-writes-after-the-stop.md) | a ledger node wrote to its folder after it had unlocked it | fixed |

@@ -1,7 +1,7 @@
 /** What goes wrong with a phone, and with the person who holds it. */
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { fromBinary } from "@bufbuild/protobuf";
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { formatAddress, verifier } from "@tidewell/quayside";
 import type { Route } from "playwright-core";
 import { eventually } from "../../../sdk/typescript/test/devnet.js";
@@ -167,6 +167,35 @@ export function mishapJobs(app: App): void {
     await carrier.open("request");
     await carrier.control(/NEW Paid$/).waitFor();
     await carrier.control(/OLD Too old to check$/).waitFor();
+
+    await carrier.fill("Amount", "18");
+    await carrier.fill("Invoice number", "HALF");
+    await carrier.tap("Create request");
+    await carrier.see("Your request", "Copy link");
+    await pay(shipper, number, "9.00", "HALF");
+    await carrier.see("Received 9.00 USD");
+    // Now each first page is kept, and a gap follows it.
+    await carrier.page.route("**/GetStatement", async (route) => {
+      const asked = fromBinary(verifier.GetStatementRequestSchema, route.request().postDataBuffer() ?? Buffer.of());
+      if (asked.from !== undefined) {
+        return withShortHistory(route);
+      } else if (asked.latest) {
+        return route.continue();
+      }
+      const response = await route.fetch();
+      if (!response.ok()) {
+        return route.fulfill({ response });
+      }
+      const page = fromBinary(verifier.GetStatementResponseSchema, await response.body());
+      const body = Buffer.from(toBinary(verifier.GetStatementResponseSchema, { ...page, more: true }));
+      await route.fulfill({
+        headers: { ...response.headers(), "content-length": String(body.length), "content-encoding": "identity" },
+        body,
+      });
+    });
+    await carrier.open("request");
+    await carrier.control(/OLD Paid$/).waitFor();
+    await carrier.control(/HALF Too old to check$/).waitFor();
     await Promise.all([carrier.close(), shipper.close()]);
   });
 }

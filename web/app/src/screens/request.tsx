@@ -33,7 +33,7 @@ function useIncome(requests: PaymentRequest[]) {
   const { blockMs } = useChain();
   const starts = requests.map(({ madeMs }) => madeMs);
   const read = useMemo(
-    (): { starts: number[]; lines: Line[]; next?: bigint } => ({ starts, lines: [] }),
+    (): { starts: number[]; lines: Line[]; next?: bigint; whole: boolean } => ({ starts, lines: [], whole: false }),
     [starts.join()],
   );
   return usePoll(
@@ -42,14 +42,19 @@ function useIncome(requests: PaymentRequest[]) {
         const start = read.next === undefined ? { since: read.starts.at(-1) } : { from: read.next };
         try {
           const page = await client.statement(account, { ...call, ...start });
-          read.lines = [...read.lines, ...page.lines.filter(({ credit, reference }) => credit > 0n && reference)];
+          const last = read.lines.at(-1)?.transaction ?? -1n;
+          const unseen = page.lines.filter(({ transaction }) => transaction > last);
+          read.lines = [...read.lines, ...unseen.filter(({ credit, reference }) => credit > 0n && reference)];
           read.next = page.next;
+          read.whole ||= !page.more;
           more = page.more;
         } catch (error) {
-          if (!isDropped(error) || read.next !== undefined) {
+          if (!isDropped(error) || read.whole) {
             throw error;
           }
+          // A gap can also follow a page. What was paid before it still counts.
           read.starts.pop();
+          read.next = undefined;
         }
       }
       return { sinceMs: read.starts.at(-1) ?? Infinity, lines: read.lines };
