@@ -28,6 +28,7 @@ const (
 	Queues      Attack = "queues"      // as Cancels, at the prices where resting costs the least work
 	Takers      Attack = "takers"      // as Queues, and then the orders are bought
 	Combs       Attack = "combs"       // orders at the ends of the longest cold paths are cancelled and placed again
+	Hog         Attack = "hog"         // as Combs in one market of each turn, while one account places and cancels in the others
 	Lanes       Attack = "lanes"       // as Combs, in thousands of listed markets
 	Crosses     Attack = "crosses"     // as Lanes, where the quote is a listed asset too, and each book has a bid
 	Scatters    Attack = "scatters"    // an order is placed in each of a dealer's lanes, and one cancel-all removes them
@@ -48,7 +49,7 @@ const (
 func Attacks() []Attack {
 	return []Attack{
 		Signatures, Transfers, Keys, Withdrawals, References, Aliases, Dust, Young, Revocations,
-		Sweeps, Cancels, Singles, Queues, Takers, Combs, Replaces, Grants, Walls, Ended, Removals, Kills,
+		Sweeps, Cancels, Singles, Queues, Takers, Combs, Hog, Replaces, Grants, Walls, Ended, Removals, Kills,
 		Lanes, Crosses, Scatters, Feints, Swaps, Loner, Couple, Quartet,
 	}
 }
@@ -114,6 +115,8 @@ func (o *Operator) heavyTx(attack Attack) tx {
 		return o.references(o.dealers[0], frame.MaxAliases)
 	case Combs, Lanes, Crosses:
 		return o.combTx()
+	case Hog:
+		return o.hogTx()
 	case Scatters:
 		return o.scatterTx()
 	case Feints:

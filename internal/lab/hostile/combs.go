@@ -33,7 +33,7 @@ const combsInALane = 3
 
 func (o *Operator) combTx() tx {
 	for number := range o.books.markets {
-		if m := &o.books.markets[number]; m.anchors < o.nearPrices() && o.Attack == Combs {
+		if m := &o.books.markets[number]; m.anchors < o.nearPrices() && !o.Attack.isInLanes() {
 			return o.anchor(m, inMarket(number))
 		}
 	}
@@ -43,7 +43,7 @@ func (o *Operator) combTx() tx {
 		c.steps, c.built = make([]int, dealers*max(markets, each)), make([]int, max(markets, each))
 	}
 	first, lanes := 0, each
-	if o.Turns != 0 && o.Attack == Combs {
+	if o.Turns != 0 && !o.Attack.isInLanes() {
 		first, each, markets = o.anyMarket(), each/markets, 1
 	} else if o.Turns != 0 {
 		rows := each / exchange.Groups
@@ -70,6 +70,29 @@ func (o *Operator) combTx() tx {
 			op.Market, op.Price = uint16(o.laneOf(dealer, first+nth%lanes)), lanePrices[op.Price%2]
 		}
 		nth++
+		return op
+	})
+}
+
+// hogTx leaves each turn's first market to the combs. In the others one dealer keeps replacing its oldest order, so its shard has most letters.
+func (o *Operator) hogTx() tx {
+	markets := len(o.books.markets)
+	if len(o.drafts) == 0 || o.ended || len(o.drafts[len(o.drafts)-1].bodies)%max(o.round(), 2) == 0 || o.books.markets[markets-1].anchors < o.nearPrices() {
+		return o.combTx()
+	}
+	const spreadIDs = 2654435761
+	_, each := o.combShape()
+	market, kept := o.anyMarket(), min(5000, o.room()/60)&^1 // which fit beside the combs, and in one account
+	return o.repeat(o.dealers[len(o.dealers)-1], each/markets, func() frame.Op {
+		op, nth := inMarket(market), o.swaps[market]
+		o.swaps[market]++
+		op.Kind, op.Price = frame.PlaceOrder, nearFrom+o.rng.Uint64N(uint64(o.nearPrices()))
+		if nth >= kept && nth%2 == 0 {
+			op.Kind, nth = frame.Cancel, (nth-kept)/2
+		} else if nth >= kept {
+			nth = kept + (nth-kept)/2
+		}
+		op.OrderID = uint32(nth+1) * spreadIDs
 		return op
 	})
 }

@@ -92,7 +92,7 @@ func requireFullBlocks(t *testing.T, cfg Config, expected []exchange.Outcome) {
 	if attack != Young {
 		require.GreaterOrEqual(t, used, declared*95/100)
 	}
-	if tricks.Turns > 0 && slices.Contains([]Attack{Combs, Lanes, Crosses, Swaps, Loner, Couple, Quartet, Queues, Transfers}, attack) {
+	if tricks.Turns > 0 && slices.Contains([]Attack{Combs, Hog, Lanes, Crosses, Swaps, Loner, Couple, Quartet, Queues, Transfers}, attack) {
 		require.Greater(t, float64(used), 0.75*o.Gain()*float64(declared))
 	}
 	allowed := append([]exchange.Outcome{exchange.OK, exchange.Expired}, expected...)
