@@ -2,6 +2,7 @@ package docs_test
 
 import (
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"regexp"
@@ -14,10 +15,15 @@ import (
 // inGoFiles returns what the pattern's group matches in the Go code, each with a file that has it.
 func inGoFiles(t *testing.T, pattern string) map[string]string {
 	t.Helper()
+	return inFiles(t, pattern, ".go", "client", "cmd", "e2e", "examples", "internal", "promises")
+}
+
+func inFiles(t *testing.T, pattern, extension string, folders ...string) map[string]string {
+	t.Helper()
 	tree, wanted, found := os.DirFS(".."), regexp.MustCompile(pattern), map[string]string{}
-	for _, top := range []string{"client", "cmd", "e2e", "examples", "internal", "promises"} {
+	for _, top := range folders {
 		require.NoError(t, fs.WalkDir(tree, top, func(name string, _ fs.DirEntry, err error) error {
-			if err != nil || path.Ext(name) != ".go" {
+			if err != nil || path.Ext(name) != extension {
 				return err
 			}
 			source, err := fs.ReadFile(tree, name)
@@ -35,6 +41,7 @@ func TestTheKnownIssuesAndTheirTestsHaveTheSameIDs(t *testing.T) {
 	page, err := os.ReadFile("known-issues.md")
 	require.NoError(t, err)
 	tested := inGoFiles(t, `knownbug\.Bug\{\s*ID:\s*"([^"]+)"`)
+	maps.Copy(tested, inFiles(t, `expectKnownBug\("([^"]+)"`, ".ts", "web/test"))
 	for _, row := range regexp.MustCompile(`(?m)^\| ([A-Z][\w-]*) \|`).FindAllSubmatch(page, -1) {
 		id := string(row[1])
 		if tested[id] == "" {

@@ -11,6 +11,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | --- | --- | --- |
 | [UP87](UP87-a-half-signed-act-blocks-finishing.md) | a half-signed act keeps its signers from finishing a block | fixed |
 | [GM91](GM91-false-deeds-stop-sales.md) | false deeds stop every sale for a window | open |
+| [AP5](AP5-a-takeover-went-on-for-ever.md) | a phone that was closed during its takeover revoked later keys, even a new spare | partly fixed |
 | [CL20](CL20-a-hashed-reference-in-capitals.md) | a paid file was paid again once its references were in capitals | partly fixed |
 | [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |
 | [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | partly fixed |
@@ -41,7 +42,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [AP2](AP2-the-app-let-a-repeat-through.md) | the phone app let a retyped payment through, and other slips | fixed |
 | [AP3](AP3-the-app-showed-old-fees.md) | the phone app kept old fees, and left the crowd fee out | fixed |
 | [AP4](AP4-a-takeover-left-a-newer-key.md) | a takeover left a newer key working, and a paid request read as unpaid | fixed |
-| [AP5](AP5-a-takeover-went-on-for-ever.md) | a phone that was closed during its takeover revoked later keys, even a new spare | fixed, within a stated limit |
 | [FZ1](FZ1-a-page-that-decoded-and-could-not-be-read.md) | a page of history decoded, and its readers panicked | fixed |
 | [GM79](GM79-an-old-build-left-a-window-undefended.md) | a challenger without the next image left a window undefended | fixed, within a stated limit |
 | [UP86](UP86-configure-removed-every-challenger.md) | `configure --remove` took out every challenger | fixed |

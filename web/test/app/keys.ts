@@ -8,6 +8,7 @@ import { test } from "node:test";
 import { parseAccount } from "@tidewell/quayside";
 import type { Route } from "playwright-core";
 import { eventually, run } from "../../../sdk/typescript/test/devnet.js";
+import { expectKnownBug } from "../known-bug.js";
 import { pay, SUBMIT } from "./payments.js";
 import type { App, Phone } from "./stage.js";
 
@@ -31,6 +32,16 @@ export async function takeOver(phone: Phone, spare: string, number = ""): Promis
   await phone.fill("Spare key", spare);
   await phone.fill("Account number", number);
   await phone.tap("Find my account");
+}
+
+/** Confirms a takeover, and leaves the page before its transaction is posted. */
+async function confirmAndLeave(phone: Phone): Promise<void> {
+  const held = new Promise<Route>((hold) => void phone.page.route(SUBMIT, hold));
+  await phone.tap("Use this phone");
+  const sent = (await held).request();
+  await phone.page.goto("about:blank");
+  await phone.page.unrouteAll({ behavior: "ignoreErrors" });
+  await phone.page.request.fetch(sent);
 }
 
 const TYPES = new Map(Object.entries({ ".js": "text/javascript", ".css": "text/css", ".svg": "image/svg+xml" }));
@@ -132,12 +143,7 @@ export function keyJobs({ devnet, client, origin, newPhone }: App): void {
     const { spare, account } = await first.signUp();
     await takeOver(second, spare);
     await second.page.getByLabel("Revoke key").uncheck();
-    const held = new Promise<Route>((hold) => void second.page.route(SUBMIT, hold));
-    await second.tap("Use this phone");
-    const sent = (await held).request();
-    await second.page.goto("about:blank");
-    await second.page.unrouteAll({ behavior: "ignoreErrors" });
-    await second.page.request.fetch(sent);
+    await confirmAndLeave(second);
     await eventually(async () => (await liveKeys(account)) === "true,true,true");
     await first.open("spare");
     await first.keepSpare("Replace the spare key");
@@ -146,6 +152,30 @@ export function keyJobs({ devnet, client, origin, newPhone }: App): void {
     await eventually(() => second.page.evaluate<boolean>(`${STORED_DEVICE}.then(({ kept }) => !kept)`));
     assert.equal(await liveKeys(account), "false,true,true,true");
     await Promise.all([first.close(), second.close()]);
+  });
+
+  test("a closed takeover spares later keys even if another came before its own", async (t) => {
+    const symptom = "the new spare was revoked";
+    const [first, second, between] = await Promise.all([newPhone(), newPhone(), newPhone()]);
+    t.after(() => Promise.all([first.close(), second.close(), between.close()]));
+    await expectKnownBug("AP5", symptom, async () => {
+      const { spare, account } = await first.signUp();
+      for (const phone of [second, between]) {
+        await takeOver(phone, spare);
+        await phone.page.getByLabel("Revoke key").uncheck();
+      }
+      await between.tap("Use this phone");
+      await eventually(async () => (await liveKeys(account)) === "true,true,true");
+      await between.page.goto("about:blank");
+      await confirmAndLeave(second);
+      await eventually(async () => /^true,true,\w+,true$/.test(await liveKeys(account)));
+      await first.open("spare");
+      await first.keepSpare("Replace the spare key");
+      await eventually(async () => /^false,true,\w+,true,true$/.test(await liveKeys(account)));
+      await second.open();
+      await eventually(() => second.page.evaluate<boolean>(`${STORED_DEVICE}.then(({ kept }) => !kept)`));
+      assert.equal((await client.account(account)).keys.at(-1)?.revoked, false, symptom);
+    });
   });
 
   test("a page that is not secure says so, and makes no keys", async () => {
