@@ -412,6 +412,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [Flake l](flake-l-a-liar-with-no-last-move.md) | a test's liar was dealt a last move that it could not make | fixed |
 | [Flake m](flake-m-the-wrong-file-took-the-fault.md) | the wrong file took a test's failed sync | fixed |
 | [Flake n](flake-n-a-slow-round-passed-for-the-stall.md) | a slow round passed for the stall that a test had arranged | fixed |
+| [Flake o](flake-o-elections-in-tests-that-assumed-none.md) | a pause cost a leader in tests that assumed one throughout | fixed |
 
 ## Reported, and not in this code
 

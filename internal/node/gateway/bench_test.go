@@ -83,7 +83,7 @@ func startGateway(t testing.TB, leader *willing) (address string, chain frame.Ch
 	address, err = serve.FreeAddress()
 	require.NoError(t, err)
 	sequencer := Sequencer{Name: "s", Address: listener.Addr().String(), API: "none", Key: keyfile.Public(validatortest.Key("s"))}
-	cfg := Config{Listen: address, Name: "g", Sequencers: []Sequencer{sequencer}}
+	cfg := Config{Listen: address, Name: "g", Sequencers: []Sequencer{sequencer}, extraFresh: time.Hour}
 	go func() { _ = Run(t.Context(), dir, cfg, slog.New(slog.DiscardHandler)) }() // the wait below fails with it
 	client := apiconnect.NewSequencerServiceClient(call.NewClient(), call.URL(address))
 	require.Eventually(t, func() bool {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
@@ -19,6 +20,8 @@ type Config struct {
 	serve.Config
 	Name       string      `toml:"name"`
 	Sequencers []Sequencer `toml:"sequencers" comment:"Every sequencer. Each must list the public half of this node.key under gateway_keys."`
+
+	extraFresh time.Duration // tests add it to freshFor, so that a pause of their process loses no leader
 }
 
 // Sequencer is how a gateway reaches one.

@@ -189,7 +189,7 @@ func (n *node) hear(name string, asked news.Ask, r *news.Report) {
 	n.telling.Lock()
 	defer n.telling.Unlock()
 	last := n.outlook.Load()
-	next := last.with(name, asked, r, time.Now())
+	next := last.with(name, asked, r, time.Now().Add(n.cfg.extraFresh))
 	n.outlook.Store(next)
 	if next.log != last.log {
 		n.marked.Notify()

@@ -347,7 +347,7 @@ func TestRotationUnderLoad(t *testing.T) {
 
 func TestStrangersChunk(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startSteadyCluster(t)
 	first := c.accept(0, c.pay(1, 0))
 	c.post(0, c.pay(1, 0))
 	c.ledgerLinks(severed)

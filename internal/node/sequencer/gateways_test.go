@@ -56,7 +56,7 @@ func (c *cluster) refusalOf(node int, tx []byte) api.Refusal_Code {
 
 func TestAGatewayAnswersAsASequencerDoes(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startSteadyCluster(t)
 	g := c.startGateway("gateway")
 	c.awaitReady(g)
 	feed := c.openFeed(g, &api.WatchProvisionalRequest{Accounts: []uint64{1}})
@@ -99,7 +99,7 @@ func TestAGatewayAnswersAsASequencerDoes(t *testing.T) {
 
 func TestAGatewayLearnsNewKeysAndIsNeverBehindOnRevocations(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startSteadyCluster(t)
 	g, key := c.startGateway("gateway"), validatortest.Key("new")
 	signed := func(sequence uint64) []byte {
 		return frame.Sign(key, c.record.chain, frame.DomainSequenced, accounts, sequence, []frame.Op{{Kind: frame.CancelAll}})

@@ -35,7 +35,7 @@ func TestARequestThatIsStuckIsAnsweredUnknown(t *testing.T) {
 
 func TestAStoppingNodeAnswersWhatItHasTaken(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startSteadyCluster(t)
 	c.stop(0, 1, 2)
 	for _, m := range c.members {
 		m.cfg.abrupt = false

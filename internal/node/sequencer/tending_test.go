@@ -57,8 +57,10 @@ func TestCancelsGoFirstAfterAnOutage(t *testing.T) { // RU84
 		"the ledger halted": {func(c *cluster) {
 			c.ledger.StopAll()
 			leader, _, _ := c.roles()
-			c.awaitProblem(leader, "ledger")
+			c.awaitProblem(leader, "no ledger block has come")
+			c.ledgerLinks(severed) // or a block from before the halt would begin the hold while the ledger is still starting
 			c.ledger.StartAll()
+			c.ledgerLinks(passing)
 		}, true},
 		"the leader changed during the hold": {func(c *cluster) {
 			c.stop(0, 1, 2)
@@ -78,7 +80,12 @@ func TestCancelsGoFirstAfterAnOutage(t *testing.T) { // RU84
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t)
+			var c *cluster
+			if story.holds {
+				c = startSteadyCluster(t) // since each new leader holds afresh
+			} else {
+				c = startCluster(t) // whose election is too quick to be an outage
+			}
 			c.post(0, c.sign(maker, 0, ask(1, 100), ask(2, 150), ask(3, 200)))
 			story.happen(c)
 			c.awaitReady(0, 1, 2)
