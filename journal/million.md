@@ -154,3 +154,17 @@ That is the row's roofline under these rules: one core does 16.4 million units o
 It came too late to build, attack and drill three times.
 
 One change stayed: `init` had stated the same memory at any caps, and now adds what a larger size is stated for.
+
+## A million, under the new span
+
+[The span now counts listed markets](bugs/RU92-the-span-leaves-out-one-account.md), and [no lasting attack](slower-blocks.md#the-last-rule) is over a fifth slower than `combs`. These runs had 24 Zen 5 cores, with tests on four others.
+
+| attack; commit; seed | clock: mob; apart; crowd | most behind | pace after the last liar | verdict |
+| --- | --- | --- | --- | --- |
+| `combs`; ecef9b9; 3296072689 | 26; 21; 48 | 76 | 0.81 | **passed,** with 6 blocks of clock to spare. A browser's tests may have shared four of its cores at first |
+| `quartet`; ecef9b9; 3518307774 | | | | none: we stopped it before its first block, when `hog` proved slower on the executor |
+| `hog`; ba20e22; 2078649145 | 25; 22; 47 | 75 | 0.88 | **passed** |
+
+In each, the liars' replay had checked only the first 8 batches' roots. The run without turns was not repeated, since the rule changes no such frame.
+
+So `init` and `decree caps` offer `1m` again. The caps still rest on the attacks that we know, and the last search found slower ones.

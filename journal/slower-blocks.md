@@ -75,7 +75,7 @@ We raised the floor's signatures and bytes but not the block's, so they had 1.55
 | the span, for `combs` | 1.3 | 2.85 million at the 455 ns of the executor alone, at a width of 4. Beside the other work it took 870, and its thread was nearly always busy |
 | one shard, for `couple` | 3.7 | 22.4 million units at 163 ns, on any number of cores. Reckoned from a width of 4 |
 
-**So this machine cannot reach 1.4 s, and no machine can until the span counts accounts.** We found no cheap gain. The largest waste is the spinning, but without it the first bound still stands.
+**So this machine cannot reach 1.4 s, and under the span of that time no machine could.** We found no cheap gain. The largest waste is the spinning, but without it the first bound still stands.
 
 ## What went wrong
 
@@ -104,9 +104,24 @@ These figures are under the third draft, in turns of 512, with 3 million account
 
 In that profile `quartet` spent 6.7 s closing and 3.4 s drawing, nearly all for one shard, and 12.6 s serving on eight cores.
 
-**The last rule was not timed here.** It cuts `quartet`'s gas from 1.88 spans to 1.31, so we reckon 1.05 to 1.1 times `combs` on the executor. The drill uses `combs`, which has far more to hash and write.
-
 `spikes` was a wrong guess, and is not in the tree. One market of each turn only cancelled orders at lone, deep prices, while three others placed them for thrice the gas. We expected 1.3 times `combs`.
 
-Not timed: `combs` beside `dust`, whose new balances are made on one core; one payer or payee of all transfers; one maker in all genesis markets; fees that free a balance; ended orders of one owner;
+### The last rule
+
+The rule's author then built what that reader had left, since the rule assumes that one account is cheap in genesis markets. These are the executor's median ns for a unit of span, with 3 million accounts and no swelling.
+The old rule and the last ran in turn, three times each, on an idle 32-core Zen 3.
+
+| attack | before | after | its slowest block | MiB of journal |
+| --- | --- | --- | --- | --- |
+| `combs` | 469; 400; 420 | 463; 398; 476 | 495 | 187 |
+| `couple` | 949; 770; 851 | 341; 302; 307 | 372 | 17 |
+| `quartet` | | 468; 395; 418 | 470 | 41 |
+| one account in every genesis market | | 493; 471; 470 | 528 | 149 |
+| `hog`: that in three markets, and `combs` in one | | 535; 466; 445 | 613 | 177 |
+| `combs` in one market, beside `dust` | | 656; 455; 460 | 847 | 88 |
+
+So the worst is now within a fifth of `combs`, apart from the last row's first run. That attack ends once every account holds every asset, after about 12 blocks. `hog` can go on, so it is [drilled](million.md#a-million-under-the-new-span) too.
+The other two new ones are [a patch](slower-blocks/solo-and-dust.patch).
+
+Not timed: one payer or payee of all transfers; fees that free a balance; ended orders of one owner; `lanes` and `loner` under the new rule;
 `lanes` by trading keys under grants; and takers that defeat the fetching of makers. A fee account gets no letters, since fees gather in their market.

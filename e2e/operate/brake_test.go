@@ -64,17 +64,19 @@ func TestAChainWithNoFloorGetsTheSmallestCapsByDecreeAndIsBraked(t *testing.T) {
 	traffic.finish()
 }
 
-func TestARunningChainTakesAWidthByDecreeAndStillBeatsALiar(t *testing.T) {
+func TestARunningChainTakesTheLargestCapsByDecreeAndStillBeatsALiar(t *testing.T) {
 	devnettest.Parallel(t)
 	s := found(t, 1)
 	traffic := s.pay()
-	require.Contains(t, s.run("decree", "caps", "caps.json", "--set", "limits.width=2"), "every challenger needs 24 cores and 58 GB")
+	require.Contains(t, s.run("decree", "caps", "caps.json", "--caps", "1m"), "every challenger needs 24 cores and 58 GB")
 	s.decree("caps.json")
+	largest, err := genesis.SizeNamed("1m")
+	require.NoError(t, err)
 	chain := govern.Ledger{Genesis: s.Genesis, Client: s.ledger()}
-	s.until("the width is in force", func() bool {
+	s.until("the caps are in force", func() bool {
 		state, err := chain.State(s.ctx)
 		require.NoError(t, err)
-		return state.Limits().Width == 2
+		return state.Limits().Width == largest.Width && state.Limits().AtFloor() == largest.Floor
 	})
 	traffic.flows()
 	s.beatLiar(s.client)

@@ -55,7 +55,7 @@ func (f hostileFlags) config(attack hostile.Attack, swell int) hostile.Config {
 	return hostile.Config{Attack: attack, Tricks: hostile.Tricks(f), Swell: swell}
 }
 
-// useCaps gives a benchmark's chain the caps of that name, drilled or not.
+// useCaps gives a benchmark's chain the caps of that name.
 func useCaps(g *genesis.Genesis, name string) error {
 	size, err := genesis.SizeNamed(name)
 	if err != nil {

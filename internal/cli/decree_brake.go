@@ -34,9 +34,9 @@ func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
 			if state.Edition() == 0 {
 				return errors.New("a new chain's floor is not safe under this chain's rules; upgrade them first, with `quayside decree upgrade`")
 			}
-			size, err := drilledSize(cmp.Or(c.Caps, coveredSize(t.Limits).Name))
+			size, err := genesis.SizeNamed(cmp.Or(c.Caps, coveredSize(t.Limits).Name))
 			if err != nil {
-				return err
+				return usage(err)
 			}
 			t.UseSize(size)
 		}
@@ -57,24 +57,11 @@ func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
 func coveredSize(l genesis.Limits) genesis.Size {
 	covered, floor := genesis.Sizes()[0], l.AtFloor()
 	for _, size := range genesis.Sizes() {
-		if size.Drilled && size.Floor.Signatures <= floor.Signatures && size.Floor.Work <= floor.Work && size.Width <= l.Width {
+		if size.Floor.Signatures <= floor.Signatures && size.Floor.Work <= floor.Work && size.Width <= l.Width {
 			covered = size
 		}
 	}
 	return covered
-}
-
-// drilledSize returns the caps of that name.
-func drilledSize(name string) (genesis.Size, error) {
-	size, err := genesis.SizeNamed(name)
-	if err == nil && !size.Drilled {
-		err = fmt.Errorf("no verifier has passed the drill at the caps %s, so a false root could become final under them; "+
-			"if yours passes `quayside bench drill --caps %[1]s`, give them with --set", size.Name)
-	}
-	if err != nil {
-		return size, usage(err)
-	}
-	return size, nil
 }
 
 type decreeDebtsCmd struct{ clusterFlags }

@@ -135,9 +135,9 @@ func (c *initCmd) plan(out *Output) (plan deploy.Plan, err error) {
 		return plan, err
 	}
 	if c.Caps != "" {
-		size, err := drilledSize(c.Caps)
+		size, err := genesis.SizeNamed(c.Caps)
 		if err != nil {
-			return plan, err
+			return plan, usage(err)
 		}
 		terms := g.Terms()
 		terms.UseSize(size)

@@ -7,22 +7,20 @@ import (
 	"time"
 )
 
-// Size is a named set of caps, with a floor as high, and the verifier that they are for.
+// Size is a named set of caps, with a floor as high, and the verifier that has passed the drill of docs/watchers/drill.md at them.
 type Size struct {
 	Name     string // the transactions a second that it serves, in 2 s blocks
 	Floor    Floor
 	Width    uint32
 	Cores    int // of AMD Zen 5
 	MemoryGB int // for the largest state of 3 million accounts, 13 assets and the default room
-	// Drilled says that such a verifier has passed the drill of docs/watchers/drill.md. Only benchmarks take a size that has not.
-	Drilled bool
 }
 
 // Sizes lists them, the smallest first.
 func Sizes() []Size {
 	return []Size{
-		{Name: "110k", Floor: Floor{Frames: 9216, Signatures: 220_000, Work: 1_700_000, Bytes: 12 << 20}, Cores: 8, MemoryGB: 36, Drilled: true},
-		{Name: "400k", Floor: DefaultLimits().Floor, Cores: 12, MemoryGB: 36, Drilled: true},
+		{Name: "110k", Floor: Floor{Frames: 9216, Signatures: 220_000, Work: 1_700_000, Bytes: 12 << 20}, Cores: 8, MemoryGB: 36},
+		{Name: "400k", Floor: DefaultLimits().Floor, Cores: 12, MemoryGB: 36},
 		{Name: "1m", Floor: Floor{Frames: 11_520, Signatures: 2_100_000, Work: 4_100_000, Bytes: 96 << 20}, Width: 4, Cores: 24, MemoryGB: 64},
 	}
 }

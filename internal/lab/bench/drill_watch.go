@@ -214,7 +214,10 @@ func (w *drillWatch) finish(referee *referee) {
 	for _, node := range w.cluster.Of(deploy.Verifier) {
 		r.VerifierRSSMB = max(r.VerifierRSSMB, node.PeakRSS()>>20)
 	}
-	operator, liars := WholeDrill(uint32(math.Ceil(w.gain()))) // a width is drilled twice: with turns and without
+	operator, liars := WholeDrill(uint32(math.Ceil(w.gain()))) // a width is drilled with turns and without
+	if operator.Turns != 0 && w.Hostile.Attack == hostile.Hog {
+		operator.Attack = hostile.Hog // which is as slow
+	}
 	r.Eased = []string{}
 	ease := func(when bool, how string) {
 		if when {
