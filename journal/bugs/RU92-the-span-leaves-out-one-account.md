@@ -25,3 +25,5 @@ Extras pass on within a group, so a group with one listed market counts all of i
 **Its cost.** Traffic in genesis markets pays only for its `cancel_all`s. At `1m`, listed markets had up to 16.4 million gas a block, and now have 4.1 to 5.4 million. That is about the default caps' 4.85 million, so the million is for genesis markets and transfers.
 
 **Tests.** `hostile.TestATurnsSpanBoundsTheWorkOfOneShard` failed before. `exchange.TestThreeQuartersOfListedMarketsWorkCountsAsSerial` and `TestACancelAllCountsAsACancelInATurnsSpan` have the rule's edges.
+
+**What we missed.** CI failed in the tests of the step limit, whose turns had more cancel-alls than a turn may now hold. They now build the largest that it may, and compare it with a serial frame of the same transactions.

@@ -19,7 +19,7 @@ func TestTheCostliestDrawsFitTheStepLimit(t *testing.T) {
 	x.host.Apply(frame.Placed{Kind: frame.Upgrade, Bytes: widening.Append(nil)}, true)
 	const listedCell, holdings = 5, 8
 	x.put(state.At(0, listedCell), holdings, 3*exchange.DefaultRoom().Orders)
-	txs := fill(10, always(frame.Op{Kind: frame.CancelAll}))
+	txs := fill(8, always(frame.Op{Kind: frame.CancelAll})) // which count for all of a frame's work
 	for n, ops := range txs {
 		x.putOwner(uint64(n), 0)
 		ops[0], ops[1] = sell(0, 2), buy(1, 1)

@@ -179,10 +179,32 @@ func (x *venue) requireTurnFits(t testing.TB, serial replayed, did *exchange.Rec
 			break
 		}
 	}
+	if fit, work := fitInTurn(txs[:len(ops)], extras, count); fit < len(ops) { // so compare it with a serial frame that is as short
+		ops = ops[:fit]
+		p.Bytes = withWork(oneKeyFrame(0, ops), work)
+		wide.frames = []frame.Placed{p}
+		runs, _ := wide.replay(t)
+		require.Equal(t, exchange.Applied, runs[0].verdict)
+		serial = runs[0]
+	}
 	p.Bytes = frame.AppendTurn(nil, oneKeyFrame(0, ops), frame.MaxFrameWork, frame.Turn{Txs: min(count, len(ops))}, extras[:len(ops)])
 	wide.frames = []frame.Placed{p}
 	runs, _ := wide.replay(t)
 	require.Equal(t, exchange.Applied, runs[0].verdict)
 	t.Logf("%s: a turn adds %d instructions, to make %d", t.Name(), int(runs[0].end.Steps)-int(serial.end.Steps), runs[0].end.Steps)
 	require.LessOrEqual(t, runs[0].end.Steps, serial.end.Steps+turnInstructions)
+}
+
+// fitInTurn returns how many transactions a frame with that turn can hold, where cancel-alls count for more, and their work.
+func fitInTurn(txs []frame.Tx, extras []uint32, turn int) (fit int, work uint32) {
+	var entries []frame.Entry
+	for i, tx := range txs {
+		tx.Extra = extras[i]
+		entries = append(entries, tx.Entry)
+		if _, counted := exchange.SpanOf(exchange.Spread{Width: 2}, entries, frame.Turn{Txs: turn}); counted > frame.MaxFrameWork {
+			return i, work
+		}
+		work += exchange.FixedWork(&tx.Entry) + tx.Extra
+	}
+	return len(txs), work
 }
