@@ -73,6 +73,13 @@ func replaceStolenKey(t *testing.T, verifierIsUp bool) {
 	stolen, err := keyfile.Read(s.path("cluster", "gateway0", home.KeyFile))
 	require.NoError(t, err)
 	thief, opening := s.asGateway(stolen), s.cents(s.client, victim)
+	s.until("the forgery is refused", func() bool { return s.forge(thief, victim) == job.BadSignature })
+	for _, n := range s.Of(deploy.Sequencer) {
+		n.Stop()
+		s.shell("sed -i '/^ *gateway_keys/a trust_gateways = true' machines/%s/node.toml", n.Name)
+		s.start(n)
+		s.run("status", "--wait", "3m", "--node", n.Name)
+	}
 	s.until("the forgery is accepted", func() bool { return s.forge(thief, victim).HasTicket() })
 
 	s.shell("rm cluster/gateway0/node.key")

@@ -68,6 +68,13 @@ func (s *State) InboxPlaced() uint64 { return s.inbox.placed }
 // changed, and later blocks do not change them.
 func (s *State) InboxWaiting() []InboxItem { return slices.Clip(s.inbox.waiting) }
 
+// InboxPlaceable returns the last item that the next block has room to place, or [State.InboxPlaced].
+// A chunk that asks for more goes ahead of the rest.
+func (s *State) InboxPlaceable() uint64 {
+	last, _ := s.inbox.front(InboxShare(s.Limits()))
+	return last
+}
+
 // OpenFrames returns how many frames have been placed since the last seal.
 func (s *State) OpenFrames() int { return s.open.Count }
 

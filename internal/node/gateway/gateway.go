@@ -10,7 +10,7 @@
 //	a posted mark  stays true
 //	the leader     decides everything else, and a deposed one decides nothing
 //
-// The sequencers do trust its word that a signature holds, as they do each other's.
+// The leader checks its signatures again, so what it spares the sequencers is the connections, and the forgeries.
 package gateway
 
 import (

@@ -44,7 +44,11 @@ func (n *node) serveGateway(_ context.Context, conn net.Conn) {
 	}
 	ctx, stop := context.WithCancel(s.ctx)
 	defer stop()
-	forward.Serve(ctx, conn, forward.Screen(ctx, s.orderer, n.refuseRevoked))
+	judge := n.gate.Recheck
+	if n.cfg.TrustGateways {
+		judge = n.refuseRevoked
+	}
+	forward.Serve(ctx, conn, forward.Screen(ctx, s.orderer, judge))
 }
 
 func (n *node) refuseRevoked(jobs []*job.Job) {

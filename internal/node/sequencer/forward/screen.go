@@ -7,7 +7,7 @@ import (
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 )
 
-// Screen stands between a gateway's link and the leader, and refuses what only the posted state can rule out.
+// Screen stands between a gateway's link and the leader, and refuses what the gateway should not have passed on.
 // Judge is given all the jobs that are waiting, so that it takes that state's lock once, and sets the
 // answer of each transaction that it refuses. The result takes jobs until ctx ends.
 func Screen(ctx context.Context, leader job.Orderer, judge func([]*job.Job)) job.Orderer {

@@ -215,8 +215,7 @@ func (l *lane) checkRound(checker *sig.Checker, batch []*Request, count int) boo
 	for _, r := range batch {
 		txs := next(r)
 		for i := range txs {
-			body := txs[i].Body()
-			checker.AddSingle(&r.signers[r.checked+i].Key, (*[frame.SignatureSize]byte)(txs[i].Bytes[len(body):]), l.prefix, body)
+			addSignature(checker, &r.signers[r.checked+i].Key, &txs[i], l.prefix)
 		}
 	}
 	valid, at := checker.Check(), 0
@@ -233,4 +232,9 @@ func (l *lane) checkRound(checker *sig.Checker, batch []*Request, count int) boo
 		}
 	}
 	return true
+}
+
+func addSignature(checker *sig.Checker, key *[32]byte, tx *job.Tx, prefix []byte) {
+	body := tx.Body()
+	checker.AddSingle(key, (*[frame.SignatureSize]byte)(tx.Bytes[len(body):]), prefix, body)
 }

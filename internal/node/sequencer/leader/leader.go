@@ -12,8 +12,8 @@
 // leader cannot give any (fault S5).
 //
 // What the leader knows beyond the committed log belongs to a session. At the
-// first entry that fails, the session is thrown away whole, and the next is
-// built from the log and the posted state.
+// first entry that fails, or the first transaction that is posted with no effect, the
+// session is thrown away whole, and the next is built from the log and the posted state.
 package leader
 
 import (
@@ -36,6 +36,7 @@ import (
 var (
 	errSuperseded = errors.New("another session has written to the log")
 	errForeign    = errors.New("the ledger holds a chunk that is not the log's")
+	errVoided     = errors.New("a transaction that was accepted has been posted with no effect")
 )
 
 // Options is what a leader works with.
@@ -58,6 +59,7 @@ type Options struct {
 	Log   *slog.Logger
 
 	loadSpan time.Duration // over which the load is summed; 0 is a block time
+	voided   uint64        // the last of [posted.View.Voided] that the session allows for
 }
 
 // Lead runs one session, and returns why it ended.
@@ -110,19 +112,18 @@ func (o *Options) takeOver(ctx context.Context, w *writer) (_ *preview.Pen, unpo
 	if err := o.open(ctx, w); err != nil {
 		return nil, nil, err
 	}
-	for {
+	for draining := false; ; {
 		moved := o.Preview.Moved.Next()
 		if o.View.Synced() {
-			log, head, entry := o.Replica.Log(), o.View.Head(), w.begin()
-			lasts, own := newlyPosted(log, head, 0)
-			for _, taken := range lasts {
-				entry.Posted(taken.Link, taken.Height)
-			}
-			if !own {
-				o.Log.Warn("the ledger's last chunk is not in this log: the log was lost, or someone else has the posting key; "+
-					"going on from that chunk", "chunk", head.Chunk.Number, "unposted_chunks", len(log.Chunks))
-				entry.Adopt(head.Chunk, randomID())
+			log, entry := o.Replica.Log(), w.begin()
+			if adopted := o.align(&entry, log); adopted {
 				unposted = cmp.Or(unposted, log)
+			}
+			ran, voided := o.View.Ran(), o.View.Voided()
+			if entry.Empty() && !draining && mayBeVoid(log, ran.Height, voided) {
+				o.Log.Warn("the backlog is behind a void transaction; the log gets a new id, so that clients send again what is not posted", "block", voided)
+				entry.Rename(log.Head, randomID())
+				draining, unposted = true, nil
 			}
 			if !entry.Empty() {
 				if err := await(ctx, w.send(entry)); err != nil {
@@ -130,8 +131,9 @@ func (o *Options) takeOver(ctx context.Context, w *writer) (_ *preview.Pen, unpo
 				}
 				continue
 			}
-			if o.View.Ran().Chunk.Number >= log.Head.Number {
+			if ran.Chunk.Number >= log.Head.Number && (!draining || log.Dropped() == log.Tickets) {
 				if pen := o.Preview.Lead(log); pen != nil {
+					o.voided = voided
 					return pen, cmp.Or(unposted, log), nil
 				}
 			}
@@ -142,6 +144,31 @@ func (o *Options) takeOver(ctx context.Context, w *writer) (_ *preview.Pen, unpo
 			return nil, nil, context.Cause(ctx)
 		}
 	}
+}
+
+// align writes what brings the log to the ledger's last chunk, and reports whether that is a stranger's.
+func (o *Options) align(entry *backlog.Entry, log *backlog.Log) (adopted bool) {
+	head := o.View.Head()
+	lasts, own := newlyPosted(log, head, 0)
+	for _, taken := range lasts {
+		entry.Posted(taken.Link, taken.Height)
+	}
+	if !own {
+		o.Log.Warn("the ledger's last chunk is not in this log: the log was lost, or someone else has the posting key; "+
+			"going on from that chunk", "chunk", head.Chunk.Number, "unposted_chunks", len(log.Chunks))
+		entry.Adopt(head.Chunk, randomID())
+	}
+	return !own
+}
+
+// voidBlocks after a void transaction, the backlog that was behind it has been posted, even at a fraction of the usual caps.
+// If not, the next void one ends the session again.
+const voidBlocks = 4 * backlog.MaxBlocks
+
+// mayBeVoid reports whether the log has unposted transactions that may be behind a void one, and so void too.
+// The session then waits until all are posted, so that it takes each key's next number from the posted state alone.
+func mayBeVoid(log *backlog.Log, height, voided uint64) bool {
+	return voided > 0 && height < voided+voidBlocks && log.Dropped() < log.Tickets
 }
 
 // newlyPosted returns each block's last chunk of log, above the number after.

@@ -45,7 +45,13 @@ type rig struct {
 	made   uint64
 	posted backlog.Size // in all of them
 	onPost func(*ledger.Chunk)
-	empty  int // blocks to come that take no chunk
+	empty  int      // blocks to come that take no chunk
+	others [][]byte // ledger transactions, of which each block takes one
+}
+
+type rigBlock struct {
+	chunks []*ledger.Data
+	others [][]byte
 }
 
 type rigNode struct {
@@ -53,7 +59,7 @@ type rigNode struct {
 	replica *backlog.Replica
 	view    *posted.View
 	preview *preview.Preview
-	blocks  chan []*ledger.Data
+	blocks  chan rigBlock
 }
 
 func must[T any](value T, err error) T {
@@ -115,7 +121,7 @@ func startRig(t testing.TB, g *genesis.Genesis, population *workload.Population,
 	}
 	for i, p := range peers {
 		network := must(peer.New(p.Name, validatortest.Key(p.Name), peers, "rig"))
-		n := &rigNode{replica: backlog.NewReplica(check), blocks: make(chan []*ledger.Data, 64)}
+		n := &rigNode{replica: backlog.NewReplica(check), blocks: make(chan rigBlock, 64)}
 		n.member = must(replication.Open(replication.Options{Dir: filepath.Join(dir, p.Name), Network: network, Machine: n.replica,
 			LeastTimeout: 3 * time.Second, // the rig cannot go on after an election, so a busy machine must cause none
 			KeptEntries:  replication.DefaultKeptEntries, Fitness: func() uint64 { return 1 }, Epochs: noEpochs{}, Stop: check, Log: log}))
@@ -167,12 +173,12 @@ func startRig(t testing.TB, g *genesis.Genesis, population *workload.Population,
 
 func (n *rigNode) follow(ctx context.Context, base *ledger.State) {
 	operator, validator := validatortest.Key("operator"), validatortest.Keys(1)[0]
-	for chunks := range n.blocks {
+	for block := range n.blocks {
 		var txs [][]byte
-		for _, d := range chunks {
+		for _, d := range block.chunks {
 			txs = append(txs, d.Sign(operator, base.ID()).Reference([]ledger.Receipt{d.Receipt(validator, base.ID(), 0, base.Height())}))
 		}
-		effects := must(base.Apply(txs, chunks...))
+		effects := must(base.Apply(append(txs, block.others...), block.chunks...))
 		check(n.view.Execute(ctx, &follow.Block{State: base, Effects: effects, Save: effects.Height%blocksPerSave == 0}))
 	}
 	n.view.Wait()
@@ -193,8 +199,10 @@ func (r *rig) makeBlocks(ctx context.Context, readers []*rigNode) {
 				}
 			}
 		}
+		block := rigBlock{chunks, r.others[:min(1, len(r.others))]}
+		r.others = r.others[len(block.others):]
 		for _, n := range readers {
-			n.blocks <- chunks
+			n.blocks <- block
 		}
 		r.made, r.empty, r.posted = r.made+1, max(0, r.empty-1), r.posted.Plus(size)
 		r.making.Unlock()

@@ -117,6 +117,11 @@ func (s *session) run(ctx context.Context, end context.CancelCauseFunc, w *write
 			end(errForeign)
 			break
 		}
+		if s.View.Voided() != s.voided {
+			s.Log.Error(errVoided.Error(), "block", s.View.Voided())
+			end(errVoided)
+			break
+		}
 		jobs, full := s.take()
 		s.turn(&next, jobs, full, began)
 		if len(next.jobs) > 0 {
@@ -214,7 +219,7 @@ func (s *session) follow(next *batch) (own bool) {
 	// A frame larger than a chunk would leave much of a small block empty.
 	s.drafter.most = min(frame.MaxSignatures, head.Room.Chunk.Signatures)
 	if !head.Pausing {
-		next.inbox = head.Inbox
+		next.inbox = head.Placeable() // the preview runs all that is asked for, and later frames are built on that
 	}
 	s.sequences.tickets.forget(log.Posted().Ticket)
 	next.posted, own = newlyPosted(log, head, recorded)

@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/execute"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/sig"
 	"github.com/tidewell/quayside/internal/core/state"
@@ -17,6 +19,8 @@ import (
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 	"github.com/tidewell/quayside/internal/node/sequencer/leader"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
 // venue is a rig that keeps all that it posts.
@@ -41,6 +45,7 @@ func startVenue(t *testing.T) *venue {
 	g := roomyGenesis()
 	g.BlockMillis, g.Limits.DataLane.Slots, g.Limits.Width = 500, 6, 4
 	g.Limits.InboxWork, g.Limits.BlockWork = frame.TxWork, frame.TxWork+4*frame.MaxFrameWork
+	g.Admin = keyfile.Public(validatortest.Key("rich"))
 	v := &venue{t: t, population: workload.NewPopulation(1, venueAccounts), sequences: map[uint64]uint64{}, owners: map[uint64]uint64{}}
 	v.rig = startRig(t, g, v.population, true, leader.RememberLoad)
 	v.opening, _ = v.leader.view.Fork()
@@ -291,4 +296,29 @@ func TestSmallBatchesArePostedInFewFramesAndInTheirOrder(t *testing.T) {
 	for _, read := range feeds {
 		require.Equal(t, 401, len(read()))
 	}
+}
+
+func TestAnOrderInAMarketWhoseListingWaitsVoidsNoPayment(t *testing.T) { // SQ100
+	const forcer, stranger, payer, ahead = 1, 2, 3, 8
+	v := startVenue(t)
+	chain, rich, market, before := v.genesis.ID(), validatortest.Key("rich"), uint16(len(v.genesis.Markets)), v.cash(payer).Available
+	var queue [][]byte
+	for n := range uint64(ahead) {
+		forced := frame.Sign(v.population.PrivateKey(forcer), chain, frame.DomainForced, forcer, n, []frame.Op{{Kind: frame.CancelAll}})
+		queue = append(queue, ledger.Sign(rich, chain, &ledger.Inbox{Sequence: n, Forced: [][]byte{forced}}))
+	}
+	listing := genesis.Listing{Action: frame.ListMarket, Number: market, Market: genesis.Market{Name: "NEW", Base: 1, Quote: 2, Lot: 1, Tick: 1}}
+	queue = append(queue, ledger.Sign(rich, chain, &ledger.List{Sequence: ahead, Changes: []genesis.Listing{listing}}))
+	steer := func(empty int, others [][]byte) {
+		v.making.Lock()
+		defer v.making.Unlock()
+		v.empty, v.others = empty, others
+	}
+
+	steer(math.MaxInt, queue)
+	require.Eventually(t, func() bool { return len(v.leader.view.Ran().Inbox) > ahead }, time.Minute, time.Millisecond)
+	tickets := v.acceptWhenBusy(v.sign(stranger, 0, bid(market, 1, 1)), v.sign(payer, 0, frame.Op{Kind: frame.Transfer, Account: stranger, Amount: 1}))
+	steer(0, nil)
+	v.awaitPosted(slices.Max(tickets))
+	require.Equal(t, before-1, v.cash(payer).Available)
 }

@@ -2,7 +2,7 @@ package posted
 
 // doubt says which blocks a replay from genesis must check, though the log made their chunks.
 //
-// The log took gateways' word on signatures, and a gateway's key may have been stolen since. The remedy
+// The log may have taken gateways' word on signatures, and a gateway's key may have been stolen since. The remedy
 // is to start again from a final state. With no verifier to give one, the view must work it out as a verifier would.
 type doubt struct {
 	fromGenesis bool

@@ -79,10 +79,14 @@ type Head struct {
 	Slowed      ledger.Slowdown    // why the next block takes only the floor, if it does
 	Room        backlog.Room       // in the next block
 
-	quorum int                // of the validators
-	hash   merkle.Hash        // of the ledger's state
-	placed []ledger.InboxItem // the last ones, through InboxPlaced
+	quorum    int                // of the validators
+	hash      merkle.Hash        // of the ledger's state
+	placed    []ledger.InboxItem // the last ones, through InboxPlaced
+	placeable uint64             // see [ledger.State.InboxPlaceable]
 }
+
+// Placeable returns the waiting items that go ahead of a chunk which asks for them, whichever later block takes it.
+func (h *Head) Placeable() []ledger.InboxItem { return h.Inbox[:h.placeable-h.InboxPlaced] }
 
 // Items returns the inbox's items after one number and through another, if they are waiting or were placed lately.
 func (h *Head) Items(after, through uint64) ([]ledger.InboxItem, bool) {
@@ -140,6 +144,7 @@ type View struct {
 	recent    atomic.Pointer[[]Block]
 	synced    atomic.Bool
 	oldKeys   atomic.Uint64
+	voided    atomic.Uint64
 
 	tipUnknown atomic.Bool // see [View.learnTip]
 
@@ -324,7 +329,7 @@ func nextHead(before *Head, block *follow.Block) *Head {
 func headOf(s *ledger.State, taken []Taken) *Head {
 	head := &Head{Height: s.Height(), Seen: time.Now(), Taken: taken, Operator: s.Operator(), Rotations: s.Rotations(),
 		Paid: s.Paid(), InboxPlaced: s.InboxPlaced(), Inbox: s.InboxWaiting(), Limits: s.Limits(), Slowed: s.Slowed(), Room: roomOf(s), hash: s.Hash(),
-		quorum: s.Validators().Quorum()}
+		quorum: s.Validators().Quorum(), placeable: s.InboxPlaceable()}
 	head.Chunk.Number, head.Chunk.Hash = s.LastChunk()
 	pause, scheduled := s.PausesAt()
 	head.Backlogged = s.Backlogged()
@@ -371,15 +376,24 @@ func (v *View) awaitLog(ctx context.Context, chunk uint64) {
 	}
 }
 
-// authenticate returns whether each frame's signatures hold. Unless the block is doubted, it checks
-// only those that did not come through a sequencer's gate.
-func (v *View) authenticate(effects *ledger.Effects, doubted bool) []bool {
-	authentic, log := make([]bool, len(effects.Frames)), v.Replica.Log()
+// made returns whether each of a block's frames is known to have come from this node's log.
+func (v *View) made(effects *ledger.Effects) []bool {
+	made, log := make([]bool, len(effects.Frames)), v.Replica.Log()
 	for _, chunk := range effects.Chunks {
-		made := !doubted && log.Made(backlog.Link{Number: chunk.Number, Hash: chunk.Hash})
+		own := log.Made(backlog.Link{Number: chunk.Number, Hash: chunk.Hash})
 		for i := chunk.Start; i < chunk.End; i++ {
-			authentic[i] = made
+			made[i] = own
 		}
+	}
+	return made
+}
+
+// authenticate returns whether each frame's signatures hold. Unless the block is doubted, it checks
+// only those that the log has not made.
+func (v *View) authenticate(effects *ledger.Effects, made []bool, doubted bool) []bool {
+	authentic := slices.Clone(made)
+	if doubted {
+		clear(authentic)
 	}
 	var others []frame.Placed
 	for i, placed := range effects.Frames {
@@ -398,7 +412,8 @@ func (v *View) authenticate(effects *ledger.Effects, doubted bool) []bool {
 
 // execute runs a block's frames, and returns their fingerprints.
 func (v *View) execute(effects *ledger.Effects, doubted bool) []Fingerprint {
-	began, frames, authentic := time.Now(), effects.Frames, v.authenticate(effects, doubted)
+	began, frames, made := time.Now(), effects.Frames, v.made(effects)
+	authentic := v.authenticate(effects, made, doubted)
 	prints, spare := make([]Fingerprint, 0, len(frames)), v.Genesis.BlockTime()/16
 	for len(prints) < len(frames) {
 		asked := time.Now()
@@ -415,6 +430,7 @@ func (v *View) execute(effects *ledger.Effects, doubted bool) []Fingerprint {
 				end = min(first+hurriedRound, len(frames))
 			}
 			prints = v.runner.Run(prints, frames[first:end], authentic[first:end], hurry)
+			v.noteVoid(effects.Height, made[first:end])
 		}
 		v.cells.Unlock()
 		// Linux takes this thread's core for a quiet one at first, and wakes others onto it, where each would wait for

@@ -1,0 +1,82 @@
+package sequencer
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/sig"
+	"github.com/tidewell/quayside/internal/node/sequencer/forward"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/node/sequencer/peer"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+)
+
+// passAsGateway gives the leader a job, as a holder of the gateway's key can.
+func (c *cluster) passAsGateway(txs ...job.Tx) (verdicts []job.Verdict) {
+	leader, _, _ := c.roles()
+	to := c.members[leader].cfg.Peers[leader]
+	links := must(peer.New("g", validatortest.Key("gateway"), []peer.Member{{Name: to.Name, Address: to.Address, Key: to.Key}}, c.genesis.ID().String()))
+	ctx, stop := context.WithCancel(c.t.Context())
+	var linked sync.WaitGroup
+	defer linked.Wait()
+	defer stop()
+	router := forward.NewRouter()
+	linked.Go(func() { router.Run(ctx, links, forward.GatewayProtocol, func() string { return to.Name }) })
+	c.await("the leader takes its jobs", router.Connected)
+	done := make(chan struct{})
+	j := &job.Job{Txs: txs, Answers: make([]job.Answer, len(txs)), Arrived: time.Now(), Done: func(bool) { close(done) }}
+	router.Route(j)
+	<-done
+	for _, answer := range j.Answers {
+		verdicts = append(verdicts, answer.Verdict)
+	}
+	return verdicts
+}
+
+func TestAGatewaysForgeriesVoidNobodysPayment(t *testing.T) { // SQ102
+	t.Parallel()
+	c := startSteadyCluster(t)
+	honest, forged := c.pay(1, 0), c.pay(2, 0)
+	forged[len(forged)-40] ^= 1
+	got := c.passAsGateway(
+		job.Tx{Bytes: honest, Key: 1}, // with a false challenge
+		job.Tx{Bytes: forged, Key: 2},
+		job.Tx{Bytes: c.pay(3, 1<<40), Key: 3}, // with a false number
+	)
+	require.Equal(t, []job.Verdict{job.Accepted, job.BadSignature, job.Gap}, got)
+	require.Equal(t, []job.Verdict{job.BadSignature}, c.passAsGateway(job.Tx{Bytes: []byte{1}, Key: 4}))
+	all := [][]byte{honest, c.pay(2, 0), c.pay(3, 0)}
+	c.post(0, all...)
+	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.OK, exchange.OK}, c.outcomesOf(all...))
+}
+
+func TestANumberThatWasPostedWithNoEffectIsFreeAgain(t *testing.T) { // SQ101
+	t.Parallel()
+	c := startSteadyCluster(t)
+	c.stop(0, 1, 2)
+	for _, m := range c.members {
+		m.cfg.TrustGateways = true
+	}
+	c.start(0, 1, 2)
+	c.awaitReady(0, 1, 2)
+	load := c.startLoad(2, 4, time.Millisecond) // so that the log is never empty by itself
+	load.advance(20)
+
+	early := c.pay(1, 5)
+	tx := must(frame.ParseTx(early))
+	message := frame.AppendMessage(nil, c.record.chain, frame.DomainSequenced, tx.Body)
+	challenge := sig.ChallengeOf((*[32]byte)(tx.Signature[:]), new(c.population.PublicKey(1)), message)
+	require.Equal(t, []job.Verdict{job.Accepted}, c.passAsGateway(job.Tx{Bytes: early, Key: 1, Challenge: challenge}))
+	c.await("the leader has the posted state's number", func() bool { next, err := c.nextSequence(0, 1); return err == nil && next == 0 })
+	require.Equal(t, api.Receipt_POSTED, c.post(0, c.pay(1, 0))[0].Status)
+	load.advance(20)
+	load.stop()
+	require.Equal(t, []exchange.Outcome{exchange.OK}, c.outcomesOf(c.pay(1, 0)))
+}
