@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/sys/disk"
@@ -69,8 +68,6 @@ func (f file) blame(err error) error {
 	switch {
 	case errors.Is(err, os.ErrNotExist):
 		return &damageError{f, fmt.Errorf("%s: %w: it is missing", f.path, disk.ErrDamaged)}
-	case errors.Is(err, syscall.EIO):
-		return &damageError{f, fmt.Errorf("%w: %w", disk.ErrDamaged, err)}
 	case errors.Is(err, disk.ErrDamaged):
 		return &damageError{f, err}
 	}

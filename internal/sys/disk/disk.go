@@ -18,6 +18,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"syscall"
 )
 
 const (
@@ -81,25 +82,41 @@ func (f Format) WriteBytes(path string, body []byte) error {
 	return f.Write(path, writing(body))
 }
 
+// Unreadable makes [ErrDamaged] of a read's error, if that is how a disk reports a bad sector.
+func Unreadable(err error) error {
+	if errors.Is(err, syscall.EIO) && !errors.Is(err, ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
+
+func reading(path string, read func(*os.File) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return Unreadable(err)
+	}
+	defer file.Close()
+	if err := read(file); err != nil {
+		return fmt.Errorf("%s: %w", path, Unreadable(err))
+	}
+	return nil
+}
+
 // Read checks the whole file at path, and only then passes its body to read.
 // A missing file gives an error that matches [os.ErrNotExist].
 func (f Format) Read(path string, read func(*bufio.Reader) error) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
+	return reading(path, func(file *os.File) error { return f.read(file, read) })
+}
+
+func (f Format) read(file *os.File, read func(*bufio.Reader) error) error {
 	body, err := f.check(file, func(sum io.Writer, body *io.SectionReader) error {
 		_, err := io.CopyBuffer(sum, body, make([]byte, bufferFor(body)))
 		return err
 	})
-	if err == nil {
-		err = read(bufio.NewReaderSize(body, bufferFor(body)))
-	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return err
 	}
-	return nil
+	return read(bufio.NewReaderSize(body, bufferFor(body)))
 }
 
 func bufferFor(body *io.SectionReader) int { return int(min(body.Size()+1, bufferBytes)) }
@@ -109,46 +126,38 @@ func (f Format) ReadBytes(path string) ([]byte, error) { return f.ReadInto(nil, 
 
 // ReadInto is ReadBytes, in the memory of buffer if that is enough. It reads the file only once.
 func (f Format) ReadInto(buffer []byte, path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	_, err = f.check(file, func(sum io.Writer, body *io.SectionReader) error {
-		buffer = slices.Grow(buffer[:0], int(body.Size()))[:body.Size()]
-		for piece := range slices.Chunk(buffer, bufferBytes) { // each is summed while it is in the cache
-			if _, err := io.ReadFull(body, piece); err != nil {
-				return err
+	err := reading(path, func(file *os.File) error {
+		_, err := f.check(file, func(sum io.Writer, body *io.SectionReader) error {
+			buffer = slices.Grow(buffer[:0], int(body.Size()))[:body.Size()]
+			for piece := range slices.Chunk(buffer, bufferBytes) { // each is summed while it is in the cache
+				if _, err := io.ReadFull(body, piece); err != nil {
+					return err
+				}
+				_, _ = sum.Write(piece) // a hash cannot fail
 			}
-			_, _ = sum.Write(piece) // a hash cannot fail
-		}
-		return nil
+			return nil
+		})
+		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, err
 	}
 	return buffer, nil
 }
 
 // ReadParts passes read the body of a file whose parts have checksums of their own. It checks only the header.
 func (f Format) ReadParts(path string, read func(*io.SectionReader) error) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	header, size := make([]byte, headerBytes), info.Size()-headerBytes-checksumBytes
-	if _, err := file.ReadAt(header, 0); err != nil || size < 0 || !bytes.Equal(header, f.header()) {
-		return f.Read(path, func(*bufio.Reader) error { return ErrDamaged }) // which says what is wrong
-	}
-	if err := read(io.NewSectionReader(file, headerBytes, size)); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
+	return reading(path, func(file *os.File) error {
+		info, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		header, size := make([]byte, headerBytes), info.Size()-headerBytes-checksumBytes
+		if _, err := file.ReadAt(header, 0); err != nil || size < 0 || !bytes.Equal(header, f.header()) {
+			return f.read(file, func(*bufio.Reader) error { return ErrDamaged }) // which says what is wrong
+		}
+		return read(io.NewSectionReader(file, headerBytes, size))
+	})
 }
 
 // CheckSum reads a file of that size, in any [Format], and reports whether it is what was written.

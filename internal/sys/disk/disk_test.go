@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 )
 
@@ -83,5 +84,20 @@ func BenchmarkReadASmallFile(b *testing.B) {
 	}
 	if err != nil {
 		b.Fatal(err)
+	}
+}
+
+func TestAnUnreadableSectorIsDamage(t *testing.T) { // GM102
+	path := written(t, notes)
+	for cause, damage := range map[error]bool{syscall.EIO: true, syscall.EMFILE: false} {
+		failure := &os.PathError{Op: "read", Path: path, Err: cause}
+		for _, err := range []error{
+			notes.Read(path, func(*bufio.Reader) error { return failure }),
+			notes.ReadParts(path, func(*io.SectionReader) error { return failure }),
+		} {
+			if errors.Is(err, ErrDamaged) != damage || !errors.Is(err, cause) {
+				t.Errorf("%v is reported as %v", cause, err)
+			}
+		}
 	}
 }
