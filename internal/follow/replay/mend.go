@@ -105,11 +105,15 @@ func (e *Engine) remake(c *cursor, b batch) error {
 
 func second[T any](_ T, err error) error { return err }
 
+// noteSurveyed waits its turn behind the batch's files. An index saves the note, and after a crash it would hide that they are missing.
 func (e *Engine) noteSurveyed(number uint64) {
-	e.catalog.with(func() {
-		if b := e.catalog.find(number); b != nil {
-			b.Lean = false
-		}
+	e.scribe.queue(func() error {
+		e.catalog.with(func() {
+			if b := e.catalog.find(number); b != nil {
+				b.Lean = false
+			}
+		})
+		return nil
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/sys/disk/disktest"
 )
 
 func TestEveryStretchHasItsRootWithNoProbeAlsoAfterARestart(t *testing.T) {
@@ -39,6 +40,7 @@ func TestAWatcherThatIsGivenAKeySurveysBetweenMovesAndNotDuringThem(t *testing.T
 	defer e.Close()
 	check(t, s.dispute(e, 1))
 	check(t, s.dispute(e, 4))
+	eventually(t, "the duels' surveys", func() bool { return e.Unsurveyed(0) <= 4 })
 	require.Equal(t, 4, e.Unsurveyed(0))
 	e.Hold(false)
 	eventually(t, "the surveys", func() bool {
@@ -137,4 +139,22 @@ func TestAnEngineThatIsBehindOrDuellingPutsOffNoSurvey(t *testing.T) {
 		require.Equal(t, 1, e.Unsurveyed(0))
 		require.Zero(t, e.Unsurveyed(1))
 	}
+}
+
+func TestASurveyIsOwedUntilItIsOnDisk(t *testing.T) { // GM104
+	s, cfg := shared(), small(t.TempDir())
+	freezer := disktest.Freezable(t, cfg.Dir)
+	cfg.Watcher = true
+	e := s.create(t, cfg)
+	s.play(t, e, 1, 2, true)
+	check(t, e.Close())
+	cfg.Watcher, cfg.Held = false, true
+	e = must(Open(cfg))
+	defer e.Close()
+	thaw := freezer.Freeze()
+	defer thaw()
+	check(t, s.dispute(e, 1))
+	require.Equal(t, 2, e.Unsurveyed(0))
+	thaw()
+	eventually(t, "the survey", func() bool { return e.Unsurveyed(0) == 1 })
 }
