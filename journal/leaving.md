@@ -9,7 +9,7 @@ a watcher, a hand-edited `network.toml`, and a bond that no command gave back. W
 | A page of steps over `watch`, `withdraw --force` and `stake release` | Three terminals, and an order that matters. The watcher must stake before it is known to be needed. |
 | Let an unbacked root become final, or let the ledger pay without one | Then nobody has anything to lose by a false root. |
 | Run `watch --key` as a child process | It backs every batch for as long as it runs, so its bond is never free, and to stop it leaves the bond undefended. |
-| A verifier inside the command, which is told which batches it may back | Chosen. It always has the paying key, so it sends the payout even if the backer has gone. It backs nothing until a true root has had no backer for 30 blocks or a false one is live, and then only up to the withdrawal's batch. |
+| A verifier inside the command, which is told which batches it may back | Chosen. It always has the paying key, so it sends the payout even if the backer has gone. If a true root has had no backer for 30 blocks, it backs up to the withdrawal's batch. If a false one is live, it backs all: see [GM100](bugs/GM100-leave-let-a-false-root-win.md). |
 
 The bond is a share of the supply, so most carriers cannot lend it. `--from` takes a friend's key, and the refusal also names the two
 commands that a friend can run with no key changing hands. It exits when it lacks money, and does not wait, since a wait that only a

@@ -12,12 +12,15 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/ops/devnet"
+	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
@@ -146,4 +149,33 @@ func TestLeavingNamesAChallengersStakeAndLeavesItLocked(t *testing.T) {
 	challenger := filepath.Join(w.cluster.Of(deploy.Verifier)[0].Home, "node.key")
 	w.run(t, 0, "send --key .quayside/faucet.key 1 USD --to "+w.run(t, 0, "key show "+challenger))
 	require.NotContains(t, w.run(t, 0, "leave --key 4.key --from "+challenger, "still has", "quayside stake release"), "The bond of")
+}
+
+func TestLeavingBeatsALieAboutALaterBatch(t *testing.T) { // GM100
+	t.Parallel()
+	w := chainWith(t, len(machine.Editions())-1, 1000, func(o *devnet.Options) {
+		o.Genesis.Game = devnet.Sample(devnettest.BlockTime).Game // whose window leaves time to start the command
+	})
+	node := w.cluster.Of(deploy.Verifier)[0]
+	node.Stop()
+	check(t, os.Rename(filepath.Join(node.Home, home.KeyFile), filepath.Join(w.dir, "friend.key")))
+	check(t, node.Start())
+	signer := w.signer(t, house)
+	seal := func(op client.Op) uint64 {
+		batch := must(signer.Do(w.ctx, op))(t).Batch
+		for len(must(w.Periods(w.ctx, batch, 1))(t).Batches) == 0 {
+			time.Sleep(devnettest.BlockTime)
+		}
+		return batch
+	}
+	seal(client.Withdraw(client.AddressOf(keyOf(house)), usd, riches-w.Genesis().Fees.Withdrawal))
+	liar := w.command(fmt.Sprint("liar invented-withdrawal --batch ", seal(client.CancelAll(client.AllMarkets))))
+	check(t, liar.Start())
+	defer func() { _ = liar.Process.Kill() }()
+	faucet := client.AddressOf(must(client.ReadKey(filepath.Join(w.dir, ".quayside", devnet.FaucetFile)))(t))
+	for len(must(w.LedgerAccount(w.ctx, faucet))(t).Stakes) == 0 {
+		time.Sleep(devnettest.BlockTime)
+	}
+	w.run(t, 0, "leave --key 3.key --from friend.key", "Defending every root", "is back", "nothing is left")
+	require.NoError(t, liar.Wait(), "it fails if its root is final")
 }

@@ -2,21 +2,17 @@ package leave
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/dispute/player"
 )
 
-const (
-	// backerPatience is how many blocks others get to back a root. A running challenger takes two or three.
-	backerPatience = 30
-	// surveyed is how many undecided periods are looked at. All of these can be backed at once.
-	surveyed = 32
-)
+// backerPatience is how many blocks others get to back a root. A running challenger takes two or three.
+const backerPatience = 30
 
 // inboxOpen reports whether no backlog, upgrade or amendment keeps items out of the inbox.
 func inboxOpen(c *api.LedgerGetCursorsResponse, inboxBlocks uint64) bool {
@@ -120,7 +116,44 @@ func (r *run) countUnseen(ctx context.Context, escrow *api.GetEscrowResponse) (u
 	return escrow.WithdrawalsFinal, err
 }
 
-// seeBacked lends a bond if the true roots up to a batch have gone without a backer, or are under attack.
+// guard makes the verifier a challenger of every open batch, from the first sign of a dispute in any. The ledger pays only
+// under its last final root, so a lie about a later batch takes the money as surely as one about the withdrawal's own.
+//
+// It can wait for that sign. If a liar comes too late to be met, the window restarts before it can win (R3).
+// And a batch that has used up its restarts is in overtime while its last window is open.
+func (r *run) guard(ctx context.Context) error {
+	var start *api.LedgerGetCursorsResponse
+	var warned bool
+	return r.each(ctx, func() (bool, error) {
+		if start == nil {
+			start, _ = r.ledger.Cursors(ctx) // the watchdog ends a wait for a node that does not answer
+		}
+		status, err := r.verifier.GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{})
+		if start == nil || err != nil || status.FollowedHeight < start.Height || status.InvalidRoots == 0 && status.Overtime == nil {
+			return false, nil
+		}
+		const news = "A root is in dispute, and a false one becomes final unless somebody defends the true one"
+		if status.Challenger.Staked > 0 || status.Challenger.CanStake {
+			r.Tell("%s. Defending every root with a bond until the money is paid. %s", news, keepRunning)
+			r.defends.Store(true)
+			return true, r.Moving(func() error { return nil }) // the verifier locks it
+		} else if !warned {
+			warned = true
+			r.Tell("%s. The paying key lacks a bond. To be safe, send it one, or %s", news, askAnyone)
+		}
+		return false, nil
+	})
+}
+
+const (
+	keepRunning = "Keep this command running until the bond is back: nothing else defends it."
+	askAnyone   = "have anyone who has a bond run: quayside watch --network DIR --key FILE"
+)
+
+// mayBack says which batches the verifier may back.
+func (r *run) mayBack(batch uint64) bool { return r.defends.Load() || batch <= r.backThrough.Load() }
+
+// seeBacked lends a bond if the true roots up to a batch, or a later one that is attacked, have gone without a backer.
 func (r *run) seeBacked(ctx context.Context, last uint64) error {
 	if r.backThrough.Load() >= last {
 		return r.checkBacker(ctx)
@@ -129,24 +162,20 @@ func (r *run) seeBacked(ctx context.Context, last uint64) error {
 	if err != nil || status.SealedBatch == status.FinalBatch {
 		return nil // the watchdog ends a wait for a verifier that does not answer
 	}
-	list, err := r.client.Periods(ctx, status.FinalBatch+1, surveyed)
+	list, err := r.client.Periods(ctx, status.FinalBatch+1, game.MaxEntries) // no more can be open
 	if err != nil {
 		return err
 	}
 	last = lastToBack(list.Batches, last)
-	unbacked, attacked := survey(list.Batches, last)
 	height := list.Position.GetHeight()
-	if !unbacked || r.backedAt == 0 || height < status.BackingFrom {
+	if !lacksBacker(list.Batches, last) || r.backedAt == 0 || height < status.BackingFrom {
 		r.backedAt = height
 	}
-	deserted := height >= r.backedAt+backerPatience
-	if !deserted && !attacked {
+	if height < r.backedAt+backerPatience {
 		return nil
 	}
 	if status.Challenger.GetStaked() == 0 {
-		if err := r.lend(ctx, attacked); errors.Is(err, ErrLacks) && !deserted {
-			return nil // others may well be defending it
-		} else if err != nil {
+		if err := r.lend(ctx); err != nil {
 			return err
 		}
 	}
@@ -165,19 +194,16 @@ func lastToBack(periods []*api.Batch, batch uint64) uint64 {
 	return periods[at].Number
 }
 
-func (r *run) lend(ctx context.Context, attacked bool) error {
+func (r *run) lend(ctx context.Context) error {
 	cursors, err := r.cursors(ctx)
 	if err != nil {
 		return err
 	}
-	news := "Nobody backs the true roots, and the ledger pays a withdrawal only under a root that has been backed"
-	if attacked {
-		news = "A false root is backed, and becomes final unless somebody backs the true one within its window"
-	}
+	const news = "Nobody backs the true roots, and the ledger pays a withdrawal only under a root that has been backed"
 	if err := r.afford(ctx, cursors.Bond, "one bond, which comes back"); err != nil {
-		return fmt.Errorf("%s. So %w\n  have anyone who has a bond run: quayside watch --network DIR --key FILE", news, err)
+		return fmt.Errorf("%s. So %w\n  %s", news, err, askAnyone)
 	}
-	r.Tell("%s. Locking a bond of %s to back them. Keep this command running until it is back: nothing else defends it.", news, r.money(cursors.Bond))
+	r.Tell("%s. Locking a bond of %s to back them. %s", news, r.money(cursors.Bond), keepRunning)
 	return r.Moving(func() error { return nil }) // the verifier locks it
 }
 
@@ -206,6 +232,7 @@ func (r *run) tellOfStakes(ctx context.Context) error {
 // takeBondBack releases the bonds that the payer has lent, to this run or to any other.
 func (r *run) takeBondBack(ctx context.Context) error {
 	r.backThrough.Store(0)
+	underWay := r.defends.Swap(false) // an assertion may be, which would lock a bond that nothing defends
 	first, err := r.cursors(ctx)
 	if err != nil {
 		return err
@@ -214,8 +241,9 @@ func (r *run) takeBondBack(ctx context.Context) error {
 		account, err := r.client.LedgerAccount(ctx, client.AddressOf(r.Payer))
 		lent := slices.IndexFunc(account.GetStakes(), func(stake *api.LedgerStake) bool { return stake.Tag >= player.FirstLentTag })
 		if lent < 0 {
-			return true, err
+			return !underWay || account.GetHeight() >= first.Height+backerPatience, err
 		}
+		underWay = false
 		switch stake := account.Stakes[lent]; {
 		case stake.WaitsForBatch > first.SealedBatch: // another program has gone on backing with it
 			return true, nil

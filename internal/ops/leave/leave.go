@@ -2,8 +2,8 @@
 //
 // It runs a verifier of its own, to learn the balances and later to prove the payout.
 // It forces the withdrawals through the ledger's inbox. If nobody backs the roots that
-// cover them, it does so with one bond, defends them until they are final, and takes the
-// bond back. Each step starts from what the chain shows, so a second run goes on where the first stopped.
+// cover them, it does so with one bond. If any root is disputed, it defends them all until it is paid.
+// It then takes the bond back. Each step starts from what the chain shows, so a second run goes on where the first stopped.
 package leave
 
 import (
@@ -15,6 +15,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
@@ -61,6 +63,7 @@ type run struct {
 	result   Result
 
 	backThrough atomic.Uint64 // the last batch that the verifier may back
+	defends     atomic.Bool   // it may back every batch
 	backedAt    uint64        // the last block at which no root was known to want a backer
 	told        string
 	toldAt      time.Time
@@ -75,6 +78,29 @@ func Run(ctx context.Context, cfg Config) (Result, error) {
 }
 
 func (r *run) leave(ctx context.Context) error {
+	tasks, unpaid := errgroup.WithContext(ctx)
+	guarding, paid := context.WithCancel(unpaid)
+	tasks.Go(func() error {
+		if err := r.guard(guarding); guarding.Err() == nil {
+			return err
+		}
+		return nil
+	})
+	tasks.Go(func() error {
+		defer paid()
+		return r.getPaid(unpaid)
+	})
+	if err := tasks.Wait(); err != nil {
+		return err
+	}
+	if err := r.takeBondBack(ctx); err != nil {
+		return err
+	}
+	r.noteSold(ctx)
+	return r.noteLeft(ctx, r.result.Account)
+}
+
+func (r *run) getPaid(ctx context.Context) error {
 	if err := r.drainInbox(ctx); err != nil {
 		return err
 	}
@@ -94,11 +120,7 @@ func (r *run) leave(ctx context.Context) error {
 		return err
 	}
 	r.result.PaidAsOf = emptied.Height
-	if err := r.takeBondBack(ctx); err != nil {
-		return err
-	}
-	r.noteSold(ctx)
-	return r.noteLeft(ctx, entry.Account)
+	return nil
 }
 
 // noteSold says which payouts went to a buyer. The money has left, so a record that history has dropped is no failure.

@@ -1,6 +1,8 @@
 package leave
 
 import (
+	"slices"
+
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/genesis"
@@ -55,19 +57,12 @@ func emptying(balances []*api.Balance, to client.Address, fee uint64, waived boo
 	return p
 }
 
-// survey says whether some batch up to last has been replayed and has no live backer for its true root, and whether one has a live false root.
-func survey(batches []*api.Batch, last uint64) (unbacked, attacked bool) {
-	for _, batch := range batches {
-		if batch.Number > last || batch.TrueRoot == "" || batch.FinalHeight != 0 {
-			continue
-		}
-		backed := false
-		for _, root := range batch.Roots {
-			live := root.Standing == api.Standing_STANDING_LIVE
-			backed = backed || live && root.Verdict == api.Verdict_VERDICT_VALID
-			attacked = attacked || live && root.Verdict == api.Verdict_VERDICT_INVALID
-		}
-		unbacked = unbacked || !backed
+// lacksBacker reports whether a true root has no live backer, in a batch up to last, or in one whose window a false root has opened.
+func lacksBacker(batches []*api.Batch, last uint64) bool {
+	backed := func(root *api.RootClaim) bool {
+		return root.Standing == api.Standing_STANDING_LIVE && root.Verdict == api.Verdict_VERDICT_VALID
 	}
-	return unbacked, attacked
+	return slices.ContainsFunc(batches, func(b *api.Batch) bool {
+		return (b.Number <= last || b.WindowCloses != 0) && b.TrueRoot != "" && b.FinalHeight == 0 && !slices.ContainsFunc(b.Roots, backed)
+	})
 }

@@ -46,22 +46,22 @@ func TestManyAssetsLeaveInTurnsAndTheCashGoesLast(t *testing.T) {
 	require.Equal(t, client.Withdraw(client.Address{}, 0, 10_000-10*(assetsAtOnce+1)), last.ops[assetsAtOnce])
 }
 
-func TestSurvey(t *testing.T) {
+func TestWhichRootsLackABacker(t *testing.T) {
 	valid := &api.RootClaim{Verdict: api.Verdict_VERDICT_VALID, Standing: api.Standing_STANDING_LIVE}
 	beaten := &api.RootClaim{Verdict: api.Verdict_VERDICT_VALID, Standing: api.Standing_STANDING_BEATEN}
 	invalid := &api.RootClaim{Verdict: api.Verdict_VERDICT_INVALID, Standing: api.Standing_STANDING_LIVE}
 	for name, tc := range map[string]struct {
-		batch              *api.Batch
-		unbacked, attacked bool
+		batch *api.Batch
+		lacks bool
 	}{
-		"backed":            {&api.Batch{Number: 1, TrueRoot: "r", Roots: []*api.RootClaim{valid}}, false, false},
-		"no root":           {&api.Batch{Number: 1, TrueRoot: "r"}, true, false},
-		"its backer is out": {&api.Batch{Number: 1, TrueRoot: "r", Roots: []*api.RootClaim{beaten, invalid}}, true, true},
-		"disputed":          {&api.Batch{Number: 1, TrueRoot: "r", Roots: []*api.RootClaim{valid, invalid}}, false, true},
-		"not replayed":      {&api.Batch{Number: 1}, false, false},
-		"a later batch":     {&api.Batch{Number: 2, TrueRoot: "r"}, false, false},
+		"backed":            {&api.Batch{Number: 1, TrueRoot: "r", Roots: []*api.RootClaim{valid}}, false},
+		"no root":           {&api.Batch{Number: 1, TrueRoot: "r"}, true},
+		"its backer is out": {&api.Batch{Number: 1, TrueRoot: "r", Roots: []*api.RootClaim{beaten, invalid}}, true},
+		"disputed":          {&api.Batch{Number: 1, TrueRoot: "r", Roots: []*api.RootClaim{valid, invalid}}, false},
+		"not replayed":      {&api.Batch{Number: 1}, false},
+		"a later batch":     {&api.Batch{Number: 2, TrueRoot: "r"}, false},
+		"a later lie":       {&api.Batch{Number: 2, TrueRoot: "r", WindowCloses: 300, Roots: []*api.RootClaim{invalid}}, true},
 	} {
-		unbacked, attacked := survey([]*api.Batch{tc.batch}, 1)
-		require.Equal(t, [2]bool{tc.unbacked, tc.attacked}, [2]bool{unbacked, attacked}, name)
+		require.Equal(t, tc.lacks, lacksBacker([]*api.Batch{tc.batch}, 1), name)
 	}
 }

@@ -76,7 +76,7 @@ func (r *run) makeHome() error {
 func (r *run) runVerifier(ctx context.Context, address string) error {
 	return verifier.Run(ctx, r.Dir, verifier.Config{
 		Listen: address, Ledger: r.Network.Ledger, Snapshot: r.Network.Verifiers,
-		Key: r.Payer, MayBack: func(batch uint64) bool { return batch <= r.backThrough.Load() },
+		Key: r.Payer, MayBack: r.mayBack,
 	}, r.Log)
 }
 
