@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 	"github.com/tidewell/quayside/internal/user/network"
@@ -59,10 +60,17 @@ func TestTheLastChallengerCannotBeRemoved(t *testing.T) {
 	all := slices.Sorted(maps.Keys(maps.Collect(deploy.Listed(n, deploy.Challenger))))
 	const why = "no node would challenge a false root"
 	s.refuses(why, "configure", "cluster", "--remove", strings.Join(all, ","), "--add-challengers", hosts(t, 1))
-	s.run("configure", "cluster", "--remove", strings.Join(all[1:], ","))
+	remove := func(names ...string) { // as the command does once it has seen that the others are ready
+		s.refuses("no other verifier is ready", "configure", "cluster", "--remove", strings.Join(names, ","))
+		now, err := network.Load(s.path("cluster"))
+		require.NoError(t, err)
+		_, err = deploy.Configure(s.path("cluster"), now, deploy.Changes{Remove: names, Eras: era.NewList(now.Genesis)})
+		require.NoError(t, err)
+	}
+	remove(all[1:]...)
 	s.refuses(why, "configure", "cluster", "--remove", all[0])
 
 	s.run("configure", "cluster", "--add-verifiers", hosts(t, 1))
-	s.run("configure", "cluster", "--remove", all[0])
+	remove(all[0])
 	s.refuses(why, "configure", "cluster", "--remove", "verifier3")
 }

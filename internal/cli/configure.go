@@ -46,8 +46,8 @@ func (c configureCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 	}
-	if len(c.Remove) > 0 {
-		if err := health.Take(ctx, n).CanSpare(c.Remove...); err != nil {
+	if leaving, staying := deploy.Challengers(c.Dir, n, c.Remove); len(leaving) > 0 && len(staying) > 0 { // Configure refuses to remove them all
+		if err := health.Take(ctx, n).CanSpare(leaving...); err != nil {
 			return err
 		}
 	}

@@ -170,20 +170,26 @@ func (c Changes) retire(dir string, n *network.Network) error {
 	return nil
 }
 
-// checkDefended refuses to remove all the nodes that have a key to stake with. One that is only being added has no bond yet.
-func (c Changes) checkDefended(dir string, n *network.Network) error {
-	var leaving []string
+// Challengers returns the nodes that have a key to stake with: those that are among some names, and the others.
+func Challengers(dir string, n *network.Network, names []string) (named, others []string) {
 	for _, role := range []Role{Verifier, Challenger} {
 		for name := range Listed(n, role) {
-			if _, err := os.Stat(filepath.Join(dir, name, home.KeyFile)); err != nil && role == Verifier {
-				continue
-			} else if !slices.Contains(c.Remove, name) {
-				return nil
+			switch _, err := os.Stat(filepath.Join(dir, name, home.KeyFile)); {
+			case err != nil && role == Verifier:
+			case slices.Contains(names, name):
+				named = append(named, name)
+			default:
+				others = append(others, name)
 			}
-			leaving = append(leaving, name)
 		}
 	}
-	if len(leaving) == 0 {
+	return named, others
+}
+
+// checkDefended refuses to remove all the challengers. One that is only being added has no bond yet.
+func (c Changes) checkDefended(dir string, n *network.Network) error {
+	leaving, staying := Challengers(dir, n, c.Remove)
+	if len(leaving) == 0 || len(staying) > 0 {
 		return nil
 	}
 	return fmt.Errorf("without %s no node would challenge a false root; first add another with --add-challengers, send it a bond and start it", strings.Join(leaving, " and "))

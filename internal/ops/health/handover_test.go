@@ -27,9 +27,14 @@ func TestAVerifierIsNeededUntilItsSuccessorHasAsMuchAllowance(t *testing.T) {
 	require.ErrorContains(t, s.CanSpare("verifier0", "verifier1"), "no other verifier")
 
 	old.Err = errors.New("gone")
-	require.NoError(t, s.CanSpare("verifier0"), "one that is down defends nothing")
+	require.EqualError(t, s.CanSpare("verifier0"), why, "GM103: it may only be restarting")
+	old.Err, old.Verifier.NotReady, successor.Verifier.NotReady = nil, "no new block", "no new block"
+	require.ErrorContains(t, s.CanSpare("verifier0"), "no other verifier", "GM103: the ledger has stalled")
+	old.Verifier.NotReady, successor.Verifier.NotReady = "", ""
 
-	old.Err, successor.Verifier.Challenger.AllowanceBlocks = nil, full
+	old.Err, successor.Verifier.Challenger.AllowanceBlocks = errors.New("gone"), full
+	require.NoError(t, s.CanSpare("verifier0"))
+	old.Err = nil
 	require.NoError(t, s.CanSpare("verifier0"))
 	require.Empty(t, s.handOver())
 }
