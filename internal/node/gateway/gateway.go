@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -96,6 +97,7 @@ func run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, sinc
 		Ready: n.ready, Metrics: n.registerMetrics(server.Metrics),
 	})
 	feeds := serve.NewClient()
+	feeds.Transport.(*http.Transport).HTTP2.MaxReceiveBufferPerStream = feedBuffer
 	defer feeds.CloseIdleConnections()
 	path, handler := apiconnect.NewSequencerServiceHandler(service{n.desk, n, feeds}, serve.HandlerOptions(job.MaxBytes))
 	server.Service(path, serve.NameSigningID(handler, n.knownSigningID))
@@ -255,9 +257,9 @@ func (n *node) Marked() <-chan struct{} { return n.marked.Next() }
 func (n *node) Leaderless() bool { return n.router.Hopeless() }
 
 // Head implements [front.Node].
-func (n *node) Head() (height uint64, edition uint32) {
+func (n *node) Head() (height uint64, edition uint32, current bool) {
 	o := n.outlook.Load()
-	return o.height, o.edition
+	return o.height, o.edition, true // it has the highest of any sequencer
 }
 
 // Slowed implements [front.Node].

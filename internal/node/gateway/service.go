@@ -19,6 +19,13 @@ import (
 // feedSilence is when a sequencer's feed, which speaks every second while it is current, is given up.
 const feedSilence = 3 * time.Second
 
+const (
+	// feedBuffer is how much of a feed may wait here for its reader: 256 MiB for all of them.
+	feedBuffer = 256 << 10
+	// maxAnswerBytes is well over an update of two frames, whatever they do.
+	maxAnswerBytes = 64 << 20
+)
+
 var (
 	errNoFeed      = errors.New("this node has lost the provisional feed; try again, or try another node")
 	errNoSequencer = errors.New("this node has no answer from a sequencer; try again, or try another node")
@@ -55,12 +62,12 @@ func (s service) WatchProvisional(ctx context.Context, request *api.WatchProvisi
 	defer hangUp() // first, since Close reads what is left
 	for ; in.Receive(); silence.Reset(feedSilence) {
 		silence.Stop() // the reader's time is not the sequencer's
-		if err := out.Send(in.Msg()); err != nil {
+		if _, err := front.Tell(ctx, s.FeedTime, out, in.Msg); err != nil {
 			return err
 		}
 	}
 	refusal, _ := errors.AsType[*connect.Error](in.Err())
-	if refusal != nil && (refusal.Code() == connect.CodeInvalidArgument || refusal.Code() == connect.CodeResourceExhausted) {
+	if connect.IsWireError(in.Err()) && (refusal.Code() == connect.CodeInvalidArgument || refusal.Code() == connect.CodeResourceExhausted) {
 		return connect.NewError(refusal.Code(), errors.New(refusal.Message()))
 	}
 	return connect.NewError(connect.CodeUnavailable, errNoFeed)
@@ -86,7 +93,7 @@ func (s service) FindSigner(ctx context.Context, request *api.FindSignerRequest)
 
 func (s service) source() (_ apiconnect.SequencerServiceClient, found bool) {
 	address, found := s.node.feedSource()
-	return apiconnect.NewSequencerServiceClient(call.Pin(s.feeds, s.node.chain), call.URL(address)), found
+	return apiconnect.NewSequencerServiceClient(call.Pin(s.feeds, s.node.chain), call.URL(address), call.Bounded(maxAnswerBytes)), found
 }
 
 // feedSource draws the client address of a sequencer that is ready. It spares the leader if it can.

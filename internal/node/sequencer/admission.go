@@ -54,7 +54,7 @@ func (a admission) Closed() job.Verdict {
 		return job.CatchingUp
 	case a.view.Lost() != nil, a.keys.Lacks(a.poster):
 		return job.NoLedger
-	case a.router.Hopeless():
+	case a.router.Hopeless(), a.logLags():
 		return job.NoLeader
 	}
 	return job.NoRefusal
@@ -80,7 +80,7 @@ func (a admission) Signers(txs []job.Tx, signers []intake.Signer) {
 		return
 	}
 	missing, tooNew := job.UnknownKey, job.OldRules
-	if !a.view.Synced() || a.ledgerSilent() {
+	if !a.view.Synced() || a.ledgerSilent() || a.ledgerLags() {
 		missing, tooNew = job.CatchingUp, job.CatchingUp
 	}
 	a.view.Read(func(posted exchange.View) {
@@ -109,14 +109,16 @@ func (a admission) Log() (*backlog.Log, bool) {
 
 func (a admission) Marked() <-chan struct{} { return a.replica.Marked.Next() }
 
-func (a admission) Leaderless() bool { return a.router.Hopeless() || a.view.Lost() != nil }
+func (a admission) Leaderless() bool {
+	return a.router.Hopeless() || a.logLags() || a.view.Lost() != nil
+}
 
-func (a admission) Head() (height uint64, edition uint32) {
+func (a admission) Head() (height uint64, edition uint32, current bool) {
 	if a.view.Ran() == nil {
-		return 0, 0
+		return 0, 0, false
 	}
 	a.view.Read(func(posted exchange.View) { edition = posted.Edition() })
-	return a.view.Head().Height, edition
+	return a.view.Head().Height, edition, a.view.Synced() && !a.ledgerLags()
 }
 
 func (a admission) Slowed() string {

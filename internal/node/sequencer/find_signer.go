@@ -19,7 +19,7 @@ func (s service) FindSigner(_ context.Context, request *api.FindSignerRequest) (
 		return nil, err
 	}
 	ran := s.view.Ran()
-	if ran == nil || !s.view.Synced() {
+	if ran == nil || !s.view.Synced() || s.ledgerLags() {
 		return nil, connect.NewError(connect.CodeUnavailable, errNoKeyTable)
 	}
 	response := &api.FindSignerResponse{Height: ran.Height}

@@ -42,7 +42,7 @@ type session struct {
 func (n *node) lead(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed, advanced := n.roleChanged.Next(), n.view.Advanced.Next()
-		if r := n.member.Raft(); r != nil && r.State() == raft.Leader && !n.view.Orphaned() {
+		if r := n.member.Raft(); r != nil && n.member.Role() == raft.Leader && !n.view.Orphaned() {
 			// No session can start during a handover, which yield has logged.
 			if err := n.leadOnce(ctx, r); !errors.Is(err, raft.ErrLeadershipTransferInProgress) {
 				n.log.Info("stopped leading", "cause", err.Error())
@@ -81,6 +81,7 @@ func (n *node) leadOnce(ctx context.Context, r *raft.Raft) error {
 	return leader.Lead(ctx, leader.Options{
 		Genesis: n.genesis, Raft: r, Term: term, Unbroken: n.member.Unbroken(term),
 		Replica: n.replica, View: n.view, Preview: n.preview, Standby: &n.standby, Closed: n.closed, Patience: n.patience(), Log: n.log,
+		Reached: func() bool { return !n.reach.unreached.Load() },
 		Ready: func(ctx context.Context, orderer job.Orderer) {
 			n.log.Info("leading", "term", term, "ticket", n.replica.Log().Tickets)
 			n.session.Store(&session{ctx, orderer, time.Now()})

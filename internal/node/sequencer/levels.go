@@ -16,6 +16,9 @@ import (
 // booksPatience is how many heartbeats the books may be out of date before their feed ends.
 const booksPatience = 2
 
+// maxBookFeeds is enough for the relays, and few since each holds a copy of a market while it begins.
+const maxBookFeeds = 32
+
 // booksPulse lets a relay tell a quiet market from a frozen node within a second.
 const booksPulse = 250 * time.Millisecond
 
@@ -27,7 +30,7 @@ func (s service) WatchLevels(ctx context.Context, _ *api.WatchLevelsRequest, str
 	if err := s.refusesBooks(); err != nil {
 		return err
 	}
-	leave, err := s.Feeds.Take(ctx)
+	leave, err := s.bookFeeds.Take(ctx)
 	if err != nil {
 		return err
 	}
@@ -40,8 +43,9 @@ func (s service) WatchLevels(ctx context.Context, _ *api.WatchLevelsRequest, str
 		if err := s.refusesBooks(); err != nil {
 			return err
 		}
-		for levels := books.Next(); levels != nil; levels = books.Next() {
-			if err := errors.Join(s.refusesBooks(), stream.Send(levels)); err != nil {
+		for told := true; told; {
+			told, err = front.Tell(ctx, s.FeedTime, stream, books.Next)
+			if err := cmp.Or(err, s.refusesBooks()); err != nil {
 				return err
 			}
 		}

@@ -45,6 +45,7 @@ import (
 	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/sys/net/budget"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 	"github.com/tidewell/quayside/internal/sys/net/tcp"
 )
@@ -73,6 +74,9 @@ type node struct {
 	router  *forward.Router
 	gate    *intake.Gate
 	desk    *front.Desk
+	reach   reach
+
+	bookFeeds *budget.Seats
 
 	stopping    context.Context // ends when the node takes nothing new
 	roleChanged clock.Signal
@@ -163,7 +167,7 @@ func run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) (err
 	parts.Go(func() { n.router.Run(running, n.network, forward.Protocol, n.member.Leader) })
 	parts.Go(func() { n.standby.Run(running, n.replica) })
 	parts.Go(func() { front.LogProblems(running, log, n.problems) })
-	for _, part := range []func(context.Context){n.preview.Run, n.poster.Run, n.gate.Run, n.lead, n.yield, epochs{n}.findHorizon} {
+	for _, part := range []func(context.Context){n.preview.Run, n.poster.Run, n.gate.Run, n.lead, n.yield, n.keepInReach, epochs{n}.findHorizon} {
 		parts.Go(func() { part(running) })
 	}
 	parts.Wait()
@@ -186,7 +190,8 @@ func open(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, sto
 		return nil, fmt.Errorf("sequencer configuration: %w", err)
 	}
 	n := &node{cfg: cfg, genesis: g, chain: g.ID(), log: log,
-		replica: backlog.NewReplica(stop), router: forward.NewRouter()}
+		replica: backlog.NewReplica(stop), router: forward.NewRouter(),
+		reach: reach{quiet: map[string]int{}}, bookFeeds: budget.NewSeats(maxBookFeeds, "feeds of books")}
 	data := filepath.Join(homeDir, home.DataDir)
 	members := make([]peer.Member, len(cfg.Peers))
 	for i, p := range cfg.Peers {
@@ -219,6 +224,7 @@ func open(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, sto
 	n.gate = intake.New(admission{n}, n.signingID)
 	n.gate.Pace(g.BlockTime())
 	n.network.Handle(forward.Protocol, n.serveRelay)
+	n.network.Handle(knockProtocol, n.serveKnock)
 	n.admitGateways()
 	return n, nil
 }

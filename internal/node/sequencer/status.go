@@ -21,7 +21,7 @@ const slowDisk = time.Second
 // problems says what is stuck and why, and whether the node takes transactions all the same.
 func (n *node) problems() (problems []string, ready bool) {
 	note := func(format string, args ...any) { problems = append(problems, fmt.Sprintf(format, args...)) }
-	doubt, leader, connected := n.member.Doubt(), n.member.Leader(), n.router.Connected()
+	doubt, leader, connected, lags := n.member.Doubt(), n.member.Leader(), n.router.Connected(), n.logLags()
 	switch {
 	case n.stopping.Err() != nil:
 		return []string{"this node is stopping"}, false
@@ -30,7 +30,11 @@ func (n *node) problems() (problems []string, ready bool) {
 	case leader == "":
 		note("there is no leader: a majority of the %d sequencers must be up and able to reach each other", len(n.cfg.Peers))
 	case !connected:
-		note("the leader, %s, is not taking transactions yet; it must first catch up with the ledger", leader)
+		note("the leader, %s, is not taking transactions yet; it must first catch up with the ledger, or this node cannot reach its peer port", leader)
+	case lags:
+		note("this node's log is seconds behind that of the leader, %s: its disk or its link is too slow", leader)
+	case n.reach.unreached.Load():
+		note("this node leads, but the other sequencers or the gateways cannot reach its peer port")
 	}
 	if stall := n.member.Stall(); stall > slowDisk {
 		note("a write to the disk has taken %v so far", stall.Round(time.Second))
@@ -75,7 +79,7 @@ func (n *node) problems() (problems []string, ready bool) {
 		note("%s", alert)
 	}
 	closed := n.closed()
-	return problems, doubt == "" && connected && n.view.Lost() == nil && (closed == job.NoRefusal || closed == job.Overloaded)
+	return problems, doubt == "" && connected && !lags && n.view.Lost() == nil && (closed == job.NoRefusal || closed == job.Overloaded)
 }
 
 func whyPaused(head *posted.Head) string {
@@ -106,7 +110,7 @@ func (s service) Status(context.Context, *api.SequencerStatusRequest) (*api.Sequ
 		status.Posted = new(api.PostedMark)
 	}
 	if r := s.member.Raft(); r != nil {
-		status.Role, status.Term = strings.ToLower(r.State().String()), r.CurrentTerm()
+		status.Role, status.Term = strings.ToLower(s.member.Role().String()), r.CurrentTerm()
 	}
 	if ran := cmp.Or(s.view.Ran(), s.view.Head()); ran != nil { // a checkpoint shows before it is proved
 		status.LedgerHeight = ran.Height

@@ -111,6 +111,30 @@ func TestCancelsGoFirstAfterAnOutage(t *testing.T) { // RU84
 	}
 }
 
+func TestACancelThatIsForcedBehindAnOrderGoesBeforeTradeResumes(t *testing.T) { // SQ108
+	t.Parallel()
+	c := startClusterWith(t, 3*time.Second, func(g *genesis.Genesis) { g.BlockMillis, g.Limits.InboxBlocks = 500, 100 })
+	force := func(key, sequence uint64, op frame.Op) []byte {
+		return frame.Sign(c.population.PrivateKey(key), c.record.chain, frame.DomainForced, key, sequence, []frame.Op{op})
+	}
+	c.post(0, c.sign(maker, 0, ask(1, 100)))
+	c.stop(0, 1, 2)
+	end := c.height() + uint64(minPatience/c.genesis.BlockTime()) + 3
+	c.await("that is an outage", func() bool { return c.height() > end })
+	c.sendToLedger("rich", &ledger.Inbox{Forced: [][]byte{force(bystander, 0, ask(1, 900)), force(maker, 0, frame.Op{Kind: frame.Cancel, OrderID: 1})}})
+	c.start(0, 1, 2)
+
+	var tries [][]byte
+	c.await("the cancel is placed", func() bool {
+		tries = append(tries, c.sign(taker, uint64(len(tries)), take(100)))
+		c.accept(0, tries[len(tries)-1])
+		return must(c.ledger.Client().Cursors(t.Context())).InboxPlaced == 2
+	})
+	c.post(0, tries[len(tries)-1])
+	require.Contains(t, c.outcomesOf(tries...), exchange.Reopening)
+	require.NotContains(t, c.outcomesOf(tries...), exchange.OK)
+}
+
 func TestATakerGetsPastAnyWallOfEndedOrders(t *testing.T) { // RU85
 	t.Parallel()
 	const wall, bot = 2000, accounts

@@ -22,6 +22,8 @@ const (
 	// feedPatience is how many heartbeats a feed may be out of date before it ends.
 	feedPatience = 5
 	maxFiltered  = 1024
+	// readsPerTurn may be passed over by a filter before another feed has its turn.
+	readsPerTurn = 32
 	// A feed also ends once it has not been compared with the last uncheckedBlocks, nor with those of the last
 	// uncheckedTime. That is half of what POST-7 allows: what it shows last has yet to be posted.
 	uncheckedBlocks, uncheckedTime = 5, 5 * time.Second
@@ -46,13 +48,19 @@ func (s service) WatchProvisional(ctx context.Context, request *api.WatchProvisi
 		if s.stopping.Err() != nil {
 			return connect.NewError(connect.CodeUnavailable, front.ErrStopping)
 		}
-		grew, checked := feed.Grew.Next(), feed.Checked()
-		reset, records := feed.Read(cursor)
-		if s.overdue(checked) {
+		grew, idle, overdue := feed.Grew.Next(), false, false
+		_, err := front.Tell(ctx, s.FeedTime, stream, func() (update *api.ProvisionalUpdate) {
+			checked := feed.Checked()
+			update, idle = wanted.next(feed, cursor)
+			if overdue = s.overdue(checked); overdue {
+				return nil
+			}
+			return update
+		})
+		if overdue {
 			return connect.NewError(connect.CodeUnavailable, errFeedStale)
 		}
-		update := wanted.update(reset, records)
-		if reset == nil && len(records) == 0 {
+		if idle {
 			select {
 			case <-grew:
 			case <-s.stopping.Done():
@@ -61,16 +69,14 @@ func (s service) WatchProvisional(ctx context.Context, request *api.WatchProvisi
 				stale++
 				current := feed.Current() && s.router.Connected() && !s.missesBlocks(ran)
 				if ran = s.view.Ran(); current {
-					stale, update = 0, new(api.ProvisionalUpdate)
+					stale, err = 0, stream.Send(new(api.ProvisionalUpdate))
 				} else if stale >= feedPatience {
 					return connect.NewError(connect.CodeUnavailable, errFeedStale)
 				}
 			}
 		}
-		if update != nil {
-			if err := stream.Send(update); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
 	}
 	return ctx.Err()
@@ -80,7 +86,7 @@ func (s service) WatchProvisional(ctx context.Context, request *api.WatchProvisi
 // Raft brings transactions however slowly the node runs blocks, so progress alone says nothing.
 func (n *node) overdue(checked uint64) bool {
 	slack := max(uncheckedBlocks, uint64(uncheckedTime/n.genesis.BlockTime()))
-	return checked > 0 && (max(n.replica.Log().Posted().Height, n.ledger.Tip().Height) > checked+slack || n.ledgerSilent())
+	return checked > 0 && (max(n.replica.Log().Posted().Height, n.ledger.Tip().Height) > checked+slack || n.ledgerSilent() || n.logLags())
 }
 
 // missesBlocks reports whether the node has run no block since an earlier one, though others may have come.
@@ -122,6 +128,15 @@ func (f *filter) picks(tx *preview.Tx) bool {
 
 var resetReasons = map[preview.Cause]api.ProvisionalReset_Reason{
 	preview.Opened: api.ProvisionalReset_START, preview.Rebuilt: api.ProvisionalReset_REBUILT, preview.Skipped: api.ProvisionalReset_TOO_SLOW,
+}
+
+// next reads a feed until there is something to tell, and reports whether it came to the end instead.
+func (f *filter) next(feed *preview.Feed, cursor *preview.Cursor) (update *api.ProvisionalUpdate, idle bool) {
+	for reads := 0; update == nil && !idle && reads < readsPerTurn; reads++ {
+		reset, records := feed.Read(cursor)
+		update, idle = f.update(reset, records), reset == nil && len(records) == 0
+	}
+	return update, idle
 }
 
 // update returns what to tell the reader, or nil.

@@ -21,6 +21,9 @@ import (
 const (
 	maxStreams = 1 << 14 // of submissions and of posted marks
 	maxFeeds   = 1 << 10
+	// These are the shares of the cores for provisional feeds and for posted marks. A feed that is not served could withdraw nothing, so it soon ends.
+	feedShare, feedPatience = 1.0 / 4, 5 * time.Second
+	markShare, markPatience = 1.0 / 3, time.Minute
 
 	// DrainTime is how long calls may go on once the client port has closed. Each submission is answered within it.
 	DrainTime = job.AnswerWithin + 200*time.Millisecond
@@ -40,10 +43,10 @@ type Node interface {
 	Log() (log *backlog.Log, sure bool)
 	// Marked returns a channel that closes when those next change.
 	Marked() <-chan struct{}
-	// Leaderless reports whether the node has had no leader for long, and so learns nothing new.
+	// Leaderless reports whether the node has had no leader for long, or does not keep up with it, and so learns nothing new.
 	Leaderless() bool
-	// Head returns the last ledger block that the node has seen, and the edition of the rules.
-	Head() (height uint64, edition uint32)
+	// Head returns the last ledger block that the node has seen, and the edition of the rules. They are not current if its leader has long had a later one.
+	Head() (height uint64, edition uint32, current bool)
 	// Slowed says why the ledger takes less than usual, or is empty.
 	Slowed() string
 }
@@ -63,6 +66,8 @@ type Options struct {
 type Desk struct {
 	// Feeds are the seats for provisional feeds, which each kind of node serves in its own way.
 	Feeds *budget.Seats
+	// FeedTime is what they may use in all.
+	FeedTime *Ration
 
 	signingID   frame.ChainID
 	blockTime   time.Duration
@@ -70,6 +75,7 @@ type Desk struct {
 	node        Node
 	stopping    context.Context
 	streams     *budget.Seats
+	markTime    *Ration
 	metrics     *metrics
 	submissions atomic.Uint64
 }
@@ -79,6 +85,7 @@ func New(o Options) *Desk {
 	d := &Desk{
 		signingID: o.SigningID, blockTime: o.BlockTime, gate: o.Gate, node: o.Node, stopping: o.Stopping,
 		streams: budget.NewSeats(maxStreams, "streams"), Feeds: budget.NewSeats(maxFeeds, "feeds"),
+		FeedTime: newRation(feedShare, feedPatience), markTime: newRation(markShare, markPatience),
 	}
 	d.metrics = newMetrics(d, o.Ready, o.Metrics)
 	return d

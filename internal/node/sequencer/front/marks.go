@@ -17,7 +17,7 @@ const Heartbeat = time.Second
 // ErrStopping ends the feeds of a node that is.
 var ErrStopping = errors.New("this node is stopping; try another node")
 
-var errLeaderless = errors.New("this node has no leader, so it learns nothing new; try another node")
+var errLeaderless = errors.New("this node has no leader or is behind it, so it learns nothing new; try another node")
 
 // PostedMark returns a mark of the log as clients see it.
 func PostedMark(log *backlog.Log, mark backlog.Mark) *api.PostedMark {
@@ -44,7 +44,7 @@ func (d *Desk) WatchPosted(ctx context.Context, request *api.WatchPostedRequest,
 		}
 		if sure {
 			for _, mark := range marks {
-				if err := stream.Send(PostedMark(log, mark)); err != nil {
+				if _, err := Tell(ctx, d.markTime, stream, func() *api.PostedMark { return PostedMark(log, mark) }); err != nil {
 					return err
 				}
 			}

@@ -90,13 +90,14 @@ func (d *Desk) awaitPosted(ctx context.Context, sub submission) {
 	}
 	ctx, cancel := context.WithDeadline(ctx, sub.began.Add(max(postedWait, postedWaitBlocks*d.blockTime)))
 	defer cancel()
-	for last > 0 && ctx.Err() == nil {
+	for last > 0 && ctx.Err() == nil && !d.node.Leaderless() {
 		marked := d.node.Marked()
 		if log, _ := d.node.Log(); log.Posted().Ticket >= last {
 			return
 		}
 		select {
 		case <-marked:
+		case <-time.After(Heartbeat):
 		case <-d.stopping.Done():
 			return
 		case <-ctx.Done():
@@ -192,7 +193,10 @@ func (d *Desk) NextSequence(ctx context.Context, request *api.NextSequenceReques
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New(refusals[job.NoLeader].Message))
 	}
 	response := &api.NextSequenceResponse{SigningId: d.signingID[:], Sequences: make([]uint64, len(request.Keys))}
-	response.LedgerHeight, response.RulesEdition = d.node.Head()
+	var current bool
+	if response.LedgerHeight, response.RulesEdition, current = d.node.Head(); !current {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New(refusals[job.CatchingUp].Message))
+	}
 	for i, answer := range asked.Answers {
 		switch answer.Verdict {
 		case job.Next:

@@ -28,15 +28,16 @@ const (
 
 // batch is what one turn of the session decided.
 type batch struct {
-	posted []posted.Taken
-	head   *posted.Head       // if a block has come
-	inbox  []ledger.InboxItem // that may be asked for
-	open   bool               // the leader takes transactions, or would but for the load
-	drafts []*drafts
-	doubt  uint64     // the ticket of the last transaction whose outcome the preview cannot know, or 0
-	jobs   []*job.Job // which rest on these drafts and earlier ones
-	oldest uint64     // the first place that a later job can name
-	hurry  bool       // the leader is behind, so the drafts may take more than one core
+	posted  []posted.Taken
+	head    *posted.Head       // if a block has come
+	inbox   []ledger.InboxItem // that may be asked for
+	open    bool               // the leader takes transactions, or would but for the load
+	reached bool               // see [Options.Reached]
+	drafts  []*drafts
+	doubt   uint64     // the ticket of the last transaction whose outcome the preview cannot know, or 0
+	jobs    []*job.Job // which rest on these drafts and earlier ones
+	oldest  uint64     // the first place that a later job can name
+	hurry   bool       // the leader is behind, so the drafts may take more than one core
 }
 
 // flight is an entry that has not committed yet, and the jobs that wait for it.
@@ -55,7 +56,7 @@ type builder struct {
 	replica *backlog.Replica
 	flights chan<- flight
 	log     *slog.Logger
-	height  uint64 // the ledger's
+	head    *posted.Head
 	outage  outage
 	sweeper sweeper
 	margins margins
@@ -90,9 +91,10 @@ func newBuilder(o *Options, w *writer, pen *preview.Pen, pace *pace, flights cha
 	return &builder{
 		writer: w, view: o.View, pen: pen, pace: pace, replica: o.Replica, flights: flights, log: o.Log,
 		entry: w.begin(), tickets: log.Tickets, inbox: log.Inbox,
-		margins: margins{fading{span: blockTime}}, height: head.Height, room: head.Room, blockTime: blockTime,
+		margins: margins{fading{span: blockTime}}, head: head, room: head.Room, blockTime: blockTime,
 		// A forced order can be kept waiting for no longer than the inbox's blocks.
-		outage:  outage{patience: o.Patience, grace: min(o.Patience, time.Duration(limits.InboxBlocks)*blockTime), lastOpen: time.UnixMilli(log.Open)},
+		outage: outage{patience: o.Patience, grace: min(o.Patience, time.Duration(limits.InboxBlocks)*blockTime),
+			blockTime: blockTime, lastOpen: time.UnixMilli(log.Open)},
 		sweeper: sweeper{blockTime: blockTime, batchBlocks: limits.BatchBlocks},
 	}
 }
@@ -123,7 +125,7 @@ func (b *builder) build(next batch) {
 	b.pen.Begin()
 	defer b.pen.End()
 	if next.head != nil {
-		b.height = next.head.Height
+		b.head = next.head
 		b.sweeper.newBlock(next.head.Room.Block.Work)
 		b.room, b.runUp = next.head.Room, time.Now().Add(b.blockTime-max(minRunUp, b.blockTime*3/8))
 	}
@@ -139,7 +141,7 @@ func (b *builder) build(next batch) {
 	}
 	tends := next.open && b.pen.TakesOwn()
 	if tends {
-		b.reopen(began)
+		b.reopen(began, next.reached)
 		b.collectFees()
 		b.sweep()
 	}

@@ -47,8 +47,12 @@ type parking struct {
 	tasks []*task // by deadline
 	// missed holds when each number was first waited for in vain. Once it is abandoned
 	// nothing waits for it, since each wait holds up the answers behind it on a stream.
-	missed map[slot]time.Time
+	// A key that then sends nothing for as long has not abandoned it, but stopped to send it again.
+	missed map[slot]absence
 }
+
+// absence is when a number was first and last found missing.
+type absence struct{ first, last time.Time }
 
 func (p *parking) nearKey(key uint64) *int32 { return &p.near[key%uint64(len(p.near))] }
 
@@ -69,17 +73,26 @@ func (p *parking) oldest(remembered uint64) uint64 {
 
 func (p *parking) miss(at slot, now time.Time) {
 	if p.missed == nil || len(p.missed) == maxParked {
-		p.missed = map[slot]time.Time{}
+		p.missed = map[slot]absence{}
 	}
-	if _, before := p.missed[at]; !before {
-		p.missed[at] = now
+	a, before := p.missed[at]
+	if a.last = now; !before {
+		a.first = now
 	}
+	p.missed[at] = a
 }
 
 // mayCome reports whether the next number of tx's key, and all others before tx, may be on their way.
 func (p *parking) mayCome(tx *job.Tx, next uint64, now time.Time) bool {
-	since, missed := p.missed[slot{tx.Key, next}]
-	return tx.Sequence-next <= maxLead && (!missed || now.Sub(since) < abandonedAfter)
+	at := slot{tx.Key, next}
+	switch a, missed := p.missed[at]; {
+	case missed && now.Sub(a.last) >= abandonedAfter:
+		delete(p.missed, at)
+	case missed && now.Sub(a.first) >= abandonedAfter:
+		p.miss(at, now)
+		return false
+	}
+	return tx.Sequence-next <= maxLead
 }
 
 func (p *parking) jobs() (jobs []*job.Job) {

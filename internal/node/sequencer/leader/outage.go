@@ -9,8 +9,11 @@ import (
 )
 
 // While no sequencer takes transactions, nobody can cancel in the usual way, and the books go stale. Every sequencer
-// may be down, or the ledger halted. The ledger can tell neither from an idle chain, so the leader keeps the time:
-// it writes in the log when it was last open, and after a gap it holds trading for a while, so that cancels go first.
+// may be down or out of reach, or the ledger halted. The ledger can tell none of those from an idle chain, so the leader
+// keeps the time: it writes in the log when it was last open, and after any gap it holds trading. A hold has two parts:
+//
+//  1. The grace, in which owners can cancel. It lasts for some time and as many new blocks, and forced orders wait.
+//  2. All that is in the inbox by then is placed, since it may hold cancels that were forced meanwhile.
 //
 // It writes no time during a hold. So a leader that takes over then sees the same gap, and holds afresh.
 
@@ -18,11 +21,44 @@ import (
 const openEvery = time.Second
 
 type outage struct {
-	patience time.Duration // a longer gap is an outage
-	grace    time.Duration // the length of a hold
+	patience  time.Duration // a longer gap is an outage
+	grace     time.Duration
+	blockTime time.Duration
 
 	lastOpen, noted time.Time
-	until           time.Time // when the hold ends
+	inGrace         bool
+	began           time.Time // the grace
+	through         uint64    // the block that it waits for
+	awaited         uint64    // the inbox's last item when it ended
+}
+
+// moment is what a hold goes by.
+type moment struct {
+	now     time.Time
+	reached bool   // by those who bring the leader jobs
+	quoted  bool   // some order rests
+	height  uint64 // of the last block that the leader has
+	tip     uint64 // and of the last that it has heard of
+	added   uint64 // the last item in the inbox at that height
+	ahead   uint64 // and the last that is ahead of the next frame
+}
+
+// holds is given each moment at which the leader takes transactions, and reports whether trading must be held.
+func (o *outage) holds(m moment) bool {
+	if o.stranded(m.now) && m.quoted {
+		o.inGrace, o.began = true, m.now
+	}
+	// Blocks that were missed come in a rush, and do not count.
+	if o.inGrace && m.now.Sub(o.began) < o.blockTime/2 {
+		o.through = max(m.height, m.tip) + uint64(o.grace/o.blockTime)
+	}
+	if m.reached {
+		o.lastOpen = m.now
+	}
+	if o.inGrace && m.now.Sub(o.began) >= o.grace && m.height >= o.through {
+		o.inGrace, o.awaited = false, m.added
+	}
+	return o.inGrace || m.ahead < o.awaited
 }
 
 // stranded takes a clock that is far behind the last leader's for an outage too, since it could hide one.
@@ -51,35 +87,32 @@ func (b *builder) markable(items []ledger.InboxItem, now time.Time) uint64 {
 	if len(items) == 0 {
 		return 0
 	}
-	if now.Before(b.outage.until) || b.outage.stranded(now) && b.needsHold() {
+	if b.outage.inGrace || b.outage.stranded(now) && b.pen.TakesOwn() && b.quoted() {
 		return calmInbox(items)
 	}
 	return items[len(items)-1].Number
 }
 
-// needsHold is false for empty books, and while the ledger's own frame lets cancels go first for as long.
-func (b *builder) needsHold() bool {
-	v := b.pen.View()
-	_, books, _ := v.Room()
-	return b.pen.TakesOwn() && books.Used > 0 && v.TradesFrom() <= b.height+1+uint64(b.outage.grace/b.blockTime)
+func (b *builder) quoted() bool {
+	_, books, _ := b.pen.View().Room()
+	return books.Used > 0
 }
 
 // reopen comes before each batch that the leader is open for.
-func (b *builder) reopen(now time.Time) {
-	o := &b.outage
-	if o.stranded(now) && b.needsHold() {
-		o.until = now.Add(o.grace)
-		b.log.Warn("no transaction could be sent for a while, so cancels go first", "since", o.lastOpen, "hold", o.grace)
+func (b *builder) reopen(now time.Time, reached bool) {
+	o, before := &b.outage, b.outage
+	holding := o.holds(moment{now: now, reached: reached, quoted: b.quoted(), height: b.head.Height, tip: b.view.Ledger.Tip().Height,
+		added: b.head.InboxPlaced + uint64(len(b.head.Inbox)), ahead: max(b.inbox, b.head.InboxPlaced)})
+	if o.inGrace && !before.inGrace {
+		b.log.Warn("no transaction could be sent for a while, so cancels go first", "since", before.lastOpen, "hold", o.grace)
 	}
-	o.lastOpen = now
-	holding := now.Before(o.until)
 	switch held := b.pen.View().TradingHeld(); {
 	case holding && !held:
 		b.own(frame.Op{Kind: frame.HoldTrading})
 	case held && !holding:
 		b.own(frame.Op{Kind: frame.ResumeTrading})
 	}
-	if !holding && now.Sub(o.noted) >= openEvery {
+	if !holding && reached && now.Sub(o.noted) >= openEvery {
 		b.entry.Open(now)
 		o.noted = now
 	}

@@ -54,7 +54,7 @@ func (s *sweeper) newBlock(blockWork uint64) {
 
 func (b *builder) sweep() {
 	if b.sweeper.due {
-		b.own(b.sweeper.removals(time.Now(), b.pen.Ended(b.height+1))...)
+		b.own(b.sweeper.removals(time.Now(), b.pen.Ended(b.head.Height+1))...)
 	}
 }
 
@@ -82,10 +82,10 @@ func (s *sweeper) removals(now time.Time, ended iter.Seq[exchange.EndedOrder]) (
 
 func (b *builder) collectFees() {
 	s, v := &b.sweeper, b.pen.View()
-	if b.height < s.collected+s.batchBlocks {
+	if b.head.Height < s.collected+s.batchBlocks {
 		return
 	}
-	s.collected = b.height
+	s.collected = b.head.Height
 	var ops []frame.Op
 	for market := range uint16(len(v.Setup().Markets)) {
 		if v.MarketFees(market).Gathered > 0 {
@@ -101,7 +101,7 @@ func (b *builder) own(ops ...frame.Op) {
 		if len(b.entry) >= entryBytes {
 			b.send(nil)
 		}
-		data := frame.OperatorTx(b.height, part)
+		data := frame.OperatorTx(b.head.Height, part)
 		tx, err := frame.ParseTx(data)
 		if err != nil {
 			panic(fmt.Sprintf("leader: its own transaction does not parse: %v", err))

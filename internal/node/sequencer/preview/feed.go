@@ -15,8 +15,8 @@ const (
 	// The feed keeps this many records and transactions, at most. Readers share them, so one that
 	// stops reading costs no memory; it is told that it has missed some.
 	keptRecords, keptTxs = 1 << 16, 1 << 20
-	// txsPerRead bounds one message to a reader.
-	txsPerRead = 16 * frame.MaxSignatures
+	// txsPerRead bounds one message to a reader, and so how long another waits for its turn.
+	txsPerRead = 2 * frame.MaxSignatures
 )
 
 // Cause is why a reader must forget what it has been told.

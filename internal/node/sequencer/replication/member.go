@@ -277,16 +277,25 @@ func (m *Member) Raft() *raft.Raft { return m.raft.Load() }
 // Leader returns the name of the leader, or "" if this node knows none.
 func (m *Member) Leader() string {
 	if r := m.raft.Load(); r != nil {
-		_, id := r.LeaderWithID()
-		return string(id)
+		if _, id := r.LeaderWithID(); string(id) != m.Network.Self() || !m.aside.Load() {
+			return string(id)
+		}
 	}
 	return ""
+}
+
+// Role is Raft's, which must be running. But a leader that has stood aside follows, though a frozen disk keeps Raft from saying so.
+func (m *Member) Role() raft.RaftState {
+	if m.aside.Load() {
+		return raft.Follower
+	}
+	return m.raft.Load().State()
 }
 
 // Leads reports whether this node believes that it is the leader of term.
 func (m *Member) Leads(term uint64) bool {
 	r := m.raft.Load()
-	return r != nil && r.State() == raft.Leader && r.CurrentTerm() == term
+	return r != nil && m.Role() == raft.Leader && r.CurrentTerm() == term
 }
 
 // Doubt says why the node does not yet trust its own log, or is "" once it does.

@@ -10,7 +10,7 @@ import (
 
 const (
 	// A leader stands aside once slowChecks in a row have found its syncs taking
-	// slowSync, if every peer's are fasterBy times faster.
+	// slowSync, if those of a majority are fasterBy times faster.
 	slowSync   = 200 * time.Millisecond
 	slowChecks = 4
 	diskCheck  = 250 * time.Millisecond
@@ -23,20 +23,27 @@ const (
 // silent, since Raft's own handover would wait for that disk and time out.
 func (m *Member) watchDisk(ctx context.Context) {
 	for slow, pause := 0, diskCheck; clock.Sleep(ctx, pause); {
-		m.aside.Store(false)
 		own := m.store.slowness()
 		slow, pause = slow+1, diskCheck
 		if own < slowSync || !m.store.leading() {
 			slow = 0
 		}
-		if slow < slowChecks {
-			continue
-		}
-		reports, silent := m.Survey(ctx)
-		if len(silent) == 0 && !slices.ContainsFunc(reports, func(r Report) bool { return r.Sync*fasterBy > own }) {
+		aside := slow >= slowChecks && m.othersCanLead(ctx, own)
+		if was := m.aside.Swap(aside); aside && !was {
 			m.Log.Warn("giving up the lead, since this node's disk is slow", "sync", own.String())
-			m.aside.Store(true)
+		}
+		if aside {
 			pause = asideTimeouts * m.timeout
 		}
 	}
+}
+
+// othersCanLead reports whether the peers whose syncs are much faster than own are a majority, or one has gone on to a later term.
+func (m *Member) othersCanLead(ctx context.Context, own time.Duration) bool {
+	reports, _ := m.Survey(ctx)
+	if slices.ContainsFunc(reports, func(r Report) bool { return r.Term > m.Raft().CurrentTerm() }) {
+		return true
+	}
+	faster := slices.DeleteFunc(reports, func(r Report) bool { return r.Starting || r.Sync*fasterBy > own })
+	return 2*len(faster) > len(m.Network.Others())+1
 }

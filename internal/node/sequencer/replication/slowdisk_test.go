@@ -22,14 +22,14 @@ func startGroup(t *testing.T) []*Member { return startGroupWith(t, func(int) {})
 
 // startGroupWith calls before with each member's number, when it already answers its peers and has yet to ask them.
 func startGroupWith(t *testing.T, before func(int)) []*Member {
-	return startGroupOn(t, func(int) string { return t.TempDir() }, before)
+	return startGroupOn(t, 3, func(int) string { return t.TempDir() }, before)
 }
 
-func startGroupOn(t *testing.T, dir func(int) string, before func(int)) (members []*Member) {
+func startGroupOn(t *testing.T, size int, dir func(int) string, before func(int)) (members []*Member) {
 	var group []peer.Member
 	var listeners []net.Listener
 	key := func(i int) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(append(make([]byte, 31), byte(i))) }
-	for i := range 3 {
+	for i := range size {
 		listeners = append(listeners, must(net.Listen("tcp", "127.0.0.1:0")))
 		group = append(group, peer.Member{Name: fmt.Sprint(i), Address: listeners[i].Addr().String(), Key: [32]byte(key(i)[32:])})
 	}
@@ -69,9 +69,13 @@ func TestLeaderWithASlowDiskStandsAside(t *testing.T) {
 	t.Fatalf("node %d kept the lead", slow)
 }
 
-func TestLeaderWhoseWritesAreBlockedStandsAside(t *testing.T) {
-	var disks [3]*disktest.Freezer
-	members := startGroupOn(t, func(i int) string {
+func TestLeaderWhoseWritesAreBlockedStandsAside(t *testing.T) { blockLeader(t, 3, 1) }
+
+func TestLeaderOfFiveStandsAsideThoughAnotherIsBlockedToo(t *testing.T) { blockLeader(t, 5, 2) } // SQ107
+
+func blockLeader(t *testing.T, size, blocked int) {
+	disks := make([]*disktest.Freezer, size)
+	members := startGroupOn(t, size, func(i int) string {
 		dir := t.TempDir()
 		disks[i] = disktest.Freezable(t, dir)
 		return dir
@@ -84,7 +88,10 @@ func TestLeaderWhoseWritesAreBlockedStandsAside(t *testing.T) {
 		return leader
 	}
 	stuck := leaderBesides(-1)
-	defer disks[stuck].Freeze()()
+	for i := range blocked {
+		t.Cleanup(disks[(stuck+i)%size].Freeze())
+	}
 	go members[stuck].raft.Load().Apply([]byte("a payment"), 0)
 	leaderBesides(stuck)
+	require.Eventually(t, func() bool { return members[stuck].Role() != raft.Leader }, time.Minute, 10*time.Millisecond, "it still says that it leads")
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -25,12 +26,26 @@ func HandlerOptions(maxRequestBytes int) connect.HandlerOption {
 		connect.WithCodec(binaryCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
 }
 
+// Encoded is a message that a stream's connection sends as it is.
+type Encoded []byte
+
+// Encode does the part of sending a message that waits for no client.
+func Encode(conn connect.StreamingHandlerConn, m any) (Encoded, error) {
+	if strings.Contains(strings.ToLower(conn.RequestHeader().Get("Content-Type")), "+json") {
+		return jsonCodec("json").Marshal(m)
+	}
+	return binaryCodec{}.Marshal(m)
+}
+
 type binaryCodec struct{}
 
 func (binaryCodec) Name() string                    { return "proto" }
 func (c binaryCodec) Marshal(m any) ([]byte, error) { return c.MarshalAppend(nil, m) }
 
 func (binaryCodec) MarshalAppend(dst []byte, m any) ([]byte, error) {
+	if encoded, ok := m.(Encoded); ok {
+		return append(dst, encoded...), nil
+	}
 	return proto.MarshalOptions{}.MarshalAppend(dst, m.(proto.Message))
 }
 
@@ -50,8 +65,14 @@ func (binaryCodec) Unmarshal(data []byte, m any) error {
 
 type jsonCodec string
 
-func (c jsonCodec) Name() string                { return string(c) }
-func (jsonCodec) Marshal(m any) ([]byte, error) { return protojson.Marshal(m.(proto.Message)) }
+func (c jsonCodec) Name() string { return string(c) }
+
+func (jsonCodec) Marshal(m any) ([]byte, error) {
+	if encoded, ok := m.(Encoded); ok {
+		return encoded, nil
+	}
+	return protojson.Marshal(m.(proto.Message))
+}
 
 func (jsonCodec) Unmarshal(data []byte, m any) error {
 	if len(data) == 0 {

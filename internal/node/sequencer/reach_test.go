@@ -1,0 +1,68 @@
+package sequencer
+
+import (
+	"path/filepath"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/sys/disk/disktest"
+)
+
+func TestALeaderThatNoPeerCanDialHandsOver(t *testing.T) { // SQ105
+	t.Parallel()
+	c := startSteadyCluster(t)
+	leader, a, b := c.roles()
+	c.members[a].toPeer[leader].set(severed)
+	c.members[b].toPeer[leader].set(severed)
+	c.post(a, c.pay(1, 0))
+	c.isolate(leader, passing)
+}
+
+func TestALeaderThatNoGatewayCanDialHandsOver(t *testing.T) { // SQ105
+	t.Parallel()
+	c := startSteadyCluster(t)
+	g := c.startGateway("gateway")
+	leader, _, _ := c.roles()
+	c.members[g].toPeer[leader].set(severed)
+	c.post(g, c.pay(1, 0))
+}
+
+func TestAFollowerWithAFrozenLogSendsItsClientsElsewhere(t *testing.T) { // SQ106
+	t.Parallel()
+	c := startSteadyCluster(t)
+	leader, follower, _ := c.roles()
+	c.stop(follower)
+	disk := disktest.Freezable(t, filepath.Join(c.data(follower), "raft"))
+	c.start(follower)
+	c.post(follower, c.pay(1, 0))
+	c.awaitReady(follower)
+	marks := must(c.members[follower].WatchPosted(t.Context(), &api.WatchPostedRequest{}))
+	require.True(t, marks.Receive())
+
+	defer disk.Freeze()()
+	c.post(leader, c.pay(1, 1))
+	c.awaitProblem(follower, "behind that of the leader")
+	require.False(t, c.status(follower).Ready)
+	require.Equal(t, api.Refusal_UNAVAILABLE, c.refusalOf(follower, c.pay(1, 2)))
+	for marks.Receive() {
+		continue
+	}
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(marks.Err()))
+}
+
+func TestAFollowerThatHasLostTheLedgerGivesNoOldHeight(t *testing.T) { // SQ109
+	t.Parallel()
+	c := startSteadyCluster(t)
+	_, follower, _ := c.roles()
+	c.members[follower].toLedger.set(severed)
+	c.await("it refuses", func() bool {
+		_, err := c.nextSequence(follower, 1)
+		return connect.CodeOf(err) == connect.CodeUnavailable
+	})
+	c.post(follower, c.pay(1, 0))
+	c.members[follower].toLedger.set(passing)
+	c.await("it answers again", func() bool { next, _ := c.nextSequence(follower, 1); return next == 1 })
+}
