@@ -14,7 +14,7 @@ import (
 
 const (
 	dialTimeout = 2 * time.Second
-	// writeTimeout drops a connection that takes no byte for this long, as when
+	// writeTimeout drops a connection that takes or acknowledges no byte for this long, as when
 	// its machine has vanished. Cancelling a call does not end a blocked write.
 	writeTimeout = 3 * time.Second
 	// idleTimeout gives a node back the room of a connection that is not in use.
@@ -38,7 +38,7 @@ func NewClient() *http.Client {
 	secure.ClientSessionCache = tls.NewLRUClientSessionCache(0)
 	return &http.Client{CheckRedirect: stay, Transport: &http.Transport{
 		Protocols:              &protocols,
-		DialContext:            tcp.Dialer(dialTimeout).DialContext,
+		DialContext:            tcp.ImpatientDialer(dialTimeout, writeTimeout).DialContext,
 		TLSClientConfig:        secure,
 		TLSHandshakeTimeout:    dialTimeout,
 		IdleConnTimeout:        idleTimeout,
@@ -56,6 +56,7 @@ func NewUserClient(roots *x509.CertPool) *http.Client {
 	client := NewClient()
 	transport := client.Transport.(*http.Transport)
 	transport.TLSClientConfig.RootCAs = roots
+	transport.DialContext = tcp.Dialer(dialTimeout).DialContext
 	transport.HTTP2.MaxReadFrameSize = 16 << 10 // the least, since a frame that is still arriving counts as silence
 	return client
 }

@@ -39,8 +39,8 @@ func TestAWriteToAVanishedNodeEnds(t *testing.T) {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, URL(listener.Addr().String()), rand.Reader)
 	require.NoError(t, err)
 	// A ping would queue behind the write, fail with it, and race it to report the loss.
-	// Without pings, only the write's own limit can end the call.
-	client := NewClient()
+	// Without pings, only the write's own limit can end the call, since a user's client sets none in the kernel.
+	client := NewUserClient(nil)
 	client.Transport.(*http.Transport).HTTP2.SendPingTimeout = 0
 	_, err = client.Do(request) //nolint:bodyclose // there is no answer
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)

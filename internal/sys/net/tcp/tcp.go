@@ -33,6 +33,14 @@ func Dialer(timeout time.Duration) *net.Dialer {
 	return &net.Dialer{Timeout: timeout, Control: control}
 }
 
+// ImpatientDialer is a [Dialer] whose connections, on Linux, also end once what they send has gone unacknowledged
+// for that long, as when a firewall has forgotten them. A process that is merely slow still has its kernel answer.
+func ImpatientDialer(timeout, unacked time.Duration) *net.Dialer {
+	return &net.Dialer{Timeout: timeout, Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) { _, _ = choose(int(fd)), limitUnacked(int(fd), unacked) }) // it works without either
+	}}
+}
+
 // Adopt is for a connection that a library has opened.
 func Adopt(conn *net.TCPConn) error {
 	socket, err := conn.SyscallConn()
