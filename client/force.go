@@ -25,6 +25,32 @@ type Waiting struct {
 // The ledger posts it within 30 blocks. Payer's ledger address pays the fee.
 // It runs after any that [Client.Forcing] lists. To cancel orders or revoke a key, use [Client.ForceCancel].
 func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry *api.Key, ops ...Op) (*Sent, error) {
+	return c.force(ctx, payer, key, entry, nil, ops)
+}
+
+// Inbox is one look at a key's forced transactions.
+type Inbox struct {
+	Waiting []Waiting // as from [Client.Forcing]
+	entry   *api.Key
+}
+
+func (i *Inbox) next() uint64 { return i.entry.NextForcedSequence + uint64(len(i.Waiting)) }
+
+// Inbox looks at what a key has forced.
+func (c *Client) Inbox(ctx context.Context, entry *api.Key) (*Inbox, error) {
+	current, waiting, err := c.forcing(ctx, entry.Index, c.verifiedKey)
+	return &Inbox{waiting, current}, err
+}
+
+// ForceNext is [Client.Force] for a caller that has decided by a look at the inbox.
+// If the key has forced anything since, the outcome is [ErrOvertaken].
+func (c *Client) ForceNext(ctx context.Context, payer, key ed25519.PrivateKey, seen *Inbox, ops ...Op) (*Sent, error) {
+	return c.force(ctx, payer, key, seen.entry, seen, ops)
+}
+
+var errNumberTaken = errors.New("the inbox has had a transaction under that number")
+
+func (c *Client) force(ctx context.Context, payer, key ed25519.PrivateKey, entry *api.Key, seen *Inbox, ops []Op) (*Sent, error) {
 	if err := c.checkOps(ops); err != nil {
 		return nil, err
 	}
@@ -33,7 +59,12 @@ func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry
 		return nil, err
 	}
 	defer done()
-	number, err := c.forcedNumber(ctx, key, entry, reduces(ops))
+	var number func() uint64
+	if seen == nil {
+		number, err = c.forcedNumber(ctx, key, entry, reduces(ops))
+	} else {
+		number, err = seen.next, checkEntry(entry, key)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -54,10 +85,25 @@ func (c *Client) Force(ctx context.Context, payer, key ed25519.PrivateKey, entry
 		}
 	}
 	sign()
-	carrier, err := c.include(ctx, payer, ledgerCall{kind: wallet.KindInbox, forces: true, body: func(sequence uint64) ledgerBody {
+	carried := false
+	worthAFee := func(ctx context.Context) error {
+		if seen == nil || !carried {
+			return nil
+		}
+		now, err := c.Inbox(ctx, entry)
+		if err == nil && now.next() > sent.Sequence {
+			return errNumberTaken
+		}
+		return err
+	}
+	carrier, err := c.include(ctx, payer, ledgerCall{kind: wallet.KindInbox, forces: true, check: worthAFee, body: func(sequence uint64) ledgerBody {
 		sign()
+		carried = true
 		return &wallet.Inbox{Sequence: sequence, Tip: c.Tip, Forced: [][]byte{tx}}
 	}})
+	if errors.Is(err, errNumberTaken) { // its outcome tells by which
+		return sent, nil
+	}
 	if carrier != nil && errors.Is(err, ErrNotTaken) { // that is its carrier's fate, and whoever saw it can carry it again
 		err = fmt.Errorf("%w: the ledger's nodes have seen it, and it could not be offered again: %s", ErrUnknown, strings.TrimPrefix(err.Error(), ErrNotTaken.Error()+": "))
 	}
@@ -132,7 +178,7 @@ func (c *Client) forcing(ctx context.Context, index uint64, readKey func(context
 	if err != nil {
 		return nil, nil, err
 	}
-	public, err := ParseAddress(entry.GetPublicKey())
+	public, err := AddressFromAPI(entry.GetPublicKey())
 	if err != nil {
 		return nil, nil, err
 	}

@@ -68,35 +68,10 @@ func (o orderPlaceCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		ops := []client.Op{op}
-		tx, err := o.doIf(ctx, out, c, func(key *heldKey) error { return o.takeWaitingID(ctx, c, key, &ops[0]) }, ops...)
+		o.madeUp = madeUp{id: o.ID == nil, price: o.Price == ""}
+		tx, err := o.do(ctx, out, c, op)
 		return reportOrder(out, c, tx, err, "Order %d is posted in block %d.")
 	})
-}
-
-// takeWaitingID gives a forced order with a random number that of an equal one in the inbox, so that it is seen to repeat that.
-func (o orderPlaceCmd) takeWaitingID(ctx context.Context, c *client.Client, key *heldKey, order *client.Op) error {
-	if !o.Force || o.ID != nil {
-		return nil
-	}
-	waiting, err := c.Forcing(ctx, key.entry)
-	if err != nil {
-		return fmt.Errorf("%w: %w", client.ErrNotTaken, err)
-	}
-	for _, earlier := range waiting {
-		same, first := *order, earlier.Ops[0]
-		same.OrderID = first.OrderID
-		if o.Price == "" { // it was read from the book
-			same.Price = first.Price
-		}
-		if same.LastBlock != 0 && first.LastBlock != 0 {
-			same.LastBlock = first.LastBlock
-		}
-		if len(earlier.Ops) == 1 && same == first {
-			*order = same
-		}
-	}
-	return nil
 }
 
 type orderReplaceCmd struct {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
@@ -32,6 +30,8 @@ type signerFlags struct {
 	// takes scarce block space. Use it when the sequencers are gone or refuse you. See journal/leaving.md.
 	Force bool `help:"Go through the ledger's inbox, which needs no sequencer. The key's ledger address pays a fee."`
 	tipFlag
+
+	madeUp madeUp
 }
 
 // heldKey is a key that no other command on this machine is signing with, so
@@ -117,7 +117,7 @@ func (f signerFlags) doIf(ctx context.Context, out *Output, c *client.Client, ch
 		}
 		post := sequence
 		if f.Force {
-			post = force
+			post = f.force
 		}
 		var tx *api.Transaction
 		err = out.moving(func() (err error) {
@@ -132,55 +132,6 @@ func (f signerFlags) doIf(ctx context.Context, out *Output, c *client.Client, ch
 		}
 		out.Progress("Another program took the key's next number; signing again.")
 	}
-}
-
-func force(ctx context.Context, out *Output, c *client.Client, key *heldKey, ops []client.Op) (*api.Transaction, error) {
-	waiting, err := c.Forcing(ctx, key.entry)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", client.ErrNotTaken, err)
-	}
-	if at := standIn(waiting, ops); at >= 0 {
-		out.Progress("The ledger already has the same from this key, as %s. Waiting for that, and sending nothing more.", waiting[at].Sent.ID)
-		return adopt(ctx, c, waiting[at])
-	}
-	sent, err := c.Force(ctx, key.private, key.private, key.entry, ops...)
-	if err != nil {
-		return nil, err
-	}
-	out.Progress("The ledger has %s, and will post it within %d blocks, or about %v.", sent.ID, c.Genesis().Limits.InboxBlocks, blocksTime(c, c.Genesis().Limits.InboxBlocks))
-	return sent.Outcome(ctx)
-}
-
-// standIn returns the place of a waiting transaction that ops would only repeat, or -1.
-// One that pays nothing counts only if it is the last, since one behind it may undo it.
-func standIn(waiting []client.Waiting, ops []client.Op) int {
-	for at, earlier := range waiting {
-		if slices.EqualFunc(earlier.Ops, ops, same) && (at == len(waiting)-1 || slices.ContainsFunc(ops, pays)) {
-			return at
-		}
-	}
-	return -1
-}
-
-// same disregards how far the chain had come when each was checked.
-func same(a, b client.Op) bool {
-	a.Aliases.After = b.Aliases.After
-	return a == b
-}
-
-func pays(op client.Op) bool {
-	return op.Kind == frame.Transfer || op.Kind == frame.Withdraw || op.Kind == frame.PlaceOrder
-}
-
-// adopt waits for a transaction that another command forced. That may have been an interrupted try at this one,
-// or another program's equal payment, which has been reported to its own user. So a payment is not called done.
-func adopt(ctx context.Context, c *client.Client, earlier client.Waiting) (*api.Transaction, error) {
-	tx, err := earlier.Sent.Outcome(ctx)
-	if err != nil || failure(ctx, c, tx) != nil || !slices.ContainsFunc(earlier.Ops, pays) {
-		return tx, err
-	}
-	return nil, fmt.Errorf("%w: an equal transaction that an earlier command forced, %s, ran in block %d, and this command sent nothing. "+
-		"If that was your own first try, it is done; give the command again only for a second one", client.ErrUnknown, tx.Id, tx.Height)
 }
 
 func (k *heldKey) signer(ctx context.Context, out *Output, c *client.Client) (*client.Signer, error) {
