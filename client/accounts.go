@@ -35,7 +35,7 @@ func (c *Client) Openers(ctx context.Context, keys []Address) (map[Address]*api.
 			request.PublicKeys = append(request.PublicKeys, public.String())
 		}
 		_, err := c.findKey(ctx, request, "those keys work", func(key *api.Key) bool {
-			public, _ := ParseAddress(key.PublicKey) // nobody looks for the zero key
+			public, _ := AddressFromAPI(key.PublicKey) // nobody looks for the zero key
 			if best := found[public]; key.OpenedAccount && (best == nil || best.Revoked && !key.Revoked) {
 				found[public] = key
 			}

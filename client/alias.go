@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"regexp"
 	"slices"
 	"strings"
@@ -12,19 +13,36 @@ import (
 	"golang.org/x/text/cases"
 	"golang.org/x/text/language"
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/tidewell/quayside/internal/core/frame"
 )
 
 // PayUnlessSimilar is [Pay], but the chain also refuses it if the same payee has been paid the same amount under
-// another spelling of the reference, by a transfer that carried aliases: see [ErrSimilar]. It needs edition 2 of the rules.
+// another spelling of the reference's [InvoiceOf], by a transfer that carried aliases: see [ErrSimilar]. It needs edition 2 of the rules.
 //
 // After is 0 unless you know that the payment is none of the chain's first so many with a reference.
 // Each alias costs as much work as the reference, so 64 such payments always fit a transaction.
 func PayUnlessSimilar(to uint64, asset uint16, amount uint64, reference string, after uint64) Op {
 	op := Pay(to, asset, amount, reference)
-	if op.HasReference() {
-		op.Aliases.Count, op.Aliases.After = uint8(copy(op.Aliases.Names[:], AliasesOf(reference))), after
+	if CheckLetters(reference) != nil {
+		op.Aliases.Count = unknownAliases
+	} else if op.HasReference() {
+		op.Aliases.Count, op.Aliases.After = uint8(copy(op.Aliases.Names[:], AliasesOf(InvoiceOf(reference, to)))), after
 	}
 	return op
+}
+
+// unknownAliases is the count of an operation whose aliases could not be made. No signer sends it.
+const unknownAliases = frame.MaxAliases + 1
+
+var errUnknownLetter = errors.New("the reference has a character that is not in Unicode " + unicode.Version + ", so its other spellings are unknown; leave that out")
+
+// CheckLetters refuses a reference of which a program with a later Unicode could make other aliases.
+func CheckLetters(reference string) error {
+	if strings.ContainsFunc(reference, func(r rune) bool { return unicode.Is(unicode.Cn, r) }) {
+		return errUnknownLetter
+	}
+	return nil
 }
 
 var (

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/lab/cases"
 )
 
 func TestAliasesAreThoseOfThePublishedVectors(t *testing.T) {
@@ -26,4 +28,28 @@ func TestAliasesAreThoseOfThePublishedVectors(t *testing.T) {
 		require.EqualValues(t, 7, op.Aliases.After)
 	}
 	require.Equal(t, Transfer(1, 0, 1), PayUnlessSimilar(1, 0, 1, "", 7))
+}
+
+func TestInvoicesAreThoseOfTheSharedCases(t *testing.T) {
+	for _, want := range cases.Load().Invoices {
+		op := PayUnlessSimilar(want.Payee, 0, 1, want.Typed, 0)
+		if want.Refused != "" {
+			require.ErrorContains(t, shop.checkOps([]Op{op}), want.Refused)
+			continue
+		}
+		require.Equal(t, want.Invoice, InvoiceOf(want.Typed, want.Payee))
+		require.Equal(t, want.Shown, InvoiceOf(want.Shared, want.Payee))
+		require.Equal(t, fmt.Sprint(want.Aliases), fmt.Sprint(op.Aliases.Names[:op.Aliases.Count]), want.Typed)
+	}
+}
+
+func FuzzInvoiceOf(f *testing.F) {
+	for _, seed := range cases.Load().Invoices {
+		f.Add(seed.Shared, seed.Payee)
+	}
+	f.Fuzz(func(t *testing.T, reference string, payee uint64) {
+		invoice := InvoiceOf(reference, payee)
+		require.Equal(t, invoice, InvoiceOf(invoice, payee))
+		require.Equal(t, reference == "", invoice == "")
+	})
 }

@@ -167,9 +167,8 @@ func (c *Client) Genesis() *Genesis { return c.genesis }
 // ReadKey loads a key file, as `quayside key new` writes them.
 func ReadKey(path string) (ed25519.PrivateKey, error) { return keyfile.Read(path) }
 
-// ParseAddress reads an address or a public key. In mixed case, as [Address.Checksummed]
-// shows it, a typing error is refused. Plain hex has no checksum.
-func ParseAddress(text string) (Address, error) { return genesis.ParseAddress(text) }
+// AddressFromAPI reads an address or a public key as a node gives it. That has no checksum, so never use it for what a person typed.
+func AddressFromAPI(text string) (Address, error) { return genesis.ParseAddress(text) }
 
 // ParseChecksummed reads an address that a person may have typed. It must have its checksum.
 func ParseChecksummed(text string) (Address, error) { return genesis.ParseChecksummed(text) }

@@ -17,7 +17,7 @@ import (
 
 func TestADevelopmentKeyCanOwnNothingOnARealChain(t *testing.T) {
 	for _, text := range cases.Load().DevelopmentKeys {
-		owner, err := ParseAddress(text)
+		owner, err := AddressFromAPI(text)
 		require.NoError(t, err)
 		require.ErrorIs(t, shop.checkOps([]Op{OpenAccount(owner)}), devkeys.ErrPublic)
 		require.ErrorIs(t, shop.checkOps([]Op{Withdraw(owner, 0, 1)}), devkeys.ErrPublic)

@@ -148,6 +148,9 @@ func (c *Client) checkOps(ops []Op) error {
 		return fmt.Errorf("%w: it has %d operations, and must have 1 to %d", frame.ErrMalformed, len(ops), MaxOps)
 	}
 	for i := range ops {
+		if ops[i].Aliases.Count == unknownAliases {
+			return errUnknownLetter
+		}
 		if kind := ops[i].Kind; kind == frame.Withdraw || kind == frame.OpenAccount || kind == frame.AddKey {
 			if err := c.checkOwner(ops[i].PublicKey); err != nil {
 				return err

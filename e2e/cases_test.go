@@ -25,7 +25,11 @@ func TestTheGoClientPassesTheSharedCases(t *testing.T) {
 	carrier := e.join("carrier", usd, 100_00)
 	for _, address := range table.Addresses {
 		before := carrier.Next()
-		to, err := client.ParseAddress(address.Text)
+		_, err := client.ParseChecksummed(address.Text)
+		if address.Bare {
+			require.ErrorContains(t, err, "checksum")
+		}
+		to, err := client.AddressFromAPI(address.Text)
 		if err == nil {
 			_, err = carrier.Do(e.ctx, client.Withdraw(to, usd, 1))
 		}

@@ -34,7 +34,7 @@ func TestTheCommandLinePassesTheSharedCases(t *testing.T) {
 		w.ask(t, "withdraw", "--key", "3.key", "--to", address.Text, "1 USD").wantRefusal(t, address.Refused)
 	}
 	for _, key := range table.DevelopmentKeys {
-		w.write(t, "balances.csv", "public key,asset,amount\n"+must(client.ParseAddress(key))(t).Checksummed()+",USD,1\n")
+		w.write(t, "balances.csv", "public key,asset,amount\n"+must(client.AddressFromAPI(key))(t).Checksummed()+",USD,1\n")
 		w.run(t, 2, "init chain --ledger a,b,c,d --sequencers e --verifiers f --balances balances.csv", "devnet")
 	}
 	for i, story := range table.Stories {

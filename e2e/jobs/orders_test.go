@@ -316,7 +316,7 @@ func TestAForcedRevocationFindsAKeyThatWasAddedAgain(t *testing.T) {
 		w.run(t, 0, "key add --no-limit --key 3.key "+bot)
 		w.run(t, 0, "send --key .quayside/faucet.key 10 USD --to "+client.AddressOf(keyOf(house)).Checksummed())
 		w.sync(t)
-		public := must(client.ParseAddress(bot))(t)
+		public := must(client.AddressFromAPI(bot))(t)
 		noted := must(w.KeyIn(w.ctx, public, house))(t)
 		again := must(w.signer(t, house).Do(w.ctx, client.RevokeKey(noted.Index), client.AddUnlimitedKey(public)))(t)
 

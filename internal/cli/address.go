@@ -83,7 +83,7 @@ func payee(ctx context.Context, c *client.Client, to *string, keyFile string) (c
 
 // checksummed returns an address from the API as people should see it.
 func checksummed(hex string) string {
-	address, err := client.ParseAddress(hex)
+	address, err := client.AddressFromAPI(hex)
 	if err != nil {
 		return hex
 	}

@@ -39,6 +39,7 @@ func (o onboardCmd) Run(ctx context.Context, out *Output) error {
 		return usage(fmt.Errorf("no account was opened:\n%w", err))
 	}
 	tellUnread(out, o.File, file.Unread)
+	tellTotals(out, file.TotalRows)
 	return o.with(ctx, func(ctx context.Context, c *client.Client) error {
 		key, err := o.hold(ctx, out, c)
 		if err != nil {

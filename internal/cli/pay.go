@@ -115,11 +115,18 @@ func describeFile(out *Output, c *client.Client, file *payrun.File) {
 	sum := cmp.Or(strings.Join(totals(c, file), " and "), "nothing")
 	out.Progress("%s has %s payments, of %s in all.", file.Path, amount.Count(len(file.Rows)-zero), sum)
 	tellUnread(out, file.Path, file.Unread)
+	tellTotals(out, file.TotalRows)
 	if zero > 0 {
 		out.Progress("%s more rows have an amount of 0, and are passed over.", amount.Count(zero))
 	}
 	if file.Repeats > 0 {
 		out.Progress("%s rows are the same as an earlier one. Each is a payment of its own.", amount.Count(file.Repeats))
+	}
+}
+
+func tellTotals(out *Output, rows []int) {
+	if len(rows) > 0 {
+		out.Progress("These rows are read as totals, and passed over: %s.", strings.ReplaceAll(strings.Trim(fmt.Sprint(rows), "[]"), " ", ", "))
 	}
 }
 

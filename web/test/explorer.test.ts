@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
-import { placeOrder, transfer, verifier, withdraw } from "@tidewell/quayside";
+import { formatAddress, placeOrder, transfer, verifier, withdraw } from "@tidewell/quayside";
 import { createKeyFile } from "@tidewell/quayside/node";
 import { eventually } from "../../sdk/typescript/test/devnet.js";
 import { openStage } from "./stage.js";
@@ -153,7 +153,7 @@ test("a withdrawal is found by its number and by its address", async () => {
   const { signer } = await trader("leaver", "100 USD");
   const file = join(devnet.folder, "payee.key");
   const { publicKey: address } = await createKeyFile(file);
-  await signer.execute(withdraw(address, { asset: 0, units: 1234 }));
+  await signer.execute(withdraw(formatAddress(address), { asset: 0, units: 1234 }));
   for (const query of ["withdrawal 0", address]) {
     await open("markets");
     await search(query);

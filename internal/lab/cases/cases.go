@@ -16,6 +16,7 @@ var file []byte
 type Table struct {
 	Amounts   []Amount
 	Addresses []Address
+	Invoices  []Invoice
 	// DevelopmentKeys must be refused as owners of money on any chain but a devnet.
 	DevelopmentKeys []string `json:"development_keys"`
 	Stories         []Story
@@ -28,7 +29,19 @@ type Amount struct {
 }
 
 // Address is where a withdrawal goes, unless it must be refused, before anything is sent, with these words.
-type Address struct{ Name, Text, Refused string }
+// One that is Bare has no checksum. The libraries refuse that from a person, and commands unless the ledger knows it.
+type Address struct {
+	Name, Text, Refused string
+	Bare                bool
+}
+
+// Invoice is what a reference that is Typed for a Payee stands for, and the Aliases that its payment carries, unless that
+// must be Refused. If its number has served another payee it is posted as Shared, whose invoice is then read as Shown.
+type Invoice struct {
+	Typed, Invoice, Shared, Shown, Refused string
+	Payee                                  uint64
+	Aliases                                []string
+}
 
 // Story is what one new client does for a new payer, who has 100 USD, and a new payee.
 type Story struct {

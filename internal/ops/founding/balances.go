@@ -58,8 +58,8 @@ func ReadBalances(path string, mark amount.Mark, assets []genesis.Asset) (_ *Bal
 	tally, places := amount.NewTally(amounts), map[genesis.Address]uint32{}
 	b := &Balances{Totals: tally.Totals}
 	b.Unread, err = sheet.Read(path, balanceColumns, func(row sheet.Row) error {
-		if row.Total {
-			return tally.Check(notation, row.Cells[1], row.Cells[2])
+		if row.Total != sheet.NoTotal {
+			return tally.Check(row.Total, notation, row.Cells[1], row.Cells[2])
 		}
 		named, err := accountIn(row, notation)
 		if err != nil {

@@ -47,6 +47,7 @@ var signs = map[string]string{"$": "USD", "€": "EUR", "£": "GBP"}
 // Cell reads a file's amount. Its asset is named by symbol, or beside the number, or both ways alike.
 func (a Assets) Cell(n *Notation, text, symbol string) (asset uint16, units uint64, err error) {
 	number, label := cutLabel(text)
+	accountingZero := number == "-" && signs[label] != "" // a dash alone may mean that the amount is not known
 	if currency, isSign := signs[label]; isSign {
 		if symbol == "" { // many countries have a dollar or a pound
 			return 0, 0, fmt.Errorf("%q does not say its asset; add a column named asset", text)
@@ -61,7 +62,7 @@ func (a Assets) Cell(n *Notation, text, symbol string) (asset uint16, units uint
 	case label != "" && !strings.EqualFold(label, symbol):
 		return 0, 0, fmt.Errorf("the amount %q is not in the row's asset, %.40q", text, symbol)
 	}
-	if asset, err = a.Find(symbol); err == nil {
+	if asset, err = a.Find(symbol); err == nil && !accountingZero {
 		units, err = n.Parse(number, a.units[asset])
 	}
 	return asset, units, err

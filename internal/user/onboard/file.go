@@ -17,7 +17,7 @@ import (
 )
 
 var columns = []sheet.Column{
-	{Names: []string{"public key", "key"}},
+	{Names: []string{"public key", "key"}, Shape: sheet.Key},
 	{Names: []string{"name", "carrier", "company"}, Optional: true},
 }
 
@@ -48,14 +48,19 @@ func (r *Row) HasAccount() bool { return r.Result == Opened || r.Result == Alrea
 type File struct {
 	Rows   []*Row
 	Unread []string // the headings of columns that were passed over
+	// TotalRows are the numbers of the rows that were read as totals.
+	TotalRows []int
 }
 
 // Read reads and checks the whole file at path.
 func Read(path string) (_ *File, err error) {
 	f, rowOf := new(File), map[client.Address]int{}
 	f.Unread, err = sheet.Read(path, columns, func(row sheet.Row) error {
-		if row.Total {
+		if row.Total != sheet.NoTotal && row.Cells[1] == "" { // no sum tells a total from a carrier of that name
+			f.TotalRows = append(f.TotalRows, row.Number)
 			return nil
+		} else if row.Cells[0] == "" {
+			return errors.New("its public key is missing; add that, or delete the row")
 		}
 		key, err := client.ParseChecksummed(strings.TrimPrefix(row.Cells[0], "0x"))
 		switch {

@@ -4,10 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sort"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/user/sheet"
 )
@@ -88,7 +93,37 @@ func (r *Run) findDue(ctx context.Context) (_ []*Row, err error) {
 	if err == nil {
 		err = f.place(open, used)
 	}
+	if err == nil && (r.continues || r.Accepted) { // a new run asks about them all
+		err = r.reopenOthers(ctx, open)
+	}
 	return f.rows((*Row).unpaid), err
+}
+
+// reopenOthers asks about the rows with no reference that look paid, unless the payment came from this file or a copy.
+func (r *Run) reopenOthers(ctx context.Context, rows []*Row) error {
+	unproved, payees := map[string]*Row{}, map[uint64]bool{}
+	for _, row := range rows {
+		if row.reference == "" && row.Result == Paid && row.tx == nil {
+			unproved[nameOf(row.onChain)], payees[row.Account] = row, true
+			row.Result = NotSent
+		}
+	}
+	if len(unproved) == 0 {
+		return nil
+	}
+	for used, err := range r.Client.Remembered(ctx, r.Signer.Account, payees) {
+		if err != nil {
+			return err
+		}
+		if row := unproved[used.Name]; row != nil && slices.Contains(used.Aliases, row.origin) {
+			row.Result = Paid
+			delete(unproved, used.Name)
+		}
+	}
+	for _, row := range unproved {
+		row.reopen("another file")
+	}
+	return nil
 }
 
 // checkDoubts compares the rows with each other and with the chain's payments, and reports all that are in doubt.
@@ -106,34 +141,58 @@ func (r *Run) checkDoubts(ctx context.Context, due []*Row) error {
 	return r.File.doubtsError()
 }
 
-// checkAccounts refuses rows for accounts that do not exist. Numbers are dense, so it needs few reads.
-func (r *Run) checkAccounts(ctx context.Context, due []*Row) (failed error) {
-	var highest uint64
+// checkAccounts refuses rows for accounts that do not exist.
+func (r *Run) checkAccounts(ctx context.Context, due []*Row) error {
+	payees := map[uint64]bool{}
 	for _, row := range due {
-		highest = max(highest, row.Account)
+		payees[row.Account] = true
 	}
-	missing := func(account uint64) bool {
+	missing, err := missingAccounts(slices.Sorted(maps.Keys(payees)), func(account uint64) error {
 		_, err := r.Client.Account(ctx, account)
-		if err != nil && !client.IsNotFound(err) {
-			failed = err
-		}
-		return err != nil
-	}
-	if !missing(highest) || failed != nil {
-		return failed
-	}
-	const beyondAny = 1 << 30
-	count := uint64(sort.Search(int(min(highest, beyondAny)), func(account int) bool { return missing(uint64(account)) }))
-	if failed != nil {
-		return failed
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	problems := &sheet.RowsError{Path: r.File.Path}
 	for _, row := range due {
-		if row.Account >= count {
-			problems.Add(row.Number, fmt.Errorf("there is no account %s; the highest is %s", client.FormatAccount(row.Account), client.FormatAccount(count-1)))
+		if missing[row.Account] {
+			problems.Add(row.Number, fmt.Errorf("there is no account %s", client.FormatAccount(row.Account)))
 		}
 	}
 	return refused(problems.Err())
+}
+
+// accountsAtOnce are looked up together, so that they share requests.
+const accountsAtOnce = 256
+
+// missingAccounts takes accounts in order. Below [exchange.MaxAccounts] numbers have no gaps, so those need few reads.
+// Each restore skips to a number above that.
+func missingAccounts(accounts []uint64, read func(uint64) error) (map[uint64]bool, error) {
+	errs := make([]error, len(accounts))
+	dense, _ := slices.BinarySearch(accounts, exchange.MaxAccounts)
+	opened := sort.Search(dense, func(i int) bool {
+		errs[i] = read(accounts[i])
+		return errs[i] != nil
+	})
+	var group errgroup.Group
+	group.SetLimit(accountsAtOnce)
+	for i := dense; i < len(accounts); i++ {
+		group.Go(func() error {
+			errs[i] = read(accounts[i])
+			return nil
+		})
+	}
+	_ = group.Wait() // errs has them
+	missing := map[uint64]bool{}
+	for i, err := range errs {
+		if err != nil && !client.IsNotFound(err) {
+			return nil, err
+		} else if err != nil || opened <= i && i < dense {
+			missing[accounts[i]] = true
+		}
+	}
+	return missing, nil
 }
 
 func (r *Run) checkFunds(ctx context.Context, due []*Row) error {

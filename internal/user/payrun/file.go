@@ -20,13 +20,13 @@ import (
 )
 
 var columns = []sheet.Column{
-	{Names: []string{"account", "account number", "to"}},
-	{Names: []string{"amount"}},
+	{Names: []string{"account", "account number", "to"}, Shape: sheet.Number},
+	{Names: []string{"amount"}, Shape: sheet.Number},
 	{Names: []string{"asset", "currency"}, Optional: true},
 	{Names: []string{
 		"reference", "ref", "references", "reference number", "reference no", "ref no", "payment reference", "payment ref",
 		"invoice", "invoice number", "invoice no", "invoice nr", "invoice id", "invoice ref", "invoice reference",
-	}, Optional: true},
+	}, Optional: true, Particular: true},
 	{Names: []string{"from account", "payer account"}, Optional: true},
 	{Names: []string{"answer"}, Optional: true},
 }
@@ -57,6 +57,7 @@ type Row struct {
 	reference string  // as the file has it, or ""
 	original  string  // what it was before a spreadsheet mangled it, or ""
 	onChain   string  // the reference under which it is sent, once that is settled
+	origin    uint64  // with no reference, the alias that tells it from an equal row of another file
 	said      *Answer // what its cell has, or nil
 	answer    *After  // the user's word that it is a new payment, or nil
 	doubt     *doubt  // nil unless the user must answer for it
@@ -69,19 +70,19 @@ type Row struct {
 func (r *Row) unpaid() bool { return r.Result == NotSent || r.Result == Failed }
 
 // text is the reference as its author meant it.
-func (r *Row) text() string { return unqualified(cmp.Or(r.original, r.reference), r.Account) }
+func (r *Row) text() string { return client.InvoiceOf(cmp.Or(r.original, r.reference), r.Account) }
 
 func (r *Row) looks() looks { return looksOf(r.text(), r.Account) }
 
 // shared reports whether the row's reference is in use for another payee.
 func (r *Row) shared() bool {
-	return r.reference != "" && r.onChain == Qualified(r.reference, r.Account)
+	return r.reference != "" && r.onChain == qualified(r.reference, r.Account)
 }
 
-// aliases returns what the row's transfer carries. Those of rows with no reference differ only between equal rows of one file.
+// aliases returns what the row's transfer carries. With no reference, the first differs only between equal rows of one file.
 func (r *Row) aliases() []uint64 {
 	if r.reference == "" {
-		return []uint64{hash(fmt.Sprint("\x00", r.Repeat))}
+		return []uint64{hash(fmt.Sprint("\x00", r.Repeat)), r.origin}
 	}
 	return client.AliasesOf(r.text())
 }
@@ -109,6 +110,8 @@ type File struct {
 	Rows   []Row
 	Totals []uint64 // by asset
 	Unread []string // the headings of columns that were passed over
+	// TotalRows are the numbers of the rows that were read as totals.
+	TotalRows []int
 	// Repeats counts rows with no reference that equal an earlier one. Each is paid.
 	Repeats int
 
@@ -174,8 +177,9 @@ var scientific = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d\d\d?$`)
 
 func (r *reader) take(cells sheet.Row) (err error) {
 	account, sum, asset, reference, payer, answer := cells.Cells[0], cells.Cells[1], cells.Cells[2], cells.Cells[3], cells.Cells[4], cells.Cells[5]
-	if cells.Total {
-		return r.tally.Check(r.notation, sum, asset)
+	if cells.Total != sheet.NoTotal {
+		r.TotalRows = append(r.TotalRows, cells.Number)
+		return r.tally.Check(cells.Total, r.notation, sum, asset)
 	}
 	reference = sheet.Restore(reference)
 	row := Row{Number: cells.Number, reference: Clean(reference), original: unmangled(reference)}
@@ -186,7 +190,7 @@ func (r *reader) take(cells sheet.Row) (err error) {
 		return err
 	}
 	row.said, err = parseAnswer(answer)
-	if err := cmp.Or(r.notePayer(payer, row.Number), err); err != nil {
+	if err := cmp.Or(r.notePayer(payer, row.Number), client.CheckLetters(row.reference), err); err != nil {
 		return err
 	}
 	switch {
@@ -201,7 +205,7 @@ func (r *reader) take(cells sheet.Row) (err error) {
 	case strings.Contains(row.reference, "+") && scientific.MatchString(row.reference):
 		return fmt.Errorf("the reference %q is a number whose digits a spreadsheet has cut off; format the column as text", row.reference)
 	default:
-		same := invoice{row.Account, fold(row.reference)}
+		same := invoice{row.Account, fold(client.InvoiceOf(row.reference, row.Account))}
 		if first, twice := r.invoices[same]; twice {
 			return fmt.Errorf("it repeats row %d's account and reference; delete one, add them up, or give them different references", first)
 		}
@@ -225,6 +229,7 @@ func (r *reader) notePayer(cell string, row int) error {
 // nameRow makes a reference of a row's own contents and answer, so that the chain pays it once, too.
 func (f *File) nameRow(row *Row) {
 	row.onChain = fmt.Sprintf("pay:%d:%s%s", row.Account, f.assets.Unit(row.Asset).Plain(row.Amount), f.assets.Symbol(row.Asset))
+	row.origin = hash(fmt.Sprint("\x00", row.Repeat, f.contents))
 	if row.answer != nil {
 		row.After = *row.answer
 	}

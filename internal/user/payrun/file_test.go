@@ -70,3 +70,39 @@ func TestFilesThatAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, cause, text)
 	}
 }
+
+func TestATotalCoversItsSubtotals(t *testing.T) {
+	const first, second = heading + "2,9000,USD,A-1\n", "3,50,USD,A-2\n"
+	for text, right := range map[string]bool{
+		first + "Subtotal,9000,,\n" + second + "Grand total,50,,":                false,
+		first + "Subtotal,9000,,\n" + second + "Total,50,,":                      false,
+		first + "Subtotal,9000,,\n" + second + "Subtotal,50,,\nTotal,0,,":        false,
+		first + "Total,9000,,\n" + second + "Grand total,50,,":                   false,
+		first + "Total,9000,,\n" + second + "Total,50,,\nTotal,0,,":              false,
+		first + "Total,9000,,\n" + second + "Total,50,,\nGrand total,9050,,":     true,
+		first + "Sub-total,9000,,\nSubtotal,0,,\n" + second + "Total due,9050,,": true,
+		first + second + "Total for March 2027 (USD):,9050,,":                    true,
+	} {
+		if _, err := tryRead(t, text); right {
+			require.NoError(t, err, text)
+		} else {
+			require.ErrorContains(t, err, "come to 9,050.00 USD", text)
+		}
+	}
+}
+
+func TestAPayeeCalledTotalIsNotTakenForOne(t *testing.T) {
+	for _, row := range []string{"Total Logistics,,5,USD,", "Total,,5,USD,INV-2", ",Total Logistics,5,USD,", "Sum Ltd,,5,USD,", "Acme,,5,USD,Total loss 7"} {
+		_, err := tryRead(t, "name,"+heading+"Acme,2,5,USD,INV-1\n"+row)
+		require.ErrorContains(t, err, "row 3: ", row)
+	}
+}
+
+func TestAccountingZerosAndPostalAddressesAreRead(t *testing.T) {
+	f := read(t, "account,address,amount,asset\n2,\"Quay House, 12 Quay Street, Unit 4\nExampleport, CA 90000\", $80.00 ,USD\n3,, $-   ,USD\n")
+	require.Equal(t, []int{1, 1}, []int{f.Count(NotSent), f.Count(Zero)})
+	for _, rows := range []string{"2,\"a,5,USD\n3,b\",6,USD", "2,\"a,5,USD\n3E,b,$6.00,USD\nx\",7,USD"} {
+		_, err := tryRead(t, "account,address,amount,asset\n"+rows)
+		require.ErrorContains(t, err, "row 2: the quote", rows)
+	}
+}

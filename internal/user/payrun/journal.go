@@ -2,6 +2,7 @@ package payrun
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/user/outfile"
 )
 
 // Version 1 did not number equal payments, and knew neither references nor the file's version.
@@ -38,6 +40,7 @@ type journal struct {
 type transaction struct {
 	ID            string
 	Key, Sequence uint64
+	SigningID     string // earlier releases kept none
 	Payments      []Payment
 	Serials       []serial // of the payments' references; earlier releases kept none
 	Referenced    bool     // its transfers carry references, as all do but those of edition 0
@@ -114,7 +117,11 @@ func (j *journal) numberRepeats() {
 
 func (j *journal) save() error {
 	j.Transactions = slices.DeleteFunc(j.Transactions, func(t *transaction) bool { return t.void })
-	return journalFormat.Write(j.path, func(w io.Writer) error { return gob.NewEncoder(w).Encode(j) })
+	var file bytes.Buffer
+	if err := journalFormat.WriteCopy(&file, func(w io.Writer) error { return gob.NewEncoder(w).Encode(j) }); err != nil {
+		return err
+	}
+	return outfile.WriteBytes(j.path, file.Bytes())
 }
 
 // continues reports whether paying f now can only mean going on with the last run.

@@ -68,3 +68,17 @@ func TestOnlyAnUntouchedFileContinuesARun(t *testing.T) {
 	f.version.Modified++
 	require.False(t, j.continues(f, now), "the same rows, saved again")
 }
+
+func TestAJournalKeepsItsModeAndALinkToIt(t *testing.T) {
+	shared, link := filepath.Join(t.TempDir(), "j"), filepath.Join(t.TempDir(), "j")
+	require.NoError(t, (&journal{path: shared}).save())
+	require.NoError(t, os.Chmod(shared, 0o600))
+	require.NoError(t, os.Symlink(shared, link))
+	require.NoError(t, (&journal{path: link, NextTransaction: 7}).save())
+	j, err := openJournal(shared, "", 0)
+	require.NoError(t, err)
+	require.EqualValues(t, 7, j.NextTransaction)
+	info, err := os.Stat(shared)
+	require.NoError(t, err)
+	require.EqualValues(t, 0o600, info.Mode())
+}

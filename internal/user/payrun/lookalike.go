@@ -2,7 +2,6 @@ package payrun
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/tidewell/quayside/client"
 )
@@ -12,12 +11,8 @@ type looks struct{ aliases, rewritings []uint64 }
 
 // looksOf takes a reference as it was typed or posted for a payee.
 func looksOf(reference string, payee uint64) looks {
-	reference = unqualified(reference, payee)
+	reference = client.InvoiceOf(reference, payee)
 	return looks{client.AliasesOf(reference), rewritings(reference)}
-}
-
-func unqualified(reference string, payee uint64) string {
-	return strings.TrimSuffix(reference, Qualified("", payee))
 }
 
 // lookalikes finds payments by their money and the looks of their references.

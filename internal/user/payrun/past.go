@@ -39,11 +39,13 @@ type earlier struct {
 func nameOf(reference string) string { return exchange.NameOf(frame.NewReference(reference)).String() }
 
 // isHash reports whether a reference on the chain stands for text that it does not show.
-func isHash(reference string) bool { return len(reference) > frame.MaxReferenceText }
+func isHash(reference string, payee uint64) bool {
+	return len(client.InvoiceOf(reference, payee)) > frame.MaxReferenceText
+}
 
 // text returns the payment's reference, or "" if that cannot be read.
 func (e *earlier) text() string {
-	if isHash(e.line.GetReference()) {
+	if isHash(e.line.GetReference(), e.Account) {
 		return ""
 	}
 	return e.line.GetReference()
@@ -191,7 +193,7 @@ func (p *past) dropOwn(f *File) {
 	}
 	for _, row := range f.rows(func(row *Row) bool { return among[row.money()] && row.doubt == nil && row.Result != AnsweredPaid }) {
 		// A variant that has landed since an unpaid row was looked up is not its own, since it would not stop it.
-		spellings := []string{row.reference, Qualified(row.reference, row.Account)}
+		spellings := qualifiedForms([]string{row.reference}, row.reference, row.Account)
 		if !row.unpaid() || row.reference == "" {
 			spellings = row.spellings(nil, nil)
 		}

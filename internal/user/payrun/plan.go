@@ -19,7 +19,7 @@ func (r *Row) spellings(to []string, used uses) []string {
 	to = variants(to, r.reference, r.original)
 	for i, variant := range to[first:] {
 		if _, taken := used[variant]; taken || i == 0 {
-			to = append(to, Qualified(variant, r.Account))
+			to = qualifiedForms(to, variant, r.Account)
 		}
 	}
 	return to
@@ -28,7 +28,7 @@ func (r *Row) spellings(to []string, used uses) []string {
 // place marks the rows that the chain has paid, and gives each other row the reference to send it under.
 //
 // A reference names one payment of a payer. Where several payees share one, the first to be
-// paid gets it plain, and the others [Qualified]. So that no two machines can disagree
+// paid gets it plain, and the others [qualified]. So that no two machines can disagree
 // about who was first, the others wait, with none, until the chain shows the plain one used.
 func (f *File) place(rows []*Row, used uses) error {
 	changed := &sheet.RowsError{Path: f.Path}
@@ -55,7 +55,7 @@ func (f *File) place(rows []*Row, used uses) error {
 			changed.Add(row.Number, f.changed(row, earlier))
 		case row.reference == "" || row.Result == Unknown:
 		case taken:
-			row.onChain = Qualified(row.reference, row.Account)
+			row.onChain = qualified(row.reference, row.Account)
 		case claimed[row.reference]:
 			row.onChain = ""
 		default:

@@ -1,6 +1,9 @@
 package payrun
 
 import (
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
 	"strconv"
 	"strings"
 	"unicode"
@@ -8,6 +11,9 @@ import (
 
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/frame"
 )
 
 // paddedDigits is the longest number from which a spreadsheet is expected to have taken leading zeros.
@@ -31,9 +37,27 @@ func Clean(reference string) string {
 	return norm.NFC.String(strings.Join(strings.Fields(visible), " "))
 }
 
-// Qualified is what goes on the chain for a payee whose reference the payer has already used for another.
-func Qualified(reference string, payee uint64) string {
-	return reference + " @" + strconv.FormatUint(payee, 10)
+// qualified is what goes on the chain for a payee whose invoice number the payer has already used for another.
+// [client.InvoiceOf] undoes it. So where the two would be hashed together, only the invoice's number is.
+func qualified(invoice string, payee uint64) string {
+	if text := spelledOut(invoice, payee); client.ReferenceOf(text) == text {
+		return text
+	}
+	digest := sha256.Sum256([]byte(invoice))
+	return fmt.Sprintf("#%s@%d", base64.RawURLEncoding.EncodeToString(digest[:frame.ReferenceDigestSize]), payee)
+}
+
+func spelledOut(invoice string, payee uint64) string {
+	return invoice + " @" + strconv.FormatUint(payee, 10)
+}
+
+// qualifiedForms appends [qualified], and the hash of both together that a program or an earlier release posts in its place.
+func qualifiedForms(to []string, invoice string, payee uint64) []string {
+	ours, theirs := qualified(invoice, payee), spelledOut(invoice, payee)
+	if ours == theirs {
+		return append(to, ours)
+	}
+	return append(to, ours, theirs)
 }
 
 // fold returns what a reference has in common with its variants.

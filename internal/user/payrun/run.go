@@ -2,7 +2,7 @@
 //
 // Each row's transfer carries a reference, and the chain refuses a second transfer
 // of one account under it. So the chain says what is paid: a run asks it about every row, and sends the rest.
-// A row with no reference gets one made from its own contents.
+// A row with no reference gets one made from its own contents, and an alias made from its file's.
 //
 // A row that may have been paid in another spelling, or whose contents next month's row would share, is a doubt.
 // Nothing is sent until the user has answered each in the row itself: "paid", or "after" a place in the chain's order, with the row's code.
@@ -20,6 +20,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -59,6 +60,9 @@ type Run struct {
 
 // Pay checks the file against the chain, and pays what is due. With checkOnly it pays nothing.
 func (r *Run) Pay(ctx context.Context, checkOnly bool) (err error) {
+	if target, err := filepath.EvalSymlinks(r.Journal); err == nil { // so that all its names share a lock
+		r.Journal = target
+	}
 	lock := flock.New(r.Journal + ".lock")
 	if held, err := lock.TryLock(); err != nil {
 		return err
@@ -186,7 +190,7 @@ func (r *Run) send(ctx context.Context, due []*Row) error {
 func (r *Run) submit(ctx context.Context, parts []part) ([]*transaction, []*client.Sent, error) {
 	txs, transfers := make([]*transaction, len(parts)), make([][]client.Op, len(parts))
 	for i, p := range parts {
-		txs[i], transfers[i] = &transaction{Referenced: true, By: After{References: r.rules.NextNumber + 1}}, p.ops
+		txs[i], transfers[i] = &transaction{SigningID: r.File.signingID.String(), Referenced: true, By: After{References: r.rules.NextNumber + 1}}, p.ops
 		for _, row := range p.rows {
 			txs[i].add(row)
 		}

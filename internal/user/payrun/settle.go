@@ -68,13 +68,14 @@ func (r *Run) awaitOthers(ctx context.Context) error {
 }
 
 func (r *Run) lookUp(ctx context.Context, tx *transaction) error {
-	canSign := false
-	if tx.Key != r.Signer.Key {
+	// A restore voids what was signed before it, and gives the numbers of lost keys to others.
+	canSign, restored := false, tx.SigningID != "" && tx.SigningID != r.File.signingID.String()
+	if tx.Key != r.Signer.Key && !restored {
 		key, err := r.Client.Key(ctx, tx.Key)
 		if err != nil && !client.IsNotFound(err) {
 			return err
 		}
-		canSign = err == nil && !key.Key.Revoked
+		canSign = err == nil && !key.Key.Revoked && key.Key.Account == r.Signer.Account
 	}
 	found, err := r.Client.TransactionAt(ctx, &api.KeySequence{Key: tx.Key, Sequence: tx.Sequence})
 	switch {
@@ -97,7 +98,7 @@ func (r *Run) findUses(ctx context.Context, rows []*Row) (uses, error) {
 	used, asked := uses{}, make(map[string]bool, len(rows))
 	err := r.readUses(ctx, rows, used, func(questions []string, row *Row) []string {
 		if row.reference != "" && asked[row.reference] {
-			return append(questions, Qualified(row.reference, row.Account))
+			return qualifiedForms(questions, row.reference, row.Account)
 		}
 		asked[row.reference] = true
 		return row.spellings(questions, nil)
@@ -111,7 +112,7 @@ func (r *Run) findUses(ctx context.Context, rows []*Row) (uses, error) {
 		all = variants(all[:0], row.reference, row.original)
 		for _, variant := range all[1:] {
 			if _, taken := used[variant]; taken {
-				questions = append(questions, Qualified(variant, row.Account))
+				questions = qualifiedForms(questions, variant, row.Account)
 			}
 		}
 		return questions

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/frame"
 )
@@ -25,7 +26,10 @@ type Single struct {
 
 // Check returns the transfer to send, or an [ErrMayBePaid] unless the payment is new or the chain itself will refuse it.
 func (s Single) Check(ctx context.Context) (op client.Op, _ error) {
-	f := &File{Rows: []Row{{Payment: s.Payment, reference: Clean(s.Typed), original: unmangled(s.Typed), onChain: Clean(s.Typed), said: s.After}}}
+	if err := client.CheckLetters(s.Typed); err != nil {
+		return op, err
+	}
+	f := &File{Rows: []Row{s.row()}}
 	row := &f.Rows[0]
 	signingID, err := s.Client.SigningID(ctx)
 	if err != nil {
@@ -40,17 +44,21 @@ func (s Single) Check(ctx context.Context) (op client.Op, _ error) {
 	}
 	spellings := variants(nil, row.reference, row.original)
 	for _, variant := range slices.Clone(spellings) {
-		spellings = append(spellings, Qualified(variant, s.Account))
+		spellings = qualifiedForms(spellings, variant, s.Account)
 	}
 	rules, err := s.Client.References(ctx, s.Payer, spellings)
 	if err != nil {
 		return op, err
 	}
+	typed := Clean(s.Typed)
+	if slices.ContainsFunc(rules.Used, func(use *api.UsedReference) bool { return use.Reference == client.ReferenceOf(typed) }) {
+		row.onChain = typed
+	}
 	op = row.transfer(rules)
 	for _, use := range rules.Used {
 		if (Payment{Account: use.To, Asset: uint16(use.Asset), Amount: use.Amount}) != s.Payment {
 			continue
-		} else if use.Index == 0 { // the chain itself refuses that
+		} else if use.Reference == op.Reference.String() { // the chain itself refuses that
 			return op, nil
 		}
 		return op, s.refuse("was already paid to account %s under %q. If this is a further payment, give it a reference that differs in more than case or zeros",
@@ -69,6 +77,16 @@ func (s Single) Check(ctx context.Context) (op client.Op, _ error) {
 	return op, nil
 }
 
+func (s Single) row() Row {
+	typed := Clean(s.Typed)
+	row := Row{Payment: s.Payment, onChain: typed, said: s.After}
+	row.reference, row.original = client.InvoiceOf(typed, s.Account), client.InvoiceOf(unmangled(s.Typed), s.Account)
+	if typed == spelledOut(row.reference, s.Account) {
+		row.onChain = qualified(row.reference, s.Account)
+	}
+	return row
+}
+
 // awaitOthers waits for the account's transactions that are on their way, since the rules compare only those that have aliases.
 func (s Single) awaitOthers(ctx context.Context, row *Row) error {
 	keys, err := payingKeys(ctx, s.Client, s.Payer)
@@ -82,7 +100,7 @@ func (s Single) awaitOthers(ctx context.Context, row *Row) error {
 		if op.Kind != frame.Transfer || payment != s.Payment || posted == "" || posted == client.ReferenceOf(row.onChain) {
 			return false
 		}
-		return isHash(posted) || len(own.find(payment, looksOf(posted, s.Account))) > 0
+		return isHash(posted, s.Account) || len(own.find(payment, looksOf(posted, s.Account))) > 0
 	})
 	switch {
 	case err != nil || s.Forced && row.answer != nil:

@@ -14,9 +14,13 @@ import (
 // reopenBare asks about the rows with no reference that look paid. They may be those payments, or next month's.
 func (f *File) reopenBare() {
 	for _, row := range f.rows(func(row *Row) bool { return row.reference == "" && (row.Result == Paid || row.Result == Unknown) }) {
-		row.ask(After{}, "it has no reference, and such a row has been sent from a file before")
-		row.Result, row.tx = NotSent, nil
+		row.reopen("a file before")
 	}
+}
+
+func (r *Row) reopen(from string) {
+	r.ask(After{}, "it has no reference, and such a row has been sent from %s", from)
+	r.Result, r.tx = NotSent, nil
 }
 
 // suspectEdits asks about a row that may be one which this file has paid, and which a person or a spreadsheet has changed since.
@@ -123,6 +127,10 @@ func (r *Row) suspectStaleAnswer() {
 // place is the least that an answer must reach to cover the payment.
 func (e *earlier) place() After { return After{References: e.number + 1} }
 
+func (e *earlier) isUnder(references []string) bool {
+	return slices.ContainsFunc(references, func(reference string) bool { return nameOf(reference) == e.name })
+}
+
 // suspectEqual compares each row with the referenced payments of its payee and amount.
 func (p *past) suspectEqual(due []*Row) {
 	equal, unread, unknown := map[Payment][]*earlier{}, map[Payment][]*earlier{}, map[Payment][]*earlier{}
@@ -159,7 +167,11 @@ func (p *past) suspectEqual(due []*Row) {
 		default:
 			row.suspectPayments(unknown[money], "the same was paid with a reference that cannot be compared,")
 		}
-		found := alike.find(money, row.looks())
+		looks := row.looks()
+		if len(unread[money]) > 0 { // release 0.3.0's app and libraries left the payee's number in their aliases
+			looks.rewritings = append(looks.rewritings, client.AliasesOf(spelledOut(row.text(), row.Account))[0])
+		}
+		found := alike.find(money, looks)
 		slices.SortFunc(found, func(a, b *earlier) int { return cmp.Compare(a.number, b.number) })
 		row.suspectPayments(found, "the same was paid with a reference like this one,")
 	}
@@ -191,7 +203,7 @@ func (f *File) suspectOtherPayees(due []*Row, p *past) {
 			plain, alias := nameOf(row.reference), client.AliasesOf(row.text())[0]
 			for _, e := range bySum[row.sum()] {
 				mayBeQualified := len(e.aliases) == 0 || slices.Contains(e.aliases, alias) // which spares most of the hashing
-				named := e.name == plain || mayBeQualified && e.name == nameOf(Qualified(row.reference, e.Account))
+				named := e.name == plain || mayBeQualified && e.isUnder(qualifiedForms(nil, row.reference, e.Account))
 				if named && !listed[invoice{e.Account, fold(row.reference)}] {
 					found = append(found, e)
 				}

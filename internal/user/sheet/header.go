@@ -20,6 +20,7 @@ type header struct {
 	width       int   // cells up to the last heading
 	places      []int // of each wanted column, or -1
 	unread      []string
+	columns     []Column
 }
 
 func newReader(text io.Reader, separator rune) *csv.Reader {
@@ -45,7 +46,7 @@ func findHeader(head string, columns []Column) (header, error) {
 	lines := slices.Collect(strings.Lines(head))
 	for at := range lines {
 		for _, separator := range ",;\t|" {
-			h := header{separator: separator}
+			h := header{separator: separator, columns: columns}
 			r := recordAt(lines, at, separator)
 			cells, err := r.Read()
 			if err != nil {

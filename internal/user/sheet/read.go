@@ -41,14 +41,17 @@ type Column struct {
 	// punctuation do not count. Messages use the first.
 	Names    []string
 	Optional bool
+	// Shape, if set, tells its cells from a part of some text with separators, such as a postal address.
+	Shape *regexp.Regexp
+	// Particular is set if a total has nothing here but its label.
+	Particular bool
 }
 
 // Row is one row of a table.
 type Row struct {
 	Number int      // its line in the file, from 1
 	Cells  []string // trimmed, in the order of the columns asked for; the slice is reused
-	// Total is set if the row is labelled as a total, and has nothing else in the first column asked for.
-	Total bool
+	Total  Total
 }
 
 // Read passes each row of the file at path to take, and returns the headings of the columns that
@@ -146,9 +149,9 @@ func (h *header) rows(text io.Reader, take func(Row) error, problems *RowsError)
 				row.Cells[i] = cells[at]
 			}
 		}
-		row.Total = isTotal(cells, row.Cells[0])
+		row.Total = h.totalOf(cells, row.Cells)
 		if err := take(row); err != nil {
-			problems.Add(row.Number, err)
+			problems.Add(row.Number, withAdvice(err, cells, row))
 		}
 	}
 }
@@ -165,32 +168,4 @@ func (h *header) checkText(cells []string) error {
 		}
 	}
 	return h.checkQuotes(cells, h.places)
-}
-
-// checkQuotes lets a cell of several lines through, unless it is at one of some places or its lines have a row's separators.
-func (h *header) checkQuotes(cells []string, oneLine []int) error {
-	for at, cell := range cells {
-		if !strings.Contains(cell, "\n") {
-			continue
-		}
-		lines := strings.Split(cell, "\n")
-		separators := func(line string) int { return strings.Count(line, string(h.separator)) }
-		joinsTwoRows := separators(lines[0]) >= h.cells-1-at && separators(lines[len(lines)-1]) >= at
-		holdsRow := slices.ContainsFunc(lines[1:], func(line string) bool { return separators(line) >= h.cells-1 })
-		if slices.Contains(oneLine, at) && strings.Contains(strings.TrimSpace(cell), "\n") || joinsTwoRows || holdsRow {
-			return fmt.Errorf("the quote before %.20q is not closed until %d lines further down, so rows may be lost in it; "+
-				"remove the quote, or keep the cell on one line", lines[0], len(lines)-1)
-		}
-	}
-	return nil
-}
-
-var totalLabel = regexp.MustCompile(`(?i)^(grand |sub-? ?)?(totals?|totaal|sum|summe|gesamt)\b`)
-
-// isTotal takes a label anywhere in a row that names nobody: a carrier may well be called Total.
-func isTotal(cells []string, first string) bool {
-	if first == "" {
-		return slices.ContainsFunc(cells, totalLabel.MatchString)
-	}
-	return totalLabel.MatchString(first)
 }

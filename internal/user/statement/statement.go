@@ -22,7 +22,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/user/amount"
-	"github.com/tidewell/quayside/internal/user/payrun"
 	"github.com/tidewell/quayside/internal/user/sheet"
 )
 
@@ -185,7 +184,7 @@ func (w *writer) invoice(line *api.StatementLine) string {
 	if line.Debit > 0 {
 		payee = line.GetCounterparty()
 	}
-	return strings.TrimSuffix(line.Reference, payrun.Qualified("", payee))
+	return client.InvoiceOf(line.Reference, payee)
 }
 
 func number(n uint64) string { return strconv.FormatUint(n, 10) }

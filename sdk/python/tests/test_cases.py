@@ -30,12 +30,31 @@ def test_amount(client, case):
 
 @pytest.mark.parametrize("case", TABLE["addresses"], ids=lambda case: case["name"])
 async def test_address(bank, case):
-    if "refused" in case:
+    if "bare" in case:
+        with pytest.raises(q.InputError, match="no checksum"):
+            q.parse_address(case["text"])
+        with pytest.raises(q.InputError, match="no checksum"):
+            await bank.signer.send(q.withdraw(case["text"], q.Amount(0, 1)))
+    elif "refused" in case:
         with pytest.raises(q.InputError, match=case["refused"]):
             q.withdraw(case["text"], q.Amount(0, 1))
     else:
         posted = await bank.signer.execute(q.withdraw(case["text"], q.Amount(0, 1)))
         assert q.format_address(posted.operations[0].withdrawal.to) == TABLE["addresses"][0]["text"]
+
+
+@pytest.mark.parametrize("case", TABLE["invoices"], ids=lambda case: case["typed"])
+def test_invoice(case):
+    typed, payee = case["typed"], case["payee"]
+    if "refused" in case:
+        with pytest.raises(q.InputError, match=case["refused"]):
+            q.transfer_unless_similar(payee, q.Amount(0, 1), reference=typed)
+        return
+    assert q.invoice_of(typed, payee) == case["invoice"]
+    assert q.invoice_of(case["shared"], payee) == case["shown"]
+    aliases = [int(alias).to_bytes(8, "little") for alias in case["aliases"]]
+    payment = q.transfer_unless_similar(payee, q.Amount(0, 1), reference=typed)
+    assert payment.fields.endswith(bytes([len(aliases), *b"".join(aliases), 0]))
 
 
 @pytest.mark.parametrize("key", TABLE["development_keys"])

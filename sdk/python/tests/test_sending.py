@@ -1,6 +1,7 @@
 """What a signer does and says when nodes fail or lie."""
 
 import asyncio
+import gc
 from base64 import urlsafe_b64decode
 from time import monotonic
 from unittest.mock import Mock
@@ -141,6 +142,18 @@ async def test_leaving_a_client_s_block_drops_nothing_that_is_queued(stage):
     with pytest.raises(q.UnknownFateError, match="BAD_SIGNATURE"):
         async with await stage.client(await stage.node(Submit=refusing("BAD_SIGNATURE"))) as client:
             await (await client.signer(KEY)).send(PAY)
+
+
+async def test_leaving_a_client_s_block_tells_of_a_signer_that_the_program_has_dropped(stage):
+    client = await stage.client(await stage.node(Submit=refusing("BAD_SIGNATURE")))
+    signer = await client.signer(KEY)
+    await signer.send(PAY)
+    await asyncio.wait([signer._outbox._running])
+    del signer
+    await client.account(3)
+    gc.collect()
+    with pytest.raises(q.UnknownFateError, match="BAD_SIGNATURE"):
+        await client.__aexit__(None)
 
 
 async def test_requests_shrink_until_they_fit_a_slow_line(stage, monkeypatch):

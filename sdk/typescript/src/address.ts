@@ -18,7 +18,7 @@ export function formatAddress(address: string): string {
  * Reads an address or a public key as plain hex. In mixed case, a typing error is refused.
  * The error leaves the text out, since a secret may have been passed by mistake.
  */
-export function parseAddress(text: string, name = "address"): string {
+export function plainHex(text: string, name = "address"): string {
   if (!ADDRESS.test(text)) {
     throw new InputError(`${name} must be 64 hex digits`);
   }
@@ -32,7 +32,7 @@ export function parseAddress(text: string, name = "address"): string {
 
 /** Reads an address that a person may have typed. It must have its checksum, as {@link formatAddress} writes it. */
 export function parseChecksummed(text: string, name = "address"): string {
-  const address = parseAddress(text, name);
+  const address = plainHex(text, name);
   if (text !== formatAddress(address)) {
     throw new InputError(
       `${name} has no checksum, so a typing error in it would go unnoticed; give it with its capitals`,
@@ -43,7 +43,7 @@ export function parseChecksummed(text: string, name = "address"): string {
 
 /** Reads a key that is to own money, and refuses one for which no one, or anyone, can sign. */
 export function parseOwner(text: string, name: string): Uint8Array {
-  const key = hexToBytes(parseAddress(text, name));
+  const key = hexToBytes(plainHex(text, name));
   if (!isUsableKey(key)) {
     throw new InputError(`${bytesToHex(key)} is not a public key that can own money`);
   }

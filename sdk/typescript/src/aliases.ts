@@ -1,16 +1,39 @@
 /** The aliases of docs/programmers/signing.md. */
 import { sha256 } from "@noble/hashes/sha2.js";
-import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
+import { InputError } from "./errors.js";
 
 const PLAIN_NUMBER = /^\d[\d.,' ]*$/;
+const QUALIFIED = /^(?:#([\w-]{21}[AQgw])|(.+) )@(\d+)(?:\/\d)?$/s;
+/** Old letters that got their capitals only in Unicode 16 and 17. */
+const LATE_CAPITALS: Record<string, string> = { ƛ: "\ua7dc", ɤ: "\ua7cb", "\ua7d3": "\ua7d2", "\ua7d5": "\ua7d4" };
+
+/**
+ * Returns the invoice that a payment's reference stands for. To account 42, "1001 @42" and its second part "1001 @42/2"
+ * are both invoice "1001". A number that leaves no room for the payee's comes back as a digest, as from `referenceOf`.
+ */
+export function invoiceOf(reference: string, payee: bigint | number): string {
+  const [, digest, text = "", to] = QUALIFIED.exec(reference) ?? [];
+  if (to !== String(payee)) {
+    return reference;
+  }
+  if (digest === undefined) {
+    return invoiceOf(text, payee);
+  }
+  const bytes = atob(digest.replaceAll("-", "+").replaceAll("_", "/"));
+  return `sha256:${bytesToHex(Uint8Array.from(bytes, (byte) => byte.charCodeAt(0)))}`;
+}
 
 /**
  * Returns one to three hashes of what retyping leaves of a reference: its letters and digits, whatever their case,
- * accents, punctuation and leading zeros.
+ * accents, punctuation and leading zeros. It refuses a character that only a later Unicode could know.
  */
 export function aliasesOf(reference: string): bigint[] {
+  if (/\p{Cn}/u.test(reference)) {
+    throw new InputError("the reference has a character that this system's Unicode lacks; leave that out");
+  }
   const capitals = reference.normalize("NFKD").toLowerCase().toUpperCase();
-  const parts = capitals.match(/\p{Nd}+|\p{L}/gu) ?? [];
+  const parts = (capitals.match(/\p{Nd}+|\p{L}/gu) ?? []).map((part) => LATE_CAPITALS[part] ?? part);
   const isNumber = (part = "") => /^\p{Nd}/u.test(part);
   const apart = parts.map((part, i) => (isNumber(part) && isNumber(parts[i - 1]) ? "-" : "") + part.replace(/^0+/, ""));
   const spellings = [apart.join(""), parts.join("")];

@@ -1,7 +1,7 @@
 import { create } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { parseAddress } from "./address.js";
+import { plainHex } from "./address.js";
 import type { CallOptions } from "./deadline.js";
 import { forbiddenKeys } from "./devkeys.js";
 import { whole } from "./encoding.js";
@@ -127,7 +127,7 @@ export class Client extends Reader {
 type FindKeys = (from: bigint) => Promise<{ keys: Key[]; more: boolean; freshness?: Freshness }>;
 
 async function entryOf(publicKey: string, account: Whole | undefined, find: FindKeys): Promise<Key> {
-  parseAddress(publicKey, "publicKey");
+  plainHex(publicKey, "publicKey");
   const wanted = (key: Key) => (account === undefined ? key.openedAccount : key.account === whole("account", account));
   for (let from = 0n, more = true; more;) {
     const page = await find(from);

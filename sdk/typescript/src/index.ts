@@ -11,8 +11,8 @@
  * @module
  */
 export { formatAccount, parseAccount } from "./account.js";
-export { formatAddress, parseAddress, parseChecksummed } from "./address.js";
-export { aliasesOf } from "./aliases.js";
+export { formatAddress, parseChecksummed, parseChecksummed as parseAddress } from "./address.js";
+export { aliasesOf, invoiceOf } from "./aliases.js";
 export type { Book, Levels } from "./book.js";
 export { Catalog, type Amount } from "./catalog.js";
 export { Client, type ClientOptions } from "./client.js";

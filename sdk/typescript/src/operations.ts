@@ -1,4 +1,4 @@
-import { aliasesOf } from "./aliases.js";
+import { aliasesOf, invoiceOf } from "./aliases.js";
 import type { Amount } from "./catalog.js";
 import { InputError } from "./errors.js";
 import { checkNames } from "./names.js";
@@ -103,7 +103,11 @@ export function transferUnlessSimilar(
   if (typeof reference !== "string") {
     throw new InputError("aliases need a reference");
   }
-  return { ...transfer(account, amount, { reference }), aliases: aliasesOf(reference), after } as Operation;
+  return {
+    ...transfer(account, amount, { reference }),
+    aliases: aliasesOf(invoiceOf(reference, account)),
+    after,
+  } as Operation;
 }
 
 /** Places a limit order, or a market order. */

@@ -1,5 +1,5 @@
 import { type Client, Code, ConnectError } from "@connectrpc/connect";
-import { parseAddress } from "./address.js";
+import { plainHex } from "./address.js";
 import { type Book, changed } from "./book.js";
 import { type Amount, Catalog } from "./catalog.js";
 import { type CallOptions, Life, sleep, toError } from "./deadline.js";
@@ -12,6 +12,7 @@ import {
   type GetWithdrawalResponse,
   OrderSide,
   type Position,
+  type RememberedReference,
   type Sale,
   VerifierService,
   type WithdrawalQuote,
@@ -310,7 +311,7 @@ export class Reader {
   /** A page of the key table's entries that hold a public key. Anyone can add your key to their own account. */
   async findKeys(publicKey: string, options: CallOptions & { from?: Whole } = {}) {
     checkCall(options, "from");
-    const request = { publicKey: parseAddress(publicKey, "publicKey"), fromIndex: optional("from", options.from) };
+    const request = { publicKey: plainHex(publicKey, "publicKey"), fromIndex: optional("from", options.from) };
     return this.#read(options, (node, atLeast, call) => node.findKeys({ ...request, atLeast }, call));
   }
 
@@ -445,6 +446,21 @@ export class Reader {
     return this.#read(options, (node, atLeast, call) => node.findReferences({ ...request, atLeast }, call));
   }
 
+  /** The payments to one payee that the rules remember under an account's references. It needs no history. */
+  async remembered(account: Whole, payee: Whole, options?: CallOptions): Promise<RememberedReference[]> {
+    checkCall(options);
+    const request = { account: whole("account", account), payees: [whole("payee", payee)], from: 0n };
+    const pages = [];
+    do {
+      const page = await this.#read(options, (node, atLeast, call) =>
+        node.listReferences({ ...request, atLeast }, call),
+      );
+      pages.push(page.references);
+      request.from = page.next;
+    } while (request.from !== 0n);
+    return pages.flat();
+  }
+
   /** A withdrawal's state, by the number in its operation's outcome. */
   async withdrawal(number: Whole, options?: CallOptions) {
     checkCall(options);
@@ -509,7 +525,7 @@ export class Reader {
       const call = { signal, timeoutMs: Infinity };
       const state = await this.withdrawal(number, call);
       const payout = state.withdrawal;
-      if (payout?.to && payout.to !== parseAddress(payee.publicKey, "publicKey")) {
+      if (payout?.to && payout.to !== plainHex(payee.publicKey, "publicKey")) {
         throw new InputError(`withdrawal ${number} pays address ${payout.to}, and only that key can sell it`);
       }
       if (state.sale || state.paid || !payout) {

@@ -1,7 +1,7 @@
 /** Fast withdrawals: the payee sells its withdrawal to a provider. See docs/users/fast-withdrawals.md. */
 import { Code, ConnectError } from "@connectrpc/connect";
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
-import { parseAddress } from "./address.js";
+import { plainHex } from "./address.js";
 import type { Amount } from "./catalog.js";
 import { type CallOptions, sleep, toError } from "./deadline.js";
 import { whole } from "./encoding.js";
@@ -52,7 +52,7 @@ export async function signSale(payee: SigningKey, sale: UnsignedSale): Promise<U
   checkNames("the sale", sale, ["chainId", "number", "asset", "amount", "price", "lastBlock"]);
   const terms = concatBytes(
     littleEndian("number", sale.number),
-    hexToBytes(parseAddress(payee.publicKey, "publicKey")),
+    hexToBytes(plainHex(payee.publicKey, "publicKey")),
     littleEndian("asset", sale.asset, 4),
     littleEndian("amount", sale.amount),
     littleEndian("price", sale.price),

@@ -1,4 +1,5 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
+import { parseChecksummed } from "./address.js";
 import { covers, leadingCancels, onlyReduces, READ_PATIENCE_MS } from "./cancels.js";
 import type { Amount } from "./catalog.js";
 import { type CallOptions, expired, Life, onDeadline, toError } from "./deadline.js";
@@ -248,6 +249,9 @@ export class Signer {
   #checkOwner(op: Operation): void {
     const owner = op.kind === "withdraw" ? op.address : "publicKey" in op ? op.publicKey : "";
     refuseForbidden(this.#parts.forbidden, owner);
+    if (op.kind === "withdraw" && owner !== this.#parts.key.publicKey) {
+      parseChecksummed(owner);
+    }
   }
 
   /** Holds up the line until a verifier has said where the chain is. */

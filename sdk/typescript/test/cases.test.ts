@@ -40,10 +40,26 @@ test("amounts", () => {
   }
 });
 
-test("addresses", async () => {
-  for (const { name, text, refused } of table.addresses) {
-    const leaving = bank.execute(quayside.withdraw(text, amount("0.01 USD")));
+test("invoices", () => {
+  for (const { typed, payee, invoice, shared = "", shown, aliases, refused } of table.invoices) {
+    const pay = () => quayside.transferUnlessSimilar(payee, amount("1 USD"), { reference: typed });
     if (refused) {
+      assert.throws(pay, { name: "InputError", message: new RegExp(refused) });
+      continue;
+    }
+    assert.equal(quayside.invoiceOf(typed, payee), invoice);
+    assert.equal(quayside.invoiceOf(shared, payee), shown);
+    assert.deepEqual(pay(), { ...pay(), aliases: aliases?.map(BigInt) }, typed);
+  }
+});
+
+test("addresses", async () => {
+  for (const { name, text, refused, bare } of table.addresses) {
+    const leaving = bank.execute(quayside.withdraw(text, amount("0.01 USD")));
+    if (bare) {
+      assert.throws(() => quayside.parseAddress(text), /no checksum/, name);
+      await assert.rejects(leaving, { name: "InputError", message: /no checksum/ }, name);
+    } else if (refused) {
       await assert.rejects(leaving, { name: "InputError", message: new RegExp(refused) }, name);
     } else {
       const to = (await leaving).operations[0]?.withdrawal?.to ?? "";

@@ -21,7 +21,16 @@ export interface Story {
 
 interface Table {
   amounts: { text: string; units?: number; refused?: string }[];
-  addresses: { name: string; text: string; refused?: string }[];
+  addresses: { name: string; text: string; refused?: string; bare?: boolean }[];
+  invoices: {
+    typed: string;
+    payee: number;
+    invoice?: string;
+    shared?: string;
+    shown?: string;
+    aliases?: string[];
+    refused?: string;
+  }[];
   development_keys: string[];
   stories: Story[];
 }

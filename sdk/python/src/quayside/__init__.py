@@ -37,7 +37,7 @@ from ._operations import (
     transfer_unless_similar,
     withdraw,
 )
-from ._references import aliases_of, reference_of
+from ._references import aliases_of, invoice_of, reference_of
 from ._sent import Sent
 from ._signer import Signer
 from ._signing import SignedTransaction, sign_transaction
@@ -115,6 +115,7 @@ __all__ = [
     "format_account",
     "format_address",
     "grant",
+    "invoice_of",
     "open_account",
     "parse_account",
     "parse_address",

@@ -34,7 +34,7 @@ def format_address(address: str) -> str:
     return "".join(digit.upper() if bits[i] == "1" else digit for i, digit in enumerate(address.lower()))
 
 
-def parse_address(text: str, name: str = "address") -> str:
+def plain_hex(text: str, name: str = "address") -> str:
     """Reads an address or a public key as plain hex. In mixed case, a typing error is refused."""
     # No error quotes the text, since a secret may have been passed by mistake.
     if not isinstance(text, str) or not re.fullmatch("[0-9a-fA-F]{64}", text):
@@ -46,15 +46,18 @@ def parse_address(text: str, name: str = "address") -> str:
 
 def parse_checksummed(text: str, name: str = "address") -> str:
     """Reads an address that a person may have typed. It must have its checksum."""
-    address = parse_address(text, name)
+    address = plain_hex(text, name)
     if text != format_address(address):
         raise InputError(f"{name} has no checksum, so a typing error would go unnoticed; give it with its capitals")
     return address
 
 
+parse_address = parse_checksummed
+
+
 def parse_owner(text: str, name: str) -> bytes:
     """Reads a key that is to own money, and refuses one for which nobody, or anybody, can sign."""
-    key = bytes.fromhex(parse_address(text, name))
+    key = bytes.fromhex(plain_hex(text, name))
     y = int.from_bytes(key, "little") % 2**255 % _FIELD
     # x^2 = (y^2 - 1) / (d y^2 + 1), which is a square if the product of the two is. Euler's criterion tells.
     if y in _SMALL_ORDER or pow((y * y - 1) * (_D * y * y + 1), _FIELD // 2, _FIELD) != 1:

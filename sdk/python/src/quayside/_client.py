@@ -7,7 +7,7 @@ from contextlib import aclosing, suppress
 from typing import Self
 from weakref import WeakSet
 
-from ._addresses import parse_address
+from ._addresses import plain_hex
 from ._history import History
 from ._keys import SigningKey, development_keys
 from ._live import Cursor, Live
@@ -38,6 +38,7 @@ class Client(Reader):
         self._relays_history = History(verifiers.ring.history)
         self._only_cancels = only_cancels
         self._signers: WeakSet[Signer] = WeakSet()
+        self._failed: set[Signer] = set()  # kept from the collector, so that leaving the block tells of them
 
     @classmethod
     async def open(
@@ -111,9 +112,7 @@ class Client(Reader):
         For one to which the key was added, name the account: anyone can add your public key to their own.
         """
         deadline = self._verifiers.deadline(timeout)
-        entry = await self._entry_of(
-            parse_address(key.public_key, "public_key"), optional("account", account), deadline
-        )
+        entry = await self._entry_of(plain_hex(key.public_key, "public_key"), optional("account", account), deadline)
         sequence, signing_id = await self._sequencers.next_sequence(entry.index, deadline)
         self._link.check_open()
         harmless = self._only_cancels or _genesis_of(self.chain).get("devnet")
@@ -125,6 +124,7 @@ class Client(Reader):
             sequence,
             forbidden=frozenset() if harmless else development_keys(),
             only_cancels=self._only_cancels,
+            failed=self._failed,
         )
         self._signers.add(signer)
         return signer

@@ -7,7 +7,7 @@ from typing import Literal
 from ._addresses import parse_owner
 from ._catalog import Amount
 from ._numbers import varint, whole
-from ._references import aliases_of, reference_of
+from ._references import aliases_of, invoice_of, reference_of
 from .errors import InputError
 
 ALL_MARKETS = 65_535
@@ -37,6 +37,8 @@ class Operation:
     owner: str = ""
     """The public key that it gives money or rights to."""
     edition: int = 1
+    typed: str = ""
+    """A withdrawal's address as it was given. Only the signer's own may lack a checksum."""
 
     def encode(self, *, last: bool) -> bytes:
         tag = self.tag if last else self.tag | 0x80
@@ -67,7 +69,7 @@ def transfer_unless_similar(account: int, amount: Amount, *, reference: str, aft
     Leave `after` out, unless you know that the payment is none of the chain's first so many with a reference.
     """
     plain = transfer(account, amount, reference=reference_of(reference))
-    aliases = [alias.to_bytes(8, "little") for alias in aliases_of(reference)]
+    aliases = [alias.to_bytes(8, "little") for alias in aliases_of(invoice_of(reference, account))]
     fields = b"".join([plain.fields, bytes((len(aliases),)), *aliases, varint("after", after)])
     return replace(plain, tag=plain.tag | 0x40, fields=fields, edition=2)
 
@@ -164,7 +166,7 @@ def withdraw(address: str, amount: Amount) -> Operation:
     """Moves money to a ledger address. It arrives once a root that covers it is final."""
     asset, units = _amount(amount)
     owner = parse_owner(address, "address")
-    return Operation("withdraw", 0x05, owner + units, asset, owner=owner.hex())
+    return Operation("withdraw", 0x05, owner + units, asset, owner=owner.hex(), typed=address)
 
 
 def open_account(public_key: str, *, once: bool = False) -> Operation:

@@ -40,6 +40,7 @@ class Outbox:
         sequence: int,
         nothing: bytes,
         changed: Callable[[], None],
+        idle: Callable[[], None],
     ) -> None:
         self.last: Flight | None = None
         self.stopped: Exception | None = None
@@ -48,6 +49,7 @@ class Outbox:
         self._pen = pen
         self._nothing = nothing
         self._changed = changed
+        self._idle = idle
         self._pass = pen.pass_header()
         self._loop = asyncio.get_running_loop()
         self._numbering = Numbering(sequence)
@@ -101,6 +103,8 @@ class Outbox:
         self._wake.set()
         if not self._running and not self.stopped:
             self._running = asyncio.create_task(self._run())
+        elif self.stopped:
+            self._idle()
 
     def stop(self, cause: Exception) -> None:
         """Sends no more, and tells all who wait."""
@@ -153,6 +157,7 @@ class Outbox:
         finally:
             self._running = None
             self._sequencers.forget(self._pass_mark)
+            self._idle()
 
     def _pass_mark(self) -> None:
         mark, accepted = self._sequencers.mark, self._accepted

@@ -5,7 +5,7 @@ from contextlib import aclosing, suppress
 from math import inf
 from typing import Any, Literal
 
-from ._addresses import parse_address
+from ._addresses import plain_hex
 from ._book import Book, BookUpdate
 from ._catalog import Amount
 from ._keys import SigningKey
@@ -106,9 +106,7 @@ class Reader:
 
     async def find_keys(self, public_key: str, *, start: int = 0, timeout: float | None = None) -> v.FindKeysResponse:
         """A page of the entries that hold a public key. Anyone can add your key to their own account."""
-        request = v.FindKeysRequest(
-            public_key=parse_address(public_key, "public_key"), from_index=whole("start", start)
-        )
+        request = v.FindKeysRequest(public_key=plain_hex(public_key, "public_key"), from_index=whole("start", start))
         return await self._read("FindKeys", request, v.FindKeysResponse, timeout)
 
     async def orders(
@@ -281,7 +279,7 @@ class Reader:
         deadline = self._verifiers.deadline(timeout)
         state = await self.withdrawal(number, timeout=timeout)
         payout = state.withdrawal
-        if payout.to not in ("", parse_address(payee.public_key, "public_key")):
+        if payout.to not in ("", plain_hex(payee.public_key, "public_key")):
             raise InputError(f"withdrawal {number} pays address {payout.to}, and only that key can sell it")
         if state.HasField("sale") or state.paid:
             return sale_of_settled(number, state)

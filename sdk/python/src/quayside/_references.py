@@ -2,9 +2,13 @@
 
 import re
 import unicodedata
+from base64 import urlsafe_b64decode
 from hashlib import sha256
 
 from .errors import InputError
+
+_QUALIFIED = re.compile(r"(?:#([\w-]{21}[AQgw])|(.+) )@(\d+)(?:/\d)?", re.ASCII | re.DOTALL)
+_LATE_CAPITALS = str.maketrans("\u019b\u0264\ua7d3\ua7d5", "\ua7dc\ua7cb\ua7d2\ua7d4")  # of Unicode 16 and 17
 
 
 def reference_of(text: str) -> str:
@@ -19,15 +23,31 @@ def reference_of(text: str) -> str:
         raise InputError(f"reference {text!r} is not Unicode text; was it read in the wrong encoding?") from None
 
 
+def invoice_of(reference: str, payee: int) -> str:
+    """Returns the invoice that a payment's reference stands for: to account 42, "1001 @42" and "1001 @42/2" are "1001".
+
+    A number that leaves no room for the payee's comes back as a digest, as from `reference_of`.
+    """
+    while (match := _QUALIFIED.fullmatch(reference)) and match[3] == str(payee):
+        if match[1]:
+            return "sha256:" + urlsafe_b64decode(match[1] + "==").hex()
+        reference = match[2]
+    return reference
+
+
 def aliases_of(reference: str) -> list[int]:
     """Returns one to three hashes of what retyping leaves of a reference."""
+    for character in reference:
+        if unicodedata.category(character) == "Cn":  # a later Unicode could make other aliases of it
+            known = f"this Python's Unicode {unicodedata.unidata_version}"
+            raise InputError(f"the reference has U+{ord(character):04X}, which {known} lacks; leave that out")
     capitals = unicodedata.normalize("NFKD", reference).lower().upper()
     parts = [part for part in re.findall(r"\d+|\w", capitals) if part.isdecimal() or part.isalpha()]
     apart = [
         ("-" if part.isdecimal() and before.isdecimal() else "") + part.lstrip("0")
         for before, part in zip(["", *parts], parts, strict=False)
     ]
-    spellings = ["".join(apart), "".join(parts)]
+    spellings = ["".join(some).translate(_LATE_CAPITALS) for some in (apart, parts)]
     if re.fullmatch("[0-9][0-9.,' ]*", capitals):
         short = capitals.rstrip("0") if re.search(r"[.,]\d*\Z", capitals) else capitals
         spellings.append(re.sub(r"\D", "", short).lstrip("0"))

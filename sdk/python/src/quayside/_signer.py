@@ -8,6 +8,7 @@ from itertools import takewhile
 from math import inf
 from typing import NamedTuple
 
+from ._addresses import parse_checksummed
 from ._catalog import Amount
 from ._expiry import Expiry, LastBlock, covers, leading_cancels, only_reduces
 from ._operations import ALL_MARKETS, Operation, block, cancel_all, transfer, withdraw
@@ -62,6 +63,7 @@ class Signer:
         *,
         forbidden: frozenset[str],
         only_cancels: bool,
+        failed: set["Signer"],
     ) -> None:
         self.account = account
         self.key = pen.index
@@ -73,7 +75,10 @@ class Signer:
         self._only_cancels = only_cancels
         self._expiry = Expiry(self._verifiers)
         nothing = encode([transfer(account, Amount(0, 0))])
-        self._outbox = Outbox(self._verifiers, sequencers, pen, sequence, nothing, self._move_line)
+        self._outbox = Outbox(
+            self._verifiers, sequencers, pen, sequence, nothing, self._move_line, self._keep_if_failed
+        )
+        self._failed = failed
         self._loop = asyncio.get_running_loop()
         self._line: OrderedDict[_Turn, _Draft] = OrderedDict()
         self._burst = 0
@@ -185,6 +190,13 @@ class Signer:
         if last and not last.awaited and not isinstance(last.fate, ClosedError):
             await self._track(last).accepted()
 
+    def _keep_if_failed(self) -> None:
+        last = self._outbox.last
+        if last and not (last.awaited or last.accepted or last.fate == "posted" or isinstance(last.fate, ClosedError)):
+            self._failed.add(self)
+        else:
+            self._failed.discard(self)
+
     def _draft(self, operations: Sequence[Operation], last_block: LastBlock, timeout: float | None) -> _Draft:
         draft = _Draft(operations, encode(operations), last_block, self._verifiers.deadline(timeout))
         if last_block is not None and last_block != "never":
@@ -192,6 +204,8 @@ class Signer:
         for op in operations:
             if op.owner in self._forbidden:
                 raise InputError(f"{op.owner} is a development key, which anyone can derive, so it is only for devnets")
+            if op.typed not in ("", self._pen.key.public_key):
+                parse_checksummed(op.typed)
         if self._only_cancels and not only_reduces(operations):
             raise InputError("a client that was opened with only_cancels sends only cancels and revocations")
         if self._outbox.stopped or timeout == 0:

@@ -1,0 +1,38 @@
+package payrun
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/lab/cases"
+)
+
+func TestInvoicesAreThoseOfTheSharedCases(t *testing.T) {
+	for _, want := range cases.Load().Invoices {
+		f, err := tryRead(t, fmt.Sprintf("%s%d,1,USD,%s", heading, want.Payee, want.Typed))
+		if want.Refused != "" {
+			require.ErrorContains(t, err, want.Refused)
+			continue
+		}
+		require.NoError(t, err)
+		require.Equal(t, fmt.Sprint(want.Aliases), fmt.Sprint(f.Rows[0].aliases()), want.Typed)
+
+		second := read(t, fmt.Sprintf("%s%d,1,USD,%s", heading, want.Payee, want.Invoice))
+		ready, err := plan(t, second, uses{want.Invoice: {Account: want.Payee + 1, Amount: 5}})
+		require.NoError(t, err)
+		byHand := Single{Account: want.Payee, Typed: spelledOut(want.Invoice, want.Payee)}.row()
+		for _, row := range []*Row{ready[0], &byHand} {
+			require.Equal(t, want.Shared, row.onChain)
+			require.Equal(t, fmt.Sprint(want.Aliases), fmt.Sprint(row.aliases()), want.Typed)
+		}
+	}
+}
+
+func TestASharedInvoiceThatAnEarlierReleasePaidIsNotPaidAgain(t *testing.T) {
+	ready, err := plan(t, rowUnder(t, "März"), uses{"März": {Account: 9, Amount: 5}, "März @20": {Account: 20, Amount: 100}})
+	require.NoError(t, err)
+	require.Empty(t, ready)
+	require.Equal(t, "1", doubts(rowUnder(t, "inv/88"), pastOf(aliasesOnly, "INV-88 @20")))
+}

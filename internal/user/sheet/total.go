@@ -1,0 +1,76 @@
+package sheet
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// Total is a kind of row that adds up others. A greater kind covers the lesser.
+type Total uint8
+
+// The kinds.
+const (
+	NoTotal Total = iota
+	Subtotal
+	PlainTotal
+	GrandTotal
+)
+
+var (
+	totalLabel = regexp.MustCompile(`(?i)^(?:(grand )|(sub-? ?))?(?:totals?|totaal|sum|summe|gesamt)\b`)
+	// afterLabel are the words that may follow one. Any other makes it a name, as in Total Logistics.
+	afterLabel = regexp.MustCompile(`(?i)^(total|amount|due|payable|to|pay|paid|of|for|all|(row|payment|invoice)s?|week|month|q|` +
+		`jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?|usd|eur|gbp)$`)
+)
+
+// totalOf takes a label in the first column asked for, or anywhere if that is empty. A row with anything particular is no total.
+func (h *header) totalOf(cells, wanted []string) Total {
+	for at, cell := range cells {
+		if wanted[0] != "" && at != h.places[0] {
+			continue
+		}
+		kind := labelOf(cell, wanted)
+		if kind == NoTotal {
+			continue
+		}
+		for i, column := range h.columns {
+			if column.Particular && wanted[i] != "" && h.places[i] != at {
+				return NoTotal
+			}
+		}
+		return kind
+	}
+	return NoTotal
+}
+
+// labelOf lets a label repeat another cell of its row, such as the asset.
+func labelOf(cell string, row []string) Total {
+	match := totalLabel.FindStringSubmatch(cell)
+	if match == nil {
+		return NoTotal
+	}
+	for word := range strings.FieldsFuncSeq(cell[len(match[0]):], func(r rune) bool { return !unicode.IsLetter(r) }) {
+		if !afterLabel.MatchString(word) && !slices.Contains(row, word) {
+			return NoTotal
+		}
+	}
+	switch {
+	case match[1] != "":
+		return GrandTotal
+	case match[2] != "":
+		return Subtotal
+	}
+	return PlainTotal
+}
+
+// withAdvice adds to the error of a row that may have been meant as a total.
+func withAdvice(err error, cells []string, row Row) error {
+	unnamed := row.Cells[0] == "" && slices.ContainsFunc(cells, totalLabel.MatchString)
+	if row.Total == NoTotal && (unnamed || totalLabel.MatchString(row.Cells[0])) {
+		return fmt.Errorf(`%w; if the row is a total, leave only "Total" and its sum in it`, err)
+	}
+	return err
+}
