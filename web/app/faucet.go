@@ -43,7 +43,7 @@ func Faucet(c *client.Client, payer ed25519.PrivateKey) http.Handler {
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		text, _ := io.ReadAll(io.LimitReader(r.Body, maxFaucetBytes)) // a part of a key is refused below
-		owner, err := client.ParseAddress(string(text))
+		owner, err := client.AddressFromAPI(string(text))
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return

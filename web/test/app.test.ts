@@ -1,5 +1,6 @@
 import { describe, test } from "node:test";
 import { crowdFeeJob, risingFeeJob } from "./app/fees.js";
+import { invoiceJobs } from "./app/invoices.js";
 import { keyJobs } from "./app/keys.js";
 import { mishapJobs } from "./app/mishaps.js";
 import { paymentJobs } from "./app/payments.js";
@@ -18,6 +19,7 @@ void describe("a carrier's jobs", { concurrency: 4 }, () => {
   });
   withdrawalJobs(app);
   paymentJobs(app);
+  invoiceJobs(app);
   keyJobs(app);
   mishapJobs(app);
   risingFeeJob(app);

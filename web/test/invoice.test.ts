@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { readInvoice } from "../app/src/invoice.js";
+import { invoiceOf } from "@tidewell/quayside";
+import { table } from "../../sdk/typescript/test/cases.js";
+import { readInvoice, referencesOf } from "../app/src/invoice.js";
 
 // A request's number is read on the payee's phone, and again on the payer's.
 test("an invoice number reads the same a second time, and as the command line reads it", () => {
@@ -13,5 +15,15 @@ test("an invoice number reads the same a second time, and as the command line re
     ["Cafe\u00ad\u0301 7", "Caf\u00e9 7"],
   ] as const) {
     assert.deepEqual([readInvoice(pasted), readInvoice(readInvoice(pasted))], [read, read]);
+  }
+});
+
+test("invoices are those of the shared cases", () => {
+  for (const { typed, payee, shared, refused } of table.invoices) {
+    if (refused) {
+      assert.throws(() => readInvoice(typed), new RegExp(refused));
+    } else {
+      assert.equal(referencesOf(invoiceOf(readInvoice(typed), payee), BigInt(payee)).shared, shared);
+    }
   }
 });

@@ -1,6 +1,11 @@
+import { sha256 } from "@noble/hashes/sha2.js";
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { base64urlnopad } from "@scure/base";
+import { aliasesOf, type Client, invoiceOf, referenceOf, type verifier } from "@tidewell/quayside";
+
 const LONGEST_INVOICE = 100;
-/** How many of an account's latest entries are searched for an earlier payment. */
-export const SEARCHED_LINES = 200;
+const DIGEST_BYTES = 16;
+const LATER_PARTS = [2, 3, 4, 5, 6, 7, 8, 9];
 
 /** Reads an invoice's number as typed or pasted, without what cannot be seen. Reading the result changes nothing. */
 export function readInvoice(text: string): string {
@@ -12,8 +17,50 @@ export function readInvoice(text: string): string {
   if (invoice.length > LONGEST_INVOICE) {
     throw new Error(`an invoice number has at most ${LONGEST_INVOICE} characters`);
   }
+  aliasesOf(invoice); // which refuses what it cannot compare
   return invoice;
 }
 
-/** The reference for an invoice whose number the payer has used for another payee. `quayside pay` writes the same. */
-export const qualified = (invoice: string, payee: bigint) => `${invoice} @${payee}`;
+/** The references of docs/programmers/signing.md under which an invoice can be paid. */
+export function referencesOf(invoice: string, payee: bigint) {
+  const digest = base64urlnopad.encode(sha256(utf8ToBytes(invoice)).subarray(0, DIGEST_BYTES));
+  const qualified = (part: string) => {
+    const text = `${invoice} @${payee}${part}`;
+    return referenceOf(text) === text ? text : `#${digest}@${payee}${part}`;
+  };
+  const shared = qualified("");
+  const parts = LATER_PARTS.map((part) => qualified(`/${part}`));
+  return { shared, parts, all: [...new Set([invoice, shared, `${invoice} @${payee}`, ...parts])] };
+}
+
+/** A payment that came under a reference. */
+export type Received = verifier.StatementLine & { aliases: bigint[] };
+
+/** Picks those out of a statement. Where a reference is hashed, only its transaction has the aliases. */
+export function withAliases(client: Client, payee: bigint, lines: verifier.StatementLine[]): Promise<Received[]> {
+  const complete = async (line: verifier.StatementLine) => {
+    const invoice = invoiceOf(line.reference, payee);
+    if (!invoice.startsWith("sha256:")) {
+      return { ...line, aliases: aliasesOf(invoice) };
+    }
+    const { transaction } = await client.transaction(line.transaction);
+    return { ...line, aliases: transaction?.operations[line.operation]?.aliases ?? [] };
+  };
+  return Promise.all(lines.filter(({ credit, reference }) => credit > 0n && reference).map(complete));
+}
+
+/** A `loose` match may be another invoice, as 2027-1-11 is beside 2027-11-1. */
+export type Likeness = "exact" | "retyped" | "loose" | undefined;
+
+/** Returns what compares a payment with an invoice. */
+export function likenessTo(invoice: string, payee: bigint): (payment: Received) => Likeness {
+  const bare = invoiceOf(invoice, payee);
+  const exact = referencesOf(bare, payee).all.map(referenceOf);
+  const own = aliasesOf(bare.replace(/\p{Cn}/gu, "")); // an earlier release saved requests with any character
+  return ({ reference, aliases }) => {
+    if (exact.includes(reference)) {
+      return "exact";
+    }
+    return aliases[0] === own[0] ? "retyped" : aliases.some((alias) => own.includes(alias)) ? "loose" : undefined;
+  };
+}

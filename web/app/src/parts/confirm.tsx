@@ -2,8 +2,10 @@ import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { moment } from "../../../src/format.js";
 import { Notice } from "../../../src/parts/states.js";
+import { usePoll } from "../../../src/poll.js";
 import { href } from "../../../src/route.js";
 import { LIFE_MS, TwinError } from "../act.js";
+import { doneElsewhere, type Repeated } from "../elsewhere.js";
 import { useSession } from "../session.js";
 import type { Action, Fast, Intent } from "../store.js";
 import { plainly } from "../words.js";
@@ -20,7 +22,13 @@ interface Props extends Pick<Intent, "title" | "operations"> {
 
 /** The last look before signing. However often its button is pressed, it signs once. */
 export function Confirm({ title, operations, fast, label, onBack, onSent, children }: Props) {
-  const { act } = useSession();
+  const session = useSession();
+  const { act } = session;
+  const look = () => doneElsewhere(session, operations[0]);
+  const { data: atFirst } = usePoll(look, [], () => Infinity);
+  const [since, setSince] = useState<Repeated>();
+  const elsewhere = since ?? atFirst;
+  const [meant, setMeant] = useState<bigint>();
   const [id] = useState(() => crypto.randomUUID());
   const [twin, setTwin] = useState<Action>();
   const [besides, setBesides] = useState<string>();
@@ -28,6 +36,11 @@ export function Confirm({ title, operations, fast, label, onBack, onSent, childr
   const send = async () => {
     setSigning(true); // going back would look like calling it off
     try {
+      const latest = await look();
+      if (latest && latest.timeMs !== meant) {
+        setSince(latest);
+        throw new Error("tick the box if you mean to do it a second time");
+      }
       await act({ id, title, operations, fast: fast && { ...fast, offerUntil: Date.now() + LIFE_MS } }, { besides });
     } catch (error) {
       setSigning(false);
@@ -52,6 +65,19 @@ export function Confirm({ title, operations, fast, label, onBack, onSent, childr
             <h2 class="summary">{title}</h2>
             {children}
           </section>
+          {elsewhere && (
+            <Notice tone="warn" title={`You ${elsewhere.what} a short while ago.`}>
+              That was on {moment(elsewhere.timeMs)}, and this phone has no receipt for it.
+              <label class="tick">
+                <input
+                  type="checkbox"
+                  checked={meant === elsewhere.timeMs}
+                  onInput={(event) => setMeant(event.currentTarget.checked ? elsewhere.timeMs : undefined)}
+                />
+                Do it once more
+              </label>
+            </Notice>
+          )}
           {twin && (
             <Notice tone="warn" title="You have sent this already.">
               <a href={href("action", twin.id)}>
@@ -61,7 +87,7 @@ export function Confirm({ title, operations, fast, label, onBack, onSent, childr
                 <input
                   type="checkbox"
                   checked={besides === twin.id}
-                  onChange={(event) => setBesides(event.currentTarget.checked ? twin.id : undefined)}
+                  onInput={(event) => setBesides(event.currentTarget.checked ? twin.id : undefined)}
                 />
                 Send it a second time
               </label>

@@ -1,19 +1,18 @@
 import {
+  aliasesOf,
   type Amount,
   formatAccount,
+  invoiceOf,
   type Operation,
   parseAccount,
   transfer,
   transferUnlessSimilar,
-  type verifier,
 } from "@tidewell/quayside";
 import { useState } from "preact/hooks";
 import { useChain } from "../../../src/chain.js";
-import { moment } from "../../../src/format.js";
 import { Notice } from "../../../src/parts/states.js";
 import { href } from "../../../src/route.js";
-import { isRecent } from "../act.js";
-import { qualified, readInvoice, SEARCHED_LINES } from "../invoice.js";
+import { readInvoice, referencesOf } from "../invoice.js";
 import { Confirm } from "../parts/confirm.js";
 import { crowdFeeFor, PaymentFacts, type PaymentFees } from "../parts/fee.js";
 import { Field, Form, Screen, useAmount } from "../parts/form.js";
@@ -24,13 +23,29 @@ interface Payment {
   payee: bigint;
   amount: Amount & { units: bigint };
   invoice: string;
+  /** Set if the amount is what a request's link asks for: what had been received before that. */
+  received?: bigint;
+  /** How many payments of the invoice the user has been shown, and said that this one follows. */
+  follows?: number;
+}
+
+class PaidError extends Error {
+  constructor(
+    readonly payments: number,
+    sum: string,
+    payee: bigint,
+  ) {
+    super(`you have paid this invoice already: ${sum} to ${formatAccount(payee)}`);
+  }
 }
 
 interface Plan extends Payment, PaymentFees {
   operation: Operation;
   /** Another account that has been paid under this invoice number. */
   namesake?: bigint;
-  elsewhere?: verifier.StatementLine;
+  /** What has been paid of the invoice, and under another spelling of its number. */
+  paid?: string;
+  similar?: string;
 }
 
 function readPayee(text: string): bigint {
@@ -41,34 +56,46 @@ function readPayee(text: string): bigint {
 }
 
 async function planInvoice({ client, account }: Session, payment: Payment) {
-  const { payee, amount, invoice } = payment;
-  const { used, fee, rulesEdition } = await client.references(account, [invoice, qualified(invoice, payee)]);
-  const paid = used.find(({ to }) => to === payee);
-  if (paid) {
-    const sum = client.catalog.formatAmount(paid.asset, paid.amount);
-    throw new Error(`you have paid this invoice already: ${sum} to ${formatAccount(payee)}`);
+  const { payee, received, follows } = payment;
+  const invoice = invoiceOf(payment.invoice, payee);
+  const { shared, parts, all } = referencesOf(invoice, payee);
+  const { used, fee, rulesEdition, nextNumber } = await client.references(account, all);
+  const paid = used.filter(({ to }) => to === payee);
+  const sumOf = (payments: { asset: number; amount: bigint }[]) =>
+    payments.map(({ asset, amount }) => client.catalog.formatAmount(asset, amount)).join(" and ");
+  const amount = { ...payment.amount };
+  if (paid.length > 0 && follows !== paid.length) {
+    const unseen = paid.reduce((sum, part) => sum + part.amount, -(received ?? 0n));
+    amount.units -= unseen > 0n ? unseen : 0n;
+    if (received === undefined || amount.units <= 0n || paid.some(({ asset }) => asset !== amount.asset)) {
+      throw new PaidError(paid.length, sumOf(paid), payee);
+    }
   }
-  const namesake = used[0]?.to;
-  const reference = namesake === undefined ? invoice : qualified(invoice, payee);
-  const operation = (rulesEdition >= 2 ? transferUnlessSimilar : transfer)(payee, amount, { reference });
-  return { ...payment, operation, fee, namesake };
-}
-
-/** The same payment, made lately by another phone, or before this one lost its data. `act` knows of the rest. */
-async function paidElsewhere({ client, account, actions }: Session, { payee, amount, invoice }: Payment) {
-  const { lines } = await client.statement(account, { latest: true, limit: SEARCHED_LINES });
-  return lines
-    .reverse()
-    .find(
-      (line) =>
-        line.reason === "transfer" &&
-        line.counterparty === payee &&
-        line.asset === amount.asset &&
-        line.debit === amount.units &&
-        !(invoice && line.reference) &&
-        isRecent(client, line.height) &&
-        !actions.some(({ posted }) => posted?.number === line.transaction),
-    );
+  // Two phones that have seen the same payments choose the same reference, so the chain makes only one of theirs.
+  const reference = (paid.length > 0 ? parts : [invoice, shared]).find(
+    (one) => !used.some(({ index }) => all[index] === one),
+  );
+  if (reference === undefined) {
+    throw new Error("this invoice number has been used too often. Agree on another with the payee");
+  }
+  // Release 0.3.0 left the payee's number in its aliases.
+  const looks = [invoice, `${invoice} @${payee}`].map((text) => aliasesOf(text)[0]);
+  const remembered = await client.remembered(account, payee);
+  const alike = remembered.filter(({ aliases }) => looks.includes(aliases[0]));
+  const others = alike.filter(({ amount }) => !paid.some((part) => part.amount === amount));
+  const after = paid.length > 0 ? nextNumber : 0n;
+  const operation =
+    rulesEdition >= 2 ? transferUnlessSimilar(payee, amount, { reference: invoice, after }) : transfer(payee, amount);
+  const namesake = paid.length > 0 ? undefined : used[0]?.to;
+  return {
+    ...payment,
+    amount,
+    operation: { ...operation, reference },
+    fee,
+    namesake,
+    paid: sumOf(paid),
+    similar: sumOf(others),
+  };
 }
 
 async function planPayment(session: Session, payment: Payment): Promise<Plan> {
@@ -77,25 +104,21 @@ async function planPayment(session: Session, payment: Payment): Promise<Plan> {
   if (payee === account) {
     throw new Error(`${formatAccount(payee)} is your own account`);
   }
-  const [exists, elsewhere, crowdFee] = await Promise.all([
-    readAccount(client, payee),
-    paidElsewhere(session, payment),
-    crowdFeeFor(client, amount.asset),
-  ]);
+  const [exists, crowdFee] = await Promise.all([readAccount(client, payee), crowdFeeFor(client, amount.asset)]);
   if (!exists) {
     throw new Error(`there is no account ${formatAccount(payee)}`);
   }
   const plan = invoice
     ? await planInvoice(session, payment)
     : { ...payment, operation: transfer(payee, amount), fee: 0n };
-  if (amount.units > available(amount.asset)) {
+  if (plan.amount.units > available(amount.asset)) {
     throw new Error(`you have only ${client.catalog.formatAmount(amount.asset, available(amount.asset))} available`);
   }
-  return { ...plan, elsewhere, crowdFee };
+  return { ...plan, crowdFee };
 }
 
-/** A request's link fills the form in: #/pay/ACCOUNT/AMOUNT/ASSET/INVOICE. */
-export function Pay({ route: [account = "", text, symbol, reference = ""] }: { route: string[] }) {
+/** A request's link fills the form in: #/pay/ACCOUNT/AMOUNT/ASSET/INVOICE/UNITS RECEIVED. */
+export function Pay({ route: [account = "", text, symbol, reference = "", received = "0"] }: { route: string[] }) {
   const chain = useChain();
   const session = useSession();
   const [to, setTo] = useState(account);
@@ -105,6 +128,13 @@ export function Pay({ route: [account = "", text, symbol, reference = ""] }: { r
     { text, symbol },
   );
   const [plan, setPlan] = useState<Plan>();
+  const [payments, setPayments] = useState<number>();
+  const [follows, setFollows] = useState<number>();
+  const retype = (set: (text: string) => void) => (text: string) => {
+    set(text);
+    setPayments(undefined);
+    setFollows(undefined);
+  };
   if (plan) {
     const sum = chain.amount(plan.amount.asset, plan.amount.units);
     return (
@@ -120,30 +150,53 @@ export function Pay({ route: [account = "", text, symbol, reference = ""] }: { r
             Go on only if this is another company’s invoice.
           </Notice>
         )}
-        {plan.elsewhere && (
-          <Notice tone="warn" title="You paid this account the same amount a short while ago.">
-            That was on {moment(plan.elsewhere.timeMs)}. Go on only if you owe it twice.
+        {plan.paid && (
+          <Notice tone="warn" title={`You have paid ${plan.paid} of this invoice.`}>
+            This payment comes on top of that.
+          </Notice>
+        )}
+        {plan.similar && (
+          <Notice tone="warn" title={`You paid this account ${plan.similar} under a number that looks like this one.`}>
+            Go on only if you owe this as well.
           </Notice>
         )}
         <p class="quiet">Check the account number with the payee. You cannot take a payment back.</p>
       </Confirm>
     );
   }
-  const review = async () =>
-    setPlan(
-      await planPayment(session, { payee: readPayee(to.trim()), amount: amount.read(), invoice: readInvoice(invoice) }),
-    );
+  const review = async () => {
+    const payment = { payee: readPayee(to.trim()), amount: amount.read(), invoice: readInvoice(invoice), follows };
+    const sum = chain.amount(payment.amount.asset, payment.amount.units).replaceAll(",", "").split(/\s/);
+    const asked =
+      to === account && invoice === reference && sum[0] === text && sum[1] === symbol && /^\d+$/.test(received);
+    try {
+      setPlan(await planPayment(session, { ...payment, received: asked ? BigInt(received) : undefined }));
+    } catch (error) {
+      setPayments(error instanceof PaidError ? error.payments : payments);
+      throw error;
+    }
+  };
   return (
     <Screen title="Pay" back={href()}>
       <Form label="Review" onSubmit={review}>
-        <Field label="To account" value={to} onInput={setTo} hint="With its last letter, such as 1234Y." />
+        <Field label="To account" value={to} onInput={retype(setTo)} hint="With its last letter, such as 1234Y." />
         {amount.field(`${chain.amount(amount.asset, session.available(amount.asset))} available`)}
         <Field
           label="Invoice number"
           value={invoice}
-          onInput={setInvoice}
+          onInput={retype(setInvoice)}
           hint="Optional, and public. It keeps an invoice from being paid twice, from any phone."
         />
+        {payments !== undefined && (
+          <label class="tick">
+            <input
+              type="checkbox"
+              checked={follows === payments}
+              onInput={(event) => setFollows(event.currentTarget.checked ? payments : undefined)}
+            />
+            This is a further part of that invoice
+          </label>
+        )}
       </Form>
     </Screen>
   );

@@ -1,7 +1,7 @@
 /** Asking for a payment, and seeing it come. Whether one is paid is read from the chain each time, and never stored. */
 import { randomBytes } from "@noble/hashes/utils.js";
 import { base32crockford } from "@scure/base";
-import { formatAccount, isDropped, referenceOf, verifier } from "@tidewell/quayside";
+import { formatAccount, isDropped, verifier } from "@tidewell/quayside";
 import { useMemo, useState } from "preact/hooks";
 import { useChain } from "../../../src/chain.js";
 import { bare, moment } from "../../../src/format.js";
@@ -9,7 +9,7 @@ import { Badge, Card, Facts } from "../../../src/parts/layout.js";
 import { Nothing, Notice, type Tone } from "../../../src/parts/states.js";
 import { usePoll } from "../../../src/poll.js";
 import { href } from "../../../src/route.js";
-import { qualified, readInvoice, SEARCHED_LINES } from "../invoice.js";
+import { likenessTo, type Received as Line, readInvoice, withAliases } from "../invoice.js";
 import { Field, Form, Screen, useAmount } from "../parts/form.js";
 import { Steps } from "../parts/progress.js";
 import { QrCode, Share } from "../parts/share.js";
@@ -17,9 +17,10 @@ import { useSession } from "../session.js";
 import { change, type PaymentRequest } from "../store.js";
 import { plainly } from "../words.js";
 
-type Line = verifier.StatementLine;
-
 const LISTED = 30;
+/** A payment that came before its request is looked for among so many entries, of the days for which the chain knows its number. */
+const SEARCHED_LINES = 5000;
+const SEARCHED_MS = 90 * 86_400_000;
 
 /** The payments with a reference that the account has received since a time. */
 interface Income {
@@ -44,7 +45,7 @@ function useIncome(requests: PaymentRequest[]) {
           const page = await client.statement(account, { ...call, ...start });
           const last = read.lines.at(-1)?.transaction ?? -1n;
           const unseen = page.lines.filter(({ transaction }) => transaction > last);
-          read.lines = [...read.lines, ...unseen.filter(({ credit, reference }) => credit > 0n && reference)];
+          read.lines = [...read.lines, ...(await withAliases(client, account, unseen))];
           read.next = page.next;
           read.whole ||= !page.more;
           more = page.more;
@@ -64,24 +65,55 @@ function useIncome(requests: PaymentRequest[]) {
   );
 }
 
-function paymentsOf({ reference, account }: Pick<PaymentRequest, "reference" | "account">, lines: Line[] = []): Line[] {
-  const names = [reference, qualified(reference, account)].map((name) => referenceOf(name).toLowerCase());
-  return lines.filter((line) => names.includes(line.reference.toLowerCase()));
+/** The payments under a request's number, and those that only may be. One that names another request exactly is that one's. */
+function paymentsOf({ reference, account, asset, units }: PaymentRequest, requests: PaymentRequest[], lines: Line[]) {
+  const likeness = likenessTo(reference, account);
+  const isAnothers = (line: Line) => requests.some((other) => likenessTo(other.reference, account)(line) === "exact");
+  const sure: Line[] = [];
+  const unsure: Line[] = [];
+  for (const line of lines) {
+    const like = likeness(line);
+    if (like === "exact" || (like === "retyped" && !isAnothers(line))) {
+      sure.push(line);
+    } else if (like === "loose" && line.asset === asset && line.credit === units && !isAnothers(line)) {
+      unsure.push(line);
+    }
+  }
+  return { sure, unsure };
 }
 
-function standingOf(request: PaymentRequest, income?: Income): { label: string; tone: Tone } {
+const sumOf = (lines: Line[], asset: number) =>
+  lines.reduce((sum, line) => sum + (line.asset === asset ? line.credit : 0n), 0n);
+
+interface Standing {
+  label: string;
+  tone: Tone;
+  received?: bigint;
+  payments?: Line[];
+}
+
+function standingOf(request: PaymentRequest, requests: PaymentRequest[], income?: Income): Standing {
   if (!income) {
     return { label: "Checking", tone: "plain" };
   }
-  const payments = paymentsOf(request, income.lines).filter(({ timeMs }) => timeMs >= request.madeMs);
-  const sum = payments.reduce((total, { asset, credit }) => total + (asset === request.asset ? credit : 0n), 0n);
-  if (sum >= request.units) {
-    return { label: "Paid", tone: "good" };
+  const { sure, unsure } = paymentsOf(
+    request,
+    requests,
+    income.lines.filter(({ timeMs }) => timeMs >= request.madeMs),
+  );
+  const found = { received: sumOf(sure, request.asset), payments: [...sure, ...unsure] };
+  if (found.received >= request.units) {
+    return { ...found, label: "Paid", tone: "good" };
+  }
+  if (unsure.length > 0) {
+    return { ...found, label: "May be paid", tone: "warn" };
   }
   if (request.madeMs < income.sinceMs) {
-    return { label: "Too old to check", tone: "plain" };
+    return { ...found, label: "Too old to check", tone: "plain" };
   }
-  return payments.length > 0 ? { label: "Not paid in full", tone: "warn" } : { label: "Not paid yet", tone: "plain" };
+  return sure.length > 0
+    ? { ...found, label: "Not paid in full", tone: "warn" }
+    : { label: "Not paid yet", tone: "plain" };
 }
 
 function Payment({ line }: { line: Line }) {
@@ -96,6 +128,7 @@ function Payment({ line }: { line: Line }) {
       title={`Received ${chain.amount(line.asset, line.credit)} from ${formatAccount(line.counterparty ?? 0n)}`}
       note={moment(line.timeMs)}
     >
+      <Facts of={{ "Posted under": <bdi>{line.reference}</bdi> }} />
       <Steps stage={final ? "final" : "posted"} transaction={line.transaction} />
     </Card>
   );
@@ -104,14 +137,23 @@ function Payment({ line }: { line: Line }) {
 function Shown({ request }: { request: PaymentRequest }) {
   const chain = useChain();
   const { data, error } = useIncome([request]);
-  const { label, tone } = standingOf(request, data);
+  const requests = useRequests();
+  const { label, tone, received = 0n, payments = [] } = standingOf(request, requests, data);
+  const rest = chain.amount(request.asset, received < request.units ? request.units - received : 0n);
   const sum = chain.amount(request.asset, request.units);
   const account = formatAccount(request.account);
   const { symbol } = chain.catalog.asset(request.asset);
   const link =
     location.origin +
     location.pathname +
-    href("pay", account, bare(sum).replaceAll(",", ""), symbol, request.reference);
+    href(
+      "pay",
+      account,
+      bare(rest).replaceAll(",", ""),
+      symbol,
+      request.reference,
+      ...(received ? [String(received)] : []),
+    );
   return (
     <>
       <section class="card centred" aria-label="Request">
@@ -124,6 +166,7 @@ function Shown({ request }: { request: PaymentRequest }) {
           of={{
             "To account": account,
             Invoice: <bdi>{request.reference}</bdi>,
+            "Still owed": received > 0n && tone !== "good" && rest,
             Link: tone !== "good" && <code class="whole">{link}</code>,
           }}
         />
@@ -134,7 +177,7 @@ function Shown({ request }: { request: PaymentRequest }) {
           {plainly(error)}
         </Notice>
       )}
-      {paymentsOf(request, data?.lines).map((line) => (
+      {payments.map((line) => (
         <Payment key={`${line.transaction}/${line.operation}`} line={line} />
       ))}
     </>
@@ -159,12 +202,14 @@ export function Request({ reference }: { reference: string }) {
 
 function Earlier({ requests }: { requests: PaymentRequest[] }) {
   const chain = useChain();
-  const { data } = useIncome(requests);
+  const [count, setCount] = useState(LISTED);
+  const listed = requests.slice(0, count);
+  const { data } = useIncome(listed);
   return (
     <Card title="Your requests">
       <ul class="rows">
-        {requests.map((request) => {
-          const { label, tone } = standingOf(request, data);
+        {listed.map((request) => {
+          const { label, tone } = standingOf(request, requests, data);
           return (
             <li>
               <a href={href("request", request.reference)}>
@@ -178,6 +223,11 @@ function Earlier({ requests }: { requests: PaymentRequest[] }) {
           );
         })}
       </ul>
+      {requests.length > count && (
+        <button type="button" class="button secondary" onClick={() => setCount(count + LISTED)}>
+          Show older requests
+        </button>
+      )}
     </Card>
   );
 }
@@ -195,14 +245,15 @@ export function Requests() {
     }
     const madeMs = Number((await client.blocks({ limit: 1 })).blocks[0]?.timeMs ?? 0);
     const { lines } = await client.statement(account, { latest: true, limit: SEARCHED_LINES });
-    const paid = paymentsOf({ reference, account }, lines).find(
-      ({ asset, credit }) => asset === asked.asset && credit >= asked.units,
-    );
-    if (paid) {
-      const sum = client.catalog.formatAmount(paid.asset, paid.credit);
-      throw new Error(`you were paid ${sum} under this invoice number on ${moment(paid.timeMs)}`);
+    const request = { ...asked, reference, account, madeMs };
+    const income = lines.filter(({ timeMs }) => timeMs > madeMs - SEARCHED_MS);
+    const { sure } = paymentsOf(request, requests, await withAliases(client, account, income));
+    const [first, paid] = [sure[0]?.timeMs ?? madeMs, sumOf(sure, asked.asset)];
+    if (paid >= asked.units) {
+      const sum = client.catalog.formatAmount(asked.asset, paid);
+      throw new Error(`you were paid ${sum} under this invoice number on ${moment(first)}`);
     }
-    await change("requests", reference, () => ({ ...asked, reference, account, madeMs }));
+    await change("requests", reference, () => ({ ...request, madeMs: Math.min(madeMs, Number(first)) }));
     location.hash = href("request", reference);
   };
   return (
@@ -216,7 +267,7 @@ export function Requests() {
           hint="Public. Leave it empty, and the app makes one up."
         />
       </Form>
-      {requests.length > 0 && <Earlier requests={requests.slice(0, LISTED)} />}
+      {requests.length > 0 && <Earlier requests={requests} />}
     </Screen>
   );
 }

@@ -1,5 +1,5 @@
 /** A statement as CSV, byte for byte as `quayside statement` writes it. It draws nothing. */
-import { type Catalog, verifier } from "@tidewell/quayside";
+import { type Catalog, invoiceOf, verifier } from "@tidewell/quayside";
 import { bare } from "../../../src/format.js";
 
 const COLUMNS = [
@@ -85,7 +85,7 @@ export class Sheet {
 
   #entry(line: verifier.StatementLine): Row {
     const { asset, credit, debit, transaction, reason, counterparty, reference, fill } = line;
-    const payee = ` @${debit > 0n ? (counterparty ?? 0n) : this.account}`;
+    const payee = debit > 0n ? (counterparty ?? 0n) : this.account;
     return {
       time: instant(line.timeMs),
       block: line.height,
@@ -96,7 +96,7 @@ export class Sheet {
       ...(debit > 0n ? { debit: this.#amount(asset, debit) } : { credit: this.#amount(asset, credit) }),
       ...this.#balance(asset, line.balance),
       reference,
-      invoice: reference.endsWith(payee) ? reference.slice(0, -payee.length) : reference,
+      invoice: invoiceOf(reference, payee),
       ...(fill && this.#trade(fill, asset)),
     };
   }
