@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -35,12 +36,14 @@ func nextRelease(t *testing.T) (binary string) {
 	const exchangeDir, transfer = "internal/core/exchange/", "func (x *exchange) transfer(op *frame.Op) Outcome {\n"
 	old := fmt.Sprint("edition", exchange.Edition)
 	require.NoError(t, os.CopyFS(filepath.Join(source, exchangeDir, old), os.DirFS(filepath.Join(source, exchangeDir, "rules"))))
-	edit(exchangeDir+"editions.go", "import (", fmt.Sprintf("import (\n%s %q", old, "github.com/tidewell/quayside/"+exchangeDir+old))
-	edit(exchangeDir+"editions.go", fmt.Sprintf("\t%d: {", exchange.Edition), fmt.Sprintf(`%d: {
-		runner:   func(base *host.Base) runner { return %[2]s.NewHost(base) },
-		takeOver: func(base *host.Base, setup Setup) { %[2]s.NewHost(base).TakeOver(setup.Width) },
-	},
-	%d: {`, exchange.Edition, old, exchange.Edition+1))
+	lastRow := regexp.MustCompile(fmt.Sprintf(`(?s)\n\t%d:(.*?\n\t},)`, exchange.Edition))
+	for _, table := range []string{exchangeDir + "editions.go", "internal/core/execute/editions.go"} {
+		text, err := os.ReadFile(filepath.Join(source, table))
+		require.NoError(t, err)
+		row := lastRow.FindStringSubmatch(string(text))
+		edit(table, "import (", fmt.Sprintf("import (\n%s %q", old, "github.com/tidewell/quayside/"+exchangeDir+old))
+		edit(table, row[0], fmt.Sprintf("%s\n%d:%s", strings.ReplaceAll(row[0], "rules.", old+"."), exchange.Edition+1, row[1]))
+	}
 	edit(exchangeDir+"rules/upgrade.go", fmt.Sprint("const Edition = ", exchange.Edition), fmt.Sprint("const Edition = ", exchange.Edition+1))
 	edit(exchangeDir+"rules/balance.go", transfer, transfer+"if !x.pay(x.account, 0, FeeAsset, 1, ByFee) { return InsufficientFunds }\n")
 	build := exec.CommandContext(t.Context(), "sh", "-ec", `

@@ -8,13 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 )
 
-func TestAChainOfEdition1OpensWholeAndReachesThisEditionByOneDecree(t *testing.T) {
+func TestAChainOfEdition1OpensWholeAndReachesEdition2ByOneDecree(t *testing.T) {
 	t.Parallel()
 	dir, binary := t.TempDir(), devnettest.Binary(t)
 	was := unpack(t, "testdata/a1dfb71"+archiveSuffix, dir)
@@ -32,7 +31,7 @@ func TestAChainOfEdition1OpensWholeAndReachesThisEditionByOneDecree(t *testing.T
 	c.wantDuelWon(was)
 
 	require.EqualValues(t, 1, c.sequencerStatus().RulesEdition)
-	c.until("the new rules are in force", func(context.Context) bool { return c.references(0, "any").RulesEdition == exchange.Edition })
+	c.until("the new rules are in force", func(context.Context) bool { return c.references(0, "any").RulesEdition == 2 })
 	c.kill(deploy.Ledger, deploy.Sequencer, deploy.Verifier)
 	c.start(deploy.Verifier, deploy.Ledger, deploy.Sequencer)
 	c.wantAnswers(was)

@@ -136,6 +136,9 @@ func TestEditionsComeOneAtATime(t *testing.T) {
 	refuses(upgradeTo(2, 0, frame.Changes{}))
 	x.upgrade(0)
 	refuses(upgradeTo(1, 0, frame.Changes{NextNumber: 1000}))
-	x.change(frame.Changes{})
+	refuses(upgradeTo(3, 0, frame.Changes{}))
+	x.apply(upgradeTo(2, 0, frame.Changes{}))
 	require.EqualValues(t, 2, x.Edition())
+	x.change(frame.Changes{})
+	require.EqualValues(t, 3, x.Edition())
 }

@@ -2,7 +2,7 @@
 //
 // A state says which edition is in force, and an upgrade's frame names the guest image of the next.
 // Each edition lives in a package that never asks which one runs: rules is the present one, and
-// frozen has those before it. So one release replays a chain from its genesis through every
+// edition2 and frozen have those before it. So one release replays a chain from its genesis through every
 // upgrade, and can be installed before its own rules come into force.
 package exchange
 
@@ -13,6 +13,7 @@ import (
 	"iter"
 
 	"github.com/tidewell/quayside/internal/core/exchange/decoded"
+	"github.com/tidewell/quayside/internal/core/exchange/edition2"
 	"github.com/tidewell/quayside/internal/core/exchange/frozen"
 	"github.com/tidewell/quayside/internal/core/exchange/host"
 	"github.com/tidewell/quayside/internal/core/exchange/rules"
@@ -32,6 +33,11 @@ type runner interface {
 	SignerKey(first bool, index uint64, public *[32]byte) bool
 }
 
+// turner is the runner of an edition that has turns.
+type turner interface {
+	TryTurn(f *decoded.Frame, txs []frame.Tx, height, paid uint64, unposted *rules.Unposted, order []int) (_ []int, turn int)
+}
+
 // editions has the native twin of each guest image, by [retired.Edition].
 var editions = [Edition + 1]struct {
 	runner func(*host.Base) runner
@@ -41,6 +47,10 @@ var editions = [Edition + 1]struct {
 	0: {runner: frozenRunner},
 	1: {runner: frozenRunner},
 	2: {
+		runner:   func(base *host.Base) runner { return edition2.NewHost(base) },
+		takeOver: func(base *host.Base, setup Setup) { edition2.NewHost(base).TakeOver(setup.Width) },
+	},
+	3: {
 		runner:   func(base *host.Base) runner { return rules.NewHost(base) },
 		takeOver: func(base *host.Base, setup Setup) { rules.NewHost(base).TakeOver(setup.Width) },
 	},

@@ -28,7 +28,8 @@ func NewHostOn(store *state.Store, writer *state.Writer) *Host {
 	return &Host{Base: host.On(store, writer)}
 }
 
-func (h *Host) inForce() uint32 { return rules.EditionIn(h.Peek(uint64(rules.ParamsCell))) }
+// Edition returns the one in force.
+func (h *Host) Edition() uint32 { return rules.EditionIn(h.Peek(uint64(rules.ParamsCell))) }
 
 func (h *Host) runner(edition uint32) runner {
 	if h.runners[edition] == nil {
@@ -48,11 +49,11 @@ func (h *Host) Apply(p frame.Placed, authentic bool) {
 
 // ApplyDecoded is [Host.Apply] for a frame that has been decoded with the same verdict.
 func (h *Host) ApplyDecoded(f *decoded.Frame, p *frame.Placed, authentic bool) {
-	h.runner(editionFor(p, h.inForce())).Apply(f, p, authentic)
+	h.runner(editionFor(p, h.Edition())).Apply(f, p, authentic)
 }
 
 // NewBlock makes every account and key usable, as a block's first frame does.
-func (h *Host) NewBlock() { h.runner(h.inForce()).NewBlock() }
+func (h *Host) NewBlock() { h.runner(h.Edition()).NewBlock() }
 
 // ExecuteTx runs one sequenced transaction, whose signature the caller has checked, with the full
 // allowance. A frame of such transactions, run from the same state, gets the same outcomes if it
@@ -65,13 +66,13 @@ func (h *Host) ExecuteTx(tx *frame.Tx, height uint64) {
 
 // TryDecoded is [Host.ExecuteTx] for each of some transactions, which have been decoded. Paid is the ledger's payout cursor.
 func (h *Host) TryDecoded(f *decoded.Frame, txs []frame.Tx, height, paid uint64) {
-	h.runner(h.inForce()).Try(f, txs, height, paid)
+	h.runner(h.Edition()).Try(f, txs, height, paid)
 }
 
 // TryTurn is [rules.Host.TryTurn]. If the chain allows no turns, it keeps the order and finds none.
 func (h *Host) TryTurn(f *decoded.Frame, txs []frame.Tx, height, paid uint64, unposted *rules.Unposted, order []int) (_ []int, turn int) {
 	if h.Width() > 1 {
-		return h.runner(Edition).(*rules.Host).TryTurn(f, txs, height, paid, unposted, order)
+		return h.runner(h.Edition()).(turner).TryTurn(f, txs, height, paid, unposted, order)
 	}
 	h.TryDecoded(f, txs, height, paid)
 	for i := range txs {
@@ -104,7 +105,7 @@ func SpanOf(s Spread, txs []frame.Entry, turn frame.Turn) (span, work uint32) {
 // SignerKey finds the public key that a transaction names, before its frame is executed.
 // It returns false if the frame's block may not name that key; the frame is then not authentic.
 func SignerKey(h *Host, first bool, index uint64, public *[32]byte) bool {
-	return h.runner(h.inForce()).SignerKey(first, index, public)
+	return h.runner(h.Edition()).SignerKey(first, index, public)
 }
 
 // WorkToDeclare returns what a frame must declare for a transaction to get the same outcomes again.

@@ -40,7 +40,8 @@ type Executor struct {
 	crew   crew
 
 	newLane     func() *state.Writer // nil if the store has none, and turns then run on one core
-	turns       *turns
+	turns       team
+	teamKind    teamKind
 	leastShared int // the work for which they are shared
 }
 
@@ -111,13 +112,6 @@ func (x *Executor) nextStage(frames []frame.Placed) (count int, shared bool) {
 		count++
 	}
 	return count, shared && weightOf(frames[:count])*int(x.host.Width()) >= x.leastShared
-}
-
-func (x *Executor) team() *turns {
-	if workers := min(x.Cores, MaxCores); x.turns == nil || len(x.turns.lanes) != workers {
-		x.turns = newTurns(&x.crew, x.host.State, x.newLane, workers)
-	}
-	return x.turns
 }
 
 func appendPiece(pieces []*state.Wave, piece *state.Wave) []*state.Wave {

@@ -96,6 +96,26 @@ func TestTurnsThatAreKeptInOrderNeedNoTeamAndGiveTheSameResult(t *testing.T) {
 	require.Greater(t, g.turns, 50)
 }
 
+func TestTurnsOfEdition2AreSharedBeforeAndAfterItsUpgrade(t *testing.T) {
+	before := 0
+	for seed := range uint64(4) {
+		g := newTrafficOn(t, 2, 2*seed)
+		x, turns := newTwin(g.venue), 0
+		for g.turns < turns+50 {
+			for range 20 {
+				g.addFrame()
+			}
+			if x.catchUp(t, g.venue); g.Edition() == 2 {
+				turns = g.turns
+				require.EqualValues(t, 2, x.teamKind.edition)
+			}
+		}
+		require.EqualValues(t, 3, x.teamKind.edition)
+		before += turns
+	}
+	require.Greater(t, before, 50)
+}
+
 func TestWavesGiveTheResultOfSingleFrames(t *testing.T) {
 	outcomes := map[exchange.Outcome]bool{}
 	for seed := range uint64(36) {

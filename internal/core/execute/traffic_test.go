@@ -107,11 +107,13 @@ type traffic struct {
 	turns             int // that were applied
 }
 
-func newTraffic(tb testing.TB, seed uint64) *traffic {
+func newTraffic(tb testing.TB, seed uint64) *traffic { return newTrafficOn(tb, exchange.Edition, seed) }
+
+func newTrafficOn(tb testing.TB, edition uint32, seed uint64) *traffic {
 	random := rand.New(rand.NewPCG(seed, 0))
 	g := &traffic{tb: tb, random: random, accounts: 2 + random.IntN(30), markets: 1 + random.IntN(1<<random.IntN(7)), rarity: 8 << random.IntN(8)}
 	setup := exchange.Setup{
-		Edition: exchange.Edition, Assets: testAssets, DayBlocks: 1, ReferenceRoom: 50,
+		Edition: edition, Assets: testAssets, DayBlocks: 1, ReferenceRoom: 50,
 		Fees: exchange.Fees{OpenAccount: 7, AddKey: 5, Withdrawal: 3},
 		Room: exchange.Room{NewKeys: 40, Orders: uint32(g.markets) << (3 + random.IntN(10)), CrowdFee: 50, Outbox: 100},
 	}

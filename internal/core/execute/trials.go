@@ -15,19 +15,19 @@ const (
 )
 
 // triesNext reports whether the next frames are for [turns.try].
-func (t *turns) triesNext(frames int) bool {
+func (t *turns[H]) triesNext(frames int) bool {
 	rested := t.resting == 0
 	t.resting = max(0, t.resting-frames)
 	return rested
 }
 
 // try is [Executor.TryTurns] for up to stageFrames of a plan, from the first on. It returns how many it ran.
-func (t *turns) try(plan Plan, first int, at *frame.Placed, unpacked []decoded.Frame, recorder *events.Recorder) (ran int) {
+func (t *turns[H]) try(plan Plan, first int, at *frame.Placed, unpacked []decoded.Frame, recorder *events.Recorder) (ran int) {
 	stage := plan.Frames[first:min(first+stageFrames, len(plan.Frames))]
 	for len(t.trials) < len(stage) {
-		t.trials = append(t.trials, new(rules.Trial))
+		t.trials = append(t.trials, t.newTrial())
 	}
-	t.each(len(stage), func(h *rules.Host, i int) {
+	t.each(len(stage), func(h H, i int) {
 		unpacked[i].DecodeTxs(stage[i])
 		t.trials[i].Plan(h, &unpacked[i], stage[i], at, plan.Unposted)
 	})
@@ -55,12 +55,12 @@ func (t *turns) try(plan Plan, first int, at *frame.Placed, unpacked []decoded.F
 	return ran
 }
 
-func (t *turns) tryFrame(trial *rules.Trial, splice *events.Splice, unposted *rules.Unposted, order []int) (_ []int, turn int) {
+func (t *turns[H]) tryFrame(trial trial[H], splice *events.Splice, unposted *rules.Unposted, order []int) (_ []int, turn int) {
 	t.each(len(t.lanes), trial.Draw)
 	order, turn = trial.Choose(order)
 	t.serve(trial.Desks(), splice, trial.Serve)
-	t.close(&trial.Split)
-	t.runAlone(splice, turn, func(h *rules.Host) { trial.Finish(h, order[turn:]) })
+	t.close(trial)
+	t.runAlone(splice, turn, func(h H) { trial.Finish(h, order[turn:]) })
 	for i := 0; unposted != nil && i < len(t.records); i++ { // the next frame's draws can already reach them
 		unposted.Add(t.records[i].Credits)
 		t.records[i].Credits = t.records[i].Credits[:0]

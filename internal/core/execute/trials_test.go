@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
-	"github.com/tidewell/quayside/internal/core/exchange/rules"
+	"github.com/tidewell/quayside/internal/core/exchange/unposted"
 	"github.com/tidewell/quayside/internal/core/frame"
 )
 
@@ -19,7 +19,7 @@ func teamOn(v *venue) *Executor {
 }
 
 // tryShared has a team try some frames, and returns each one's order and turn.
-func tryShared(t *testing.T, x *Executor, frames [][][]byte, height uint64, unposted *rules.Unposted, record *exchange.Recorder) (orders [][]int, turns []int) {
+func tryShared(t *testing.T, x *Executor, frames [][][]byte, height uint64, unposted *unposted.Credits, record *exchange.Recorder) (orders [][]int, turns []int) {
 	plan := Plan{Unposted: unposted, Tried: func(_ int, order []int, turn int) {
 		orders, turns = append(orders, slices.Clone(order)), append(turns, turn)
 	}}
@@ -60,7 +60,7 @@ func TestTurnsThatATeamTriesGiveWhatItForesawAndTheSerialStatements(t *testing.T
 						frames[n] = append(frames[n], next())
 					}
 				}
-				preview.team().resting = 0
+				preview.team().triesNext(aloneFrames) // which ends its rest
 				orders, turns := tryShared(t, preview, frames, g.height, nil, &foreseen)
 				g.record.Reset()
 				x.record.Reset()
@@ -97,7 +97,7 @@ func bidOf(market uint16, lots uint64) frame.Op {
 }
 
 func TestATeamKeepsNoDrawInATurnThatNeedsAnUnpostedGift(t *testing.T) {
-	for want, unposted := range map[int]*rules.Unposted{2: nil, 1: rules.NewUnposted(0x9e3779b97f4a7c15)} {
+	for want, unposted := range map[int]*unposted.Credits{2: nil, 1: unposted.New(0x9e3779b97f4a7c15)} {
 		v := wideVenue(t, 100, 100)
 		_, turns := tryShared(t, teamOn(v), [][][]byte{
 			{v.tx(0, bidOf(0, 100)), v.tx(1, frame.Op{Kind: frame.Transfer, Account: 0, Amount: 100})},

@@ -13,17 +13,18 @@ import (
 )
 
 // turns runs sequenced frames of one block, with a host and a lane for each worker. See [rules.Split].
-type turns struct {
+type turns[H ruler] struct {
+	edition[H]
 	crew    *crew
-	team    *rules.Team
+	bases   []*host.Base
 	lanes   []*state.Writer
 	records []paddedRecorder
 	step    uint64
 	shared  bool // a turn has run since the last cut
 
-	splits  [stageFrames]*rules.Split
+	splits  [stageFrames]split[H]
 	planned [stageFrames]bool
-	trials  []*rules.Trial
+	trials  []trial[H]
 	resting int // frames that it leaves to one core to try
 	splices [stageFrames]events.Splice
 	servers [rules.Groups]int // the worker that each group prefers
@@ -35,29 +36,23 @@ type paddedRecorder struct {
 	_ [64]byte
 }
 
-func newTurns(c *crew, store *state.Store, newLane func() *state.Writer, workers int) *turns {
-	t := &turns{crew: c, records: make([]paddedRecorder, workers)}
-	var bases []*host.Base
-	for range workers {
-		lane := newLane()
-		t.lanes, bases = append(t.lanes, lane), append(bases, host.On(store, lane))
-	}
+func newTurns[H ruler](c *crew, lanes []*state.Writer, bases []*host.Base, e edition[H]) *turns[H] {
+	t := &turns[H]{edition: e, crew: c, bases: bases, lanes: lanes, records: make([]paddedRecorder, len(lanes))}
 	for i := range t.splits {
-		t.splits[i] = new(rules.Split)
+		t.splits[i] = e.newSplit()
 	}
-	t.team = rules.NewTeam(bases, state.Secret())
 	return t
 }
 
 // run applies up to stageFrames, and appends their change to pieces: one for all, or if apart one for each.
-func (t *turns) run(pieces []*state.Wave, frames []frame.Placed, authentic []bool, unpacked []decoded.Frame, recorder *events.Recorder, apart bool) []*state.Wave {
+func (t *turns[H]) run(pieces []*state.Wave, frames []frame.Placed, authentic []bool, unpacked []decoded.Frame, recorder *events.Recorder, apart bool) []*state.Wave {
 	t.recordAs(recorder)
 	frames = slices.Clone(frames)
 	if frames[0].First {
 		t.alone().NewBlock()
 		frames[0].First = false
 	}
-	t.each(len(frames), func(h *rules.Host, i int) {
+	t.each(len(frames), func(h H, i int) {
 		unpacked[i].Decode(&frames[i], authentic[i])
 		t.planned[i] = t.splits[i].Plan(h, &unpacked[i], &frames[i], authentic[i])
 	})
@@ -73,7 +68,7 @@ func (t *turns) run(pieces []*state.Wave, frames []frame.Placed, authentic []boo
 			t.runTurn(t.splits[i], &t.splices[i])
 			t.runAlone(&t.splices[i], unpacked[i].Turn.Txs, t.splits[i].Finish)
 		} else {
-			t.runAlone(&t.splices[i], 0, func(h *rules.Host) { h.Apply(&unpacked[i], &frames[i], authentic[i]) })
+			t.runAlone(&t.splices[i], 0, func(h H) { h.Apply(&unpacked[i], &frames[i], authentic[i]) })
 		}
 		if apart || i == len(frames)-1 {
 			pieces = append(pieces, t.cut())
@@ -87,8 +82,8 @@ func (t *turns) run(pieces []*state.Wave, frames []frame.Placed, authentic []boo
 }
 
 // recordAs gives each worker an empty record of the same kind, or none.
-func (t *turns) recordAs(recorder *events.Recorder) {
-	for worker, h := range t.team.Hosts {
+func (t *turns[H]) recordAs(recorder *events.Recorder) {
+	for worker, h := range t.bases {
 		h.Recorder = nil
 		if recorder != nil {
 			h.Recorder = &t.records[worker].Recorder
@@ -98,7 +93,7 @@ func (t *turns) recordAs(recorder *events.Recorder) {
 	}
 }
 
-func (t *turns) cut() *state.Wave {
+func (t *turns[H]) cut() *state.Wave {
 	waves := make([]*state.Wave, len(t.lanes))
 	if t.shared {
 		t.crew.share(t.deal(len(waves)), func(_, lane int) { waves[lane] = t.lanes[lane].Cut() })
@@ -111,50 +106,50 @@ func (t *turns) cut() *state.Wave {
 	return state.Join(waves)
 }
 
-func (t *turns) runTurn(s *rules.Split, splice *events.Splice) {
+func (t *turns[H]) runTurn(s split[H], splice *events.Splice) {
 	t.shared = true
 	t.each(len(t.lanes), s.Draw)
 	t.serve(s.Desks(), splice, s.Serve)
 	t.close(s)
 }
 
-func (t *turns) close(s *rules.Split) {
+func (t *turns[H]) close(s steps[H]) {
 	t.each(len(t.lanes), s.Close)
 	if s.Name(t.alone()) {
 		t.each(len(t.lanes), s.Lodge)
 	}
 }
 
-func (t *turns) serve(desks []rules.Desk, splice *events.Splice, serve func(h *rules.Host, desk int) (places []uint8)) {
+func (t *turns[H]) serve(desks []rules.Desk, splice *events.Splice, serve func(h H, desk int) (places []uint8)) {
 	splice.Parts = slices.Grow(splice.Parts[:0], len(desks))[:len(desks)]
 	t.step++
 	t.crew.share(t.queues(len(desks), func(desk int) int { return t.serverOf(desks[desk].Number) }), func(worker, desk int) {
 		h, first := t.hostOf(worker), len(t.records[worker].Txs)
-		splice.Parts[desk] = events.Part{From: h.Recorder, FirstTx: first, Places: serve(h, desk)}
+		splice.Parts[desk] = events.Part{From: t.bases[worker].Recorder, FirstTx: first, Places: serve(h, desk)}
 	})
 }
 
 // runAlone is given what runs a frame from one of its transactions to its end.
-func (t *turns) runAlone(splice *events.Splice, first int, run func(*rules.Host)) {
-	h := t.alone()
-	if h.Recorder == nil {
+func (t *turns[H]) runAlone(splice *events.Splice, first int, run func(H)) {
+	h, r := t.alone(), t.bases[0].Recorder
+	if r == nil {
 		run(h)
 		return
 	}
-	r, before := h.Recorder, len(h.Recorder.Txs)
+	before := len(r.Txs)
 	run(h)
 	splice.Verdict = r.Frames[len(r.Frames)-1].Verdict
 	splice.Parts = append(splice.Parts, events.Part{From: r, FirstTx: before, Places: rules.Places(first, first+len(r.Txs)-before)})
 }
 
 // splice appends what the workers have recorded, in the frames' order.
-func (t *turns) splice(splices []events.Splice, recorder *events.Recorder) {
-	t.each(len(t.lanes), func(_ *rules.Host, worker int) { t.team.FillBalances(worker) })
-	t.each(len(splices), func(_ *rules.Host, i int) { splices[i].Measure() })
+func (t *turns[H]) splice(splices []events.Splice, recorder *events.Recorder) {
+	t.each(len(t.lanes), func(_ H, worker int) { t.fillBalances(worker) })
+	t.each(len(splices), func(_ H, i int) { splices[i].Measure() })
 	for i := range splices {
 		splices[i].Reserve(recorder)
 	}
-	t.each(len(splices), func(_ *rules.Host, i int) { splices[i].Fill(recorder) })
+	t.each(len(splices), func(_ H, i int) { splices[i].Fill(recorder) })
 	for i := range t.records {
 		recorder.Credits = append(recorder.Credits, t.records[i].Credits...)
 	}
@@ -163,7 +158,7 @@ func (t *turns) splice(splices []events.Splice, recorder *events.Recorder) {
 }
 
 // chooseServers gives each group, the busiest first, to the worker that has least.
-func (t *turns) chooseServers(frames int, desksOf func(frame int) []rules.Desk) {
+func (t *turns[H]) chooseServers(frames int, desksOf func(frame int) []rules.Desk) {
 	var work [rules.Groups]int
 	var groups []int
 	for i := range frames {
@@ -184,7 +179,7 @@ func (t *turns) chooseServers(frames int, desksOf func(frame int) []rules.Desk) 
 	}
 }
 
-func (t *turns) serverOf(desk int) int {
+func (t *turns[H]) serverOf(desk int) int {
 	if desk < rules.Groups {
 		return t.servers[desk]
 	}
@@ -192,27 +187,27 @@ func (t *turns) serverOf(desk int) int {
 }
 
 // alone begins a step that is the caller's only.
-func (t *turns) alone() *rules.Host {
+func (t *turns[H]) alone() H {
 	t.step++
 	return t.hostOf(0)
 }
 
-func (t *turns) hostOf(worker int) *rules.Host {
+func (t *turns[H]) hostOf(worker int) H {
 	t.lanes[worker].Step(t.step)
-	return t.team.Hosts[worker]
+	return t.hosts[worker]
 }
 
 // each runs a step of so many tasks.
-func (t *turns) each(tasks int, run func(h *rules.Host, task int)) {
+func (t *turns[H]) each(tasks int, run func(h H, task int)) {
 	t.step++
 	t.crew.share(t.deal(tasks), func(worker, task int) { run(t.hostOf(worker), task) })
 }
 
-func (t *turns) deal(tasks int) []queue {
+func (t *turns[H]) deal(tasks int) []queue {
 	return t.queues(tasks, func(task int) int { return task % len(t.lanes) })
 }
 
-func (t *turns) queues(tasks int, workerOf func(task int) int) []queue {
+func (t *turns[H]) queues(tasks int, workerOf func(task int) int) []queue {
 	queues := make([]queue, len(t.lanes))
 	for worker := range queues {
 		t.tasks[worker] = t.tasks[worker][:0]

@@ -33,3 +33,13 @@ func TestEdition0TakesNoNewEncodingsAndTagsNoHeights(t *testing.T) {
 }
 
 var firstImage, secondImage = merkle.Hash(retired.Images()[0].Hash), merkle.Hash(retired.Images()[1].Hash)
+
+var thirdImage = merkle.Hash(retired.Images()[2].Hash)
+
+// successor returns an image that may follow the genesis's.
+func (w *world) successor() merkle.Hash {
+	if w.genesis.Image == secondImage {
+		return thirdImage
+	}
+	return newImage
+}

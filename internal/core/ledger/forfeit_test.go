@@ -56,8 +56,8 @@ func (w *world) playLiars() (gains [3]int64) {
 func TestOnlyAFinalRootIsPaidFromAForfeitOnceEdition2IsInForce(t *testing.T) { // R9
 	w := newWorld(t, onEdition1)
 	require.Equal(t, [3]int64{4, -12, 1}, w.playLiars(), "old blocks must replay")
-	_, upgrade := w.schedule(newImage, 601)
+	_, upgrade := w.schedule(w.successor(), 601)
 	w.block(upgrade)
-	w.runUntil(func() bool { return w.Image() == newImage })
+	w.runUntil(func() bool { return w.Image() == w.successor() })
 	require.Equal(t, [3]int64{-2, -12, 7}, w.playLiars())
 }

@@ -52,9 +52,9 @@ func (w *world) schedule(image merkle.Hash, notice uint64) (height uint64, decre
 
 func TestAnUpgradeFromEdition1WaitsUntilEarlierBatchesAreFinal(t *testing.T) {
 	w := newWorld(t, onEdition1)
-	_, hasty := w.schedule(newImage, 599)
+	_, hasty := w.schedule(w.successor(), 599)
 	w.refuses(ErrNotice, hasty)
-	pause, decree := w.schedule(newImage, 607)
+	pause, decree := w.schedule(w.successor(), 607)
 	w.block(decree)
 
 	// The last item that the inbox takes is due in the last block before the pause.
@@ -75,17 +75,17 @@ func TestAnUpgradeFromEdition1WaitsUntilEarlierBatchesAreFinal(t *testing.T) {
 		e = w.block()
 		expect(t, "frames in the pause", len(e.Frames), 0)
 	}
-	expect(t, "upgraded", e.Upgraded && w.Image() == newImage, true)
+	expect(t, "upgraded", e.Upgraded && w.Image() == w.successor(), true)
 	w.restart()
 	e = w.block(w.sign(alice, deposits(1, 1)))
 	expect(t, "chunks that waited", len(e.Chunks), 1)
-	expect(t, "the upgrade's frame comes first", e.Frames[0].Kind == frame.Upgrade && merkle.Hash(e.Frames[0].Bytes[:32]) == newImage, true)
+	expect(t, "the upgrade's frame comes first", e.Frames[0].Kind == frame.Upgrade && merkle.Hash(e.Frames[0].Bytes[:32]) == w.successor(), true)
 }
 
 func TestACancelledUpgradeEndsThePause(t *testing.T) {
 	w := newWorld(t, onEdition1)
 	w.seal()
-	_, decree := w.schedule(newImage, 600)
+	_, decree := w.schedule(w.successor(), 600)
 	w.block(decree)
 	w.runUntil(w.Paused)
 	w.block(w.chunk(0), w.decree(Decree{Serial: 1, Action: CancelUpgrade}, 5))

@@ -21,7 +21,7 @@ func (w *world) scheduleTerms(at uint64, edit func(*genesis.Terms)) genesis.Term
 }
 
 func (w *world) scheduleImage(at uint64) {
-	w.block(w.decree(Decree{Serial: w.Decrees(), Action: ScheduleUpgrade, Upgrade: Upgrade{Image: newImage, Height: at}}, 7))
+	w.block(w.decree(Decree{Serial: w.Decrees(), Action: ScheduleUpgrade, Upgrade: Upgrade{Image: w.successor(), Height: at}}, 7))
 }
 
 func (w *world) runThrough(height uint64) {

@@ -19,7 +19,7 @@ func TestNoFrameOfANewImageGoesAheadOfTheUpgradesOwn(t *testing.T) {
 	w.block(w.sign(bob, deposits(0, 1)))
 	w.act(era.Restore) // each puts the deposit off by a block
 	w.act(era.Restore)
-	w.runUntil(func() bool { return w.Image() == newImage })
+	w.runUntil(func() bool { return w.Image() == w.successor() })
 	require.Equal(t, []frame.Kind{frame.Upgrade}, kindsOf(w.block().Frames))
 }
 

@@ -40,7 +40,7 @@ func TestNothingIsPlacedBeforeTheBooksHaveMoved(t *testing.T) {
 
 		_, back := w.schedule(firstImage, 700)
 		w.refuses(ErrTerms, back)
-		_, next := w.schedule(merkle.Hash{9, 9}, 700)
+		_, next := w.schedule(thirdImage, 700)
 		w.block(next)
 	}
 }

@@ -188,14 +188,14 @@ func TestPurchasesCompeteByPriceForABlocksSales(t *testing.T) {
 // An earlier release runs every block up to the one that ends with the upgrade.
 func TestSalesOpenOnlyOnceNoEarlierReleaseCanFollow(t *testing.T) {
 	w := newWorld(t, func(g *genesis.Genesis) { g.Image = secondImage })
-	_, decree := w.schedule(newImage, 700)
+	_, decree := w.schedule(w.successor(), 700)
 	w.block(decree)
 	closed := func() {
 		w.refuses(ErrSalesClosed, w.purchase(alice, w.sale(pauper, 0, 100, 90)))
 		expect(t, "what the hash covers of sales", len(w.sold.digest()), 0)
 	}
 	closed()
-	w.runUntil(func() bool { return w.Image() == newImage })
+	w.runUntil(func() bool { return w.Image() == w.successor() })
 	closed()
 	w.block()
 	expect(t, "sold", len(w.block(w.purchase(alice, w.sale(pauper, 0, 100, 90))).Bought), 1)

@@ -18,7 +18,7 @@ func pausedFor(t *testing.T, action Action) *world {
 	w.act(era.Resume)
 	w.seal()
 	at := w.height + 700
-	w.block(w.decree(Decree{Action: action, Upgrade: Upgrade{newImage, at}, Amendment: Amendment{Height: at, Terms: w.Terms()}}, 5))
+	w.block(w.decree(Decree{Action: action, Upgrade: Upgrade{w.successor(), at}, Amendment: Amendment{Height: at, Terms: w.Terms()}}, 5))
 	w.runUntil(func() bool { return w.height > at })
 	return w
 }
@@ -44,7 +44,7 @@ func TestCancelsGoFirstAfterEveryStop(t *testing.T) {
 		"a cancelled amendment": func() *world { return cancelled(pausedFor(t, ScheduleAmendment), CancelAmendment) },
 		"an upgrade that is put off": func() *world {
 			w := pausedFor(t, ScheduleUpgrade)
-			w.block(w.decree(Decree{Serial: w.Decrees(), Action: ScheduleUpgrade, Upgrade: Upgrade{newImage, w.height + 700}}, 5))
+			w.block(w.decree(Decree{Serial: w.Decrees(), Action: ScheduleUpgrade, Upgrade: Upgrade{w.successor(), w.height + 700}}, 5))
 			return w
 		},
 		"a restore in a pause": func() *world {

@@ -18,7 +18,7 @@ import (
 // Frames often have too little work, so that ended orders stay in the books.
 func deal(t *testing.T, seed uint64, frames int) *exchange.Recorder {
 	setup := testSetup(exchange.Room{NewKeys: 200, Orders: 45, CrowdFee: 5, Outbox: 1})
-	setup.Edition, setup.DayBlocks, setup.ReferenceRoom = exchange.Edition-uint32(seed%2), 2, 24
+	setup.Edition, setup.DayBlocks, setup.ReferenceRoom = []uint32{exchange.Edition, 1}[seed%2], 2, 24
 	x, random := newExchangeWith(setup, slices.Repeat([][32]byte{publicKey(0)}, 3)), rand.New(rand.NewPCG(seed, 1))
 	view := exchange.NewView(x.host.State)
 	var finder exchange.Finder
@@ -28,8 +28,8 @@ func deal(t *testing.T, seed uint64, frames int) *exchange.Recorder {
 		key, _ := view.Key(index)
 		p := frame.Placed{First: true, Height: uint64(n + 1)}
 		switch roll := random.IntN(10); {
-		case n == frames/4:
-			item := frame.UpgradeItem{Image: Editions()[exchange.Edition].Hash(), TradesFrom: p.Height + 5, DayBlocks: 2, ReferenceRoom: 24}
+		case n == frames/4 || n == 3*frames/4 && view.Edition() < exchange.Edition:
+			item := frame.UpgradeItem{Image: Editions()[min(view.Edition()+1, exchange.Edition)].Hash(), TradesFrom: p.Height + 5, DayBlocks: 2, ReferenceRoom: 24}
 			p.Kind, p.Bytes = frame.Upgrade, item.Append(nil)
 		case n > frames/4 && n%40 == 0:
 			fees := frame.ListingItem{Action: frame.SetFees, Number: uint16(random.IntN(3)), FeeAccount: random.Uint64N(4)}
@@ -305,8 +305,10 @@ func TestHeaviestFillsOfOrdersFromEdition1FitTheStepLimit(t *testing.T) {
 		x.forced(makersFrom+4*n, slices.Repeat([]frame.Op{{Kind: frame.AddKey, PublicKey: publicKey(0)}}, addedKeys))
 	}
 	x.deepBook()
-	item := frame.UpgradeItem{Image: Editions()[exchange.Edition].Hash(), DayBlocks: 1, ReferenceRoom: 1}
-	x.host.Apply(frame.Placed{Kind: frame.Upgrade, First: true, Bytes: item.Append(nil)}, true)
+	for _, image := range Editions()[2:] {
+		item := frame.UpgradeItem{Image: image.Hash(), DayBlocks: 1, ReferenceRoom: 1}
+		x.host.Apply(frame.Placed{Kind: frame.Upgrade, First: true, Bytes: item.Append(nil)}, true)
+	}
 	x.chargeFees()
 	full, idle, did := x.weigh(t, slices.Repeat([][]frame.Op{{sweep}}, fullTxs), 0)
 	require.Equal(t, exchange.Filled, did.Events[0].Kind)

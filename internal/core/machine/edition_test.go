@@ -134,7 +134,7 @@ func threeWays(t *testing.T, seed uint64, frames int) *exchange.Recorder {
 		if p.Kind == frame.Sequenced && setup.Edition == 0 && n < frames/3 && cancelsAll(p.Bytes) {
 			p.Bytes = withWork(p.Bytes, frame.MaxFrameWork) // under edition 0 the model cannot follow one that is left half done
 		}
-		if n == frames/3 || n == 2*frames/3 {
+		if n == frames/3 || n == 2*frames/3 || n == 5*frames/6 && setup.Edition == 0 {
 			next := min(exchange.NewView(g.host.State).Edition()+1, exchange.Edition)
 			item := frame.UpgradeItem{Image: Editions()[next].Hash(), TradesFrom: height + 20, DayBlocks: setup.DayBlocks, ReferenceRoom: setup.ReferenceRoom}
 			p.Kind, p.First, p.Bytes = frame.Upgrade, true, item.Append(nil)

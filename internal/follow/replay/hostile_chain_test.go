@@ -244,7 +244,7 @@ func (c *hostileChain) upgrade(to *machine.Image) {
 		c.moved, frames = len(before), exchange.MoveFrames(c.setup.Room.Orders)
 	}
 	item := frame.UpgradeItem{Image: to.Hash(), DayBlocks: c.setup.DayBlocks, ReferenceRoom: c.setup.ReferenceRoom}
-	if to == machine.Guest() {
+	if slices.Index(machine.Editions(), to) >= 2 {
 		item.Changes = c.changes()
 	}
 	for n := range frames {

@@ -424,7 +424,7 @@ func TestUpgradePause(t *testing.T) {
 	l := c.startLoad(1, 5, 20*time.Millisecond)
 	l.advance(1)
 	height := must(c.ledger.Client().Cursors(t.Context())).Height + 2*c.genesis.Game.Window + 100
-	decree(&ledger.Decree{Action: ledger.ScheduleUpgrade, Upgrade: ledger.Upgrade{Image: [32]byte{1}, Height: height}})
+	decree(&ledger.Decree{Action: ledger.ScheduleUpgrade, Upgrade: ledger.Upgrade{Image: afterPausing, Height: height}})
 	for i := range c.members {
 		c.awaitHeight(i, height+1)
 	}

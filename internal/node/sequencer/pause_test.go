@@ -27,7 +27,7 @@ func TestWhatWasAcceptedOutlastsALongPause(t *testing.T) {
 		c.accept(0, c.pay(1, sequence), c.pay(2, sequence))
 	}
 	pause := height() + 2*c.genesis.Game.Window + 200
-	decree(&ledger.Decree{Action: ledger.ScheduleUpgrade, Upgrade: ledger.Upgrade{Image: [32]byte{1}, Height: pause}})
+	decree(&ledger.Decree{Action: ledger.ScheduleUpgrade, Upgrade: ledger.Upgrade{Image: afterPausing, Height: pause}})
 	for at := height(); at <= pause; at = height() {
 		c.await("there is another block", func() bool { return height() > at })
 	}
@@ -44,6 +44,8 @@ func TestWhatWasAcceptedOutlastsALongPause(t *testing.T) {
 	decree(&ledger.Decree{Serial: 1, Action: ledger.CancelUpgrade})
 	require.Equal(t, uint64(11), c.awaitOneLog().Ticket)
 }
+
+var afterPausing = retired.Images()[2].Hash
 
 // pausing is a chain of edition 1, whose upgrade pauses data until every batch is final. With no verifier that is for ever.
 func pausing(g *genesis.Genesis) { g.BlockMillis, g.Image = 20, retired.Images()[1].Hash }

@@ -233,7 +233,7 @@ func TestAnUpgradeInMidDisputeStopsNoData(t *testing.T) {
 	w := newWeek(t, shortDay, func(g *genesis.Genesis) { g.Image = retired.Images()[1].Hash })
 	at, terms := 14*w.day+w.day/2+w.g.Limits.BatchBlocks-1, w.g.Terms()
 	terms.Game.Clock++
-	w.decree(ledger.Decree{Action: ledger.ScheduleUpgrade, Upgrade: ledger.Upgrade{Image: machine.ImageHash(), Height: at}})
+	w.decree(ledger.Decree{Action: ledger.ScheduleUpgrade, Upgrade: ledger.Upgrade{Image: machine.Editions()[2].Hash(), Height: at}})
 	w.decree(ledger.Decree{Action: ledger.ScheduleAmendment, Amendment: ledger.Amendment{Height: at, Terms: terms}})
 	p := w.challenger("honest").start()
 	before, after := w.attack("first gang", liar.InHeaviest, 2, 14), w.attack("last gang", liar.InHeaviest, 2, 16)

@@ -9,7 +9,7 @@ import (
 )
 
 // Version is the release's number, as CHANGELOG.md has it.
-const Version = "0.3.0"
+const Version = "0.4.0"
 
 // Info describes a build. Every node serves its own at /version.
 type Info struct {

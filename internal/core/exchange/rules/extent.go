@@ -34,7 +34,7 @@ func (v View) Extents() []state.Extent {
 		extent(openerRegion, 1, uint64(c.keys)+1),
 		extent(outboxRegion, c.cleared, c.withdrawals),
 	}
-	if read[params](v, paramsIndex).edition >= Edition {
+	if read[params](v, paramsIndex).edition >= endingsEdition {
 		extents = append(extents, byAccount(sweepRegion, sweepsPerCell),
 			extent(aliasRegion, 1, min(read[aliasRing](v, aliasRingIndex).aliases, read[terms](v, termsIndex).aliasRoom())+1))
 	}

@@ -31,7 +31,7 @@ func (h *Host) Apply(f *decoded.Frame, p *frame.Placed, authentic bool) {
 	Execute(h, &h.scratch, p, authentic)
 }
 
-// TakeOver converts a state of edition 1, as an upgrade's frame with that width does.
+// TakeOver converts a state of the edition before, as an upgrade's frame with that width does.
 func (h *Host) TakeOver(width uint32) {
 	var x exchange
 	x.begin(h, false)

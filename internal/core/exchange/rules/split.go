@@ -36,11 +36,7 @@ type Split struct {
 }
 
 // Desk is a task of [Split.Serve].
-type Desk struct {
-	Number int // a group's, or [Groups] + the shard whose transfers it has
-	Work   uint32
-	Txs    []uint8
-}
+type Desk = decoded.Desk
 
 // aside is what signing in leaves for the desk. It fills its draw's line of the cache.
 type aside struct {

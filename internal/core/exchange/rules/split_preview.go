@@ -68,7 +68,7 @@ func (t *Trial) Plan(h *Host, f *decoded.Frame, txs []frame.Tx, at *frame.Placed
 // Draw is [Split.Draw], but puts off a transaction that may lack anything, and its account's later ones.
 func (t *Trial) Draw(h *Host, shard int) {
 	for _, i := range t.signers[shard] {
-		t.unposted.willSum(&t.scratch.draws[i])
+		willSum(t.unposted, &t.scratch.draws[i])
 	}
 	var x exchange
 	txs, own := t.scoutSigners(&x, h, shard), &t.byShard[shard]
@@ -100,7 +100,7 @@ func (t *Trial) takeWhole(x *exchange, i uint8) bool {
 	d := &t.scratch.draws[i]
 	amounts, orders := d.amounts, d.orders
 	x.take(d)
-	whole := d.amounts == amounts && d.orders == orders && t.unposted.spares(x, d) && !x.couldGrow(&t.scratch.Entries[i], t.orders)
+	whole := d.amounts == amounts && d.orders == orders && x.spares(t.unposted, d) && !x.couldGrow(&t.scratch.Entries[i], t.orders)
 	if t.scratch.Entries[i].Orders > 0 && (x.isListed(d.assets[1]) || x.isListed(d.assets[2])) {
 		whole = whole && x.listed.holdings+frame.MaxSignatures*mostOpened <= x.params.holdingRoom()/2
 	}

@@ -8,12 +8,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/hint"
 )
 
-// Width returns how many times its span a turn's work may be. At 1 no frame may have a turn.
-func (v View) Width() uint32 { return max(uint32(read[terms](v, termsIndex).width), 1) }
-
-// Spread returns what [SpanOf] needs.
-func (v View) Spread() Spread { return Spread{v.Width(), uint16(read[params](v, paramsIndex).markets)} }
-
 // delay says which of an account's transactions must follow the turn.
 type delay uint8
 
@@ -38,13 +32,14 @@ func (h *Host) TryTurn(f *decoded.Frame, txs []frame.Tx, height, paid uint64, un
 	x.height, x.paid = height, paid
 	var wanted [frame.MaxSignatures]draw
 	x.tryDraws(s, txs, wanted[:], unposted)
-	unposted.beginTurn(h.Recorder)
+	unposted.BeginTurn(h.Recorder)
 
 	var tail []uint8
 	delays := map[uint32]delay{}
 	for i := range txs {
 		if x.canTryInTurn(&txs[i]) && delays[s.draws[i].account] != delayAll && x.hasRoomAsIfSerial(&txs[i], &s.draws[i]) {
-			if x.spendFrom(s.draws[:], i); x.spendsAsIfSerial(&wanted[i], delays) && !unposted.couldSpoil(h.Recorder, i, &wanted[i], txs[i].Desk) {
+			if x.spendFrom(s.draws[:], i); x.spendsAsIfSerial(&wanted[i], delays) &&
+				!unposted.CouldSpoil(h.Recorder, i, txs[i].Desk, wanted[i].account, &wanted[i].assets, &wanted[i].amounts) {
 				x.try(s, i, &txs[i])
 				order, turn = append(order, i), turn+1
 				continue
@@ -60,7 +55,7 @@ func (h *Host) TryTurn(f *decoded.Frame, txs []frame.Tx, height, paid uint64, un
 		order = append(order, int(i))
 	}
 	x.end()
-	unposted.endTurn(h.Recorder)
+	unposted.EndTurn(h.Recorder)
 	return order, turn
 }
 
@@ -82,7 +77,7 @@ func (x *exchange) tryDraws(s *Scratch, txs []frame.Tx, wanted []draw, unposted 
 	copy(wanted, s.draws[:len(txs)])
 	for i := range txs {
 		x.take(&s.draws[i])
-		unposted.noteLeft(x, i, &s.draws[i])
+		x.noteLeft(unposted, i, &s.draws[i])
 	}
 	for i := range txs {
 		x.putBack(&s.draws[i])

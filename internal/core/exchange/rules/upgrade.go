@@ -9,7 +9,7 @@ import (
 )
 
 // Edition numbers these rules, and is how many images are retired.
-const Edition = 2
+const Edition = 3
 
 // upgradeFrame is the ledger's word to the rules. It comes before all else that this image judges, and again whenever the terms change.
 func (x *exchange) upgradeFrame(data []byte) Verdict {
@@ -20,7 +20,6 @@ func (x *exchange) upgradeFrame(data []byte) Verdict {
 	x.host.BeginTx(0)
 	if x.params.edition != Edition {
 		x.takeOver()
-		edit[terms](x.host, termsIndex).upgraded = true
 	}
 	t := edit[terms](x.host, termsIndex)
 	t.reopens = max(t.reopens, item.TradesFrom)
@@ -72,7 +71,7 @@ func changed(old, to uint64) uint64 {
 
 func raised(old uint32, to, most uint64) uint32 { return max(old, uint32(min(to, most))) }
 
-// canTakeOver is false for a state of edition 0, which must go to edition 1 first.
+// canTakeOver is false for a state that must go through another edition first.
 func (x *exchange) canTakeOver() bool { return x.params.edition >= Edition-1 }
 
 // takeOver converts a state of the edition before. A new chain's state passes through it too.

@@ -242,3 +242,9 @@ func (v View) Withdrawal(number uint64) (Withdrawal, bool) {
 	w, ok := frame.DecodeWithdrawal(*v.store.Get(state.Index(outboxRegion | number)))
 	return Withdrawal{Number: number, Withdrawal: w}, ok
 }
+
+// Width returns how many times its span a turn's work may be. At 1 no frame may have a turn.
+func (v View) Width() uint32 { return max(uint32(read[terms](v, termsIndex).width), 1) }
+
+// Spread returns what [SpanOf] needs.
+func (v View) Spread() Spread { return Spread{v.Width(), uint16(read[params](v, paramsIndex).markets)} }

@@ -12,6 +12,9 @@ import (
 	"github.com/tidewell/quayside/internal/core/state"
 )
 
+// endingsEdition is the first with ended orders, aliases and trading fees.
+const endingsEdition = 2
+
 // EndedOrder is an order that can no longer trade, and is still in its book.
 type EndedOrder struct {
 	Order
@@ -29,7 +32,7 @@ type Finder struct {
 // Ended yields the orders that can trade in no block after height, each once.
 func (f *Finder) Ended(v View, height uint64) iter.Seq[EndedOrder] {
 	return func(yield func(EndedOrder) bool) {
-		if read[params](v, paramsIndex).edition < Edition {
+		if read[params](v, paramsIndex).edition < endingsEdition {
 			return
 		}
 		s := endedSearch{View: v, yield: yield, searched: map[uint32]bool{}}
@@ -159,7 +162,7 @@ type MarketFees struct {
 
 // MarketFees returns a market's. Before edition 2 it has none.
 func (v View) MarketFees(market uint16) MarketFees {
-	if read[params](v, paramsIndex).edition < Edition {
+	if read[params](v, paramsIndex).edition < endingsEdition {
 		return MarketFees{}
 	}
 	t := &read[marketCell](v, marketsStart+uint64(market)).fees

@@ -16,6 +16,7 @@ const (
 	youngWork      = 12   // for each signature of a frame that names a young key
 	imageBytes     = 32
 	edition1Image  = "66123c37cc830547d877136a7a6783e3d7d0441f7821471734f872a28c1746d7"
+	edition2Image  = "064e4540b42e328f2825280786205b3760fb0a1c10787c5c74937a9efd2da2bb"
 	outcomeNoFee   = "insufficient_fee"
 	outcomeExpired = "expired"
 )
@@ -60,7 +61,10 @@ func (x *Exchange) Upgrade(data []byte) {
 		if x.terms.Edition < 2 {
 			x.endOldOrders()
 		}
-		x.terms.Edition, x.tradesFrom = 2, max(x.tradesFrom, binary.LittleEndian.Uint64(data[32:]))
+		x.terms.Edition, x.tradesFrom = 3, max(x.tradesFrom, binary.LittleEndian.Uint64(data[32:]))
+		if hex.EncodeToString(data[:imageBytes]) == edition2Image {
+			x.terms.Edition = 2
+		}
 		x.change(data[upgradeBytes:])
 	}
 }

@@ -4,21 +4,21 @@ import (
 	"math/rand/v2"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
-	"github.com/tidewell/quayside/internal/core/exchange/rules"
+	"github.com/tidewell/quayside/internal/core/exchange/unposted"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 )
 
 // credits are those that a run has foreseen and no block has confirmed. Followers count them too, since any may lead next.
 type credits struct {
-	sums *rules.Unposted // nil while the chain has no turns
+	sums *unposted.Credits // nil while the chain has no turns
 	// The older are all from steps before position. Once those have left the log, they are in blocks through height.
 	position, height uint64
 }
 
 // unposted readies the record for the next frames, and returns where to add their credits.
-func (r *run) unposted() *rules.Unposted {
+func (r *run) unposted() *unposted.Credits {
 	if r.credits.sums == nil && exchange.NewView(r.Store).Width() > 1 {
-		r.credits.sums, r.Record.KeepsCredits = rules.NewUnposted(rand.Uint64()), true
+		r.credits.sums, r.Record.KeepsCredits = unposted.New(rand.Uint64()), true
 	}
 	return r.credits.sums
 }

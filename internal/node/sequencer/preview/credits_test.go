@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/exchange/events"
-	"github.com/tidewell/quayside/internal/core/exchange/rules"
+	"github.com/tidewell/quayside/internal/core/exchange/unposted"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 )
@@ -20,13 +20,13 @@ func TestACreditIsForgottenOnlyOnceItsBlockHasGoneAsForeseen(t *testing.T) {
 		_, err := log.Apply(entry)
 		require.NoError(t, err)
 	}
-	r := &run{height: height - 1, credits: credits{sums: rules.NewUnposted(1)}}
+	r := &run{height: height - 1, credits: credits{sums: unposted.New(1)}}
 	remembers := func() bool {
 		for range 3 {
 			r.ageCredits(&log)
 			r.position++ // later traffic
 		}
-		return *r.credits.sums != *rules.NewUnposted(1)
+		return *r.credits.sums != *unposted.New(1)
 	}
 	apply(0, func(e *backlog.Entry) {
 		e.Frame(frame.Header{Signatures: 1}.Append(nil))

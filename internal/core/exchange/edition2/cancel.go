@@ -1,0 +1,73 @@
+package edition2
+
+import (
+	. "github.com/tidewell/quayside/internal/core/exchange/events"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+func (x *exchange) cancel(m *market, id uint32) Outcome {
+	var name path
+	if !m.find(&name, ordersOf(x.account), m.orderKey(x.account, id)) {
+		return NoSuchOrder
+	}
+	m.cancel(&name, ByCancel)
+	x.settle(m)
+	return OK
+}
+
+// cancelEach removes the signer's orders in one market, lowest id first. A search that finds none costs as much as one order.
+// Found says that the path leads to the first already.
+func (x *exchange) cancelEach(m *market, name *path, found bool) Outcome {
+	for last := false; !last; x.settle(m) {
+		if !x.work.removal() {
+			return More
+		}
+		if !found && !m.findLowest(name, x.account) {
+			break
+		}
+		m.cancel(name, ByCancel)
+		last, found = m.changes[0].last, false
+	}
+	return OK
+}
+
+// cancelAll searches no book that it could not pay to remove an order from, since its own unit of work would not cover that.
+func (x *exchange) cancelAll(number uint16) Outcome {
+	var op frame.Op
+	op.Kind = frame.CancelAll
+	if number != frame.AllMarkets {
+		if !x.mayBePresent(number) {
+			return OK
+		}
+		if !x.work.affordsRemoval() {
+			return More
+		}
+		return x.tradeIn(number, &op)
+	}
+	outcome := OK
+	for bit := uint16(0); outcome == OK && x.openOrders() != 0; {
+		if !x.work.affordsRemoval() {
+			return More
+		}
+		if market, found := x.nextBit(bit, x.host.founded); found {
+			bit, outcome = market, x.tradeIn(market, &op)
+		} else {
+			bit, _ = x.nextBit(max(bit, anyListed), anyListed+Groups)
+			outcome = x.cancelFirstOfGroup(bit % Groups)
+		}
+	}
+	return outcome
+}
+
+// cancelFirstOfGroup removes the signer's orders in the first listed market of a group where it has any. Each
+// order may be in another market, and its work covers only one walk. So the walk that finds the market finds the order too.
+func (x *exchange) cancelFirstOfGroup(group uint16) Outcome {
+	var name path
+	m := x.toSearch(group, 0)
+	m.findLowestIn(&name, x.account, m.ownBits())
+	x.host.Commit()
+	m.open(x.host, m.marketOf(uint32(name.key>>idBits)))
+	outcome := x.cancelEach(m, &name, true)
+	m.close()
+	return outcome
+}

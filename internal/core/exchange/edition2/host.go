@@ -1,0 +1,80 @@
+package edition2
+
+import (
+	"unsafe"
+
+	"github.com/tidewell/quayside/internal/core/exchange/decoded"
+	. "github.com/tidewell/quayside/internal/core/exchange/events"
+	"github.com/tidewell/quayside/internal/core/exchange/host"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/state"
+)
+
+// Host is the rules' only way to the outside. It is for one goroutine at a time.
+type Host struct {
+	*host.Base
+	scratch Scratch
+	scout   scout
+	founded uint16 // markets
+	market  market
+	post    post
+}
+
+// NewHost returns one over base.
+func NewHost(base *host.Base) *Host { return &Host{Base: base} }
+
+// BeginTx marks the start of a frame's transaction. Only the guest has a use for it.
+func (*Host) BeginTx(int) {}
+
+// Apply is [Execute] for a frame that has been decoded with the same verdict.
+func (h *Host) Apply(f *decoded.Frame, p *frame.Placed, authentic bool) {
+	h.scratch.Frame, h.scout.height = f, p.Height
+	Execute(h, &h.scratch, p, authentic)
+}
+
+// TakeOver converts a state of edition 1, as an upgrade's frame with that width does.
+func (h *Host) TakeOver(width uint32) {
+	var x exchange
+	x.begin(h, false)
+	x.takeOver()
+	x.widen(uint64(width))
+	x.end()
+}
+
+// NewBlock makes every account and key usable, as a block's first frame does.
+func (h *Host) NewBlock() {
+	var x exchange
+	x.begin(h, true)
+	x.end()
+}
+
+// Try runs sequenced transactions that are in no frame, each with a whole allowance of work, and records each as a frame.
+func (h *Host) Try(f *decoded.Frame, txs []frame.Tx, height, paid uint64) {
+	h.scratch.Frame = f
+	var x exchange
+	x.begin(h, false)
+	h.prefetch(&h.scratch)
+	x.height, x.paid = height, paid
+	for i := range txs {
+		x.try(&h.scratch, i, &txs[i])
+	}
+	x.end()
+}
+
+func (x *exchange) try(s *Scratch, i int, tx *frame.Tx) {
+	status, work := UnknownKey, uint32(0)
+	x.account = NoAccount
+	if x.canTry(tx) {
+		ops := s.operations(i, nil)
+		status = x.signIn(&tx.Entry, false)
+		work = x.transaction(&tx.Entry, status, &ops, unlimited)
+	}
+	x.host.recordTx(&tx.Entry, x.account, status, work)
+	x.host.recordFrame(Applied)
+}
+
+func (x *exchange) canTry(tx *frame.Tx) bool {
+	return (tx.Key == frame.OperatorKey || x.hasKey(tx.Key)) && tx.Edition <= Edition
+}
+
+func as[T any](c *state.Cell) *T { return (*T)(unsafe.Pointer(c)) }

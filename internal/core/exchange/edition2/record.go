@@ -1,0 +1,54 @@
+package edition2
+
+import (
+	. "github.com/tidewell/quayside/internal/core/exchange/events"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// The guest has a twin of each of these, which does nothing.
+
+func (h *Host) recordFrame(verdict Verdict)   { h.Recorder.EndFrame(verdict) }
+func (h *Host) recordOutcome(outcome Outcome) { h.Recorder.EndOp(outcome) }
+
+func (h *Host) recordTx(tx *frame.Entry, account uint32, status Status, work uint32) {
+	h.Recorder.EndTx(tx, account, status, work)
+}
+
+func (h *Host) recordBalance(kind EventKind, account, other uint32, asset uint16, amount, after uint64, why Reason) {
+	if h.isAtDesk() {
+		h.awaitBalance()
+	}
+	h.Recorder.AddBalance(kind, account, other, asset, amount, after, why)
+}
+
+func (h *Host) recordWithdrawal(number uint64, account uint32, w *frame.Withdrawal) {
+	h.Recorder.AddWithdrawal(number, account, w)
+}
+
+func (h *Host) recordKey(index uint64, key *keyCell) { h.Recorder.AddKey(key.view(index)) }
+
+func (h *Host) recordLapse(order *restingCell) { h.Recorder.Lapse(order.account(), order.id) }
+
+func (h *Host) recordChange(m *market, c *change) {
+	e := h.Recorder.Add(c.kind, c.account, c.lots, c.queueLots)
+	if e == nil {
+		return
+	}
+	e.Market, e.Side, e.OrderID, e.Price, e.Reason = m.number, c.side, c.id, uint64(c.price), c.why
+	if c.kind == Filled {
+		e.Other, e.OtherOrderID = uint64(m.taker), m.takerID
+	}
+}
+
+func (h *Host) recordDropped(m *market, op *frame.Op, lots uint64) {
+	if e := h.Recorder.Add(Dropped, m.taker, lots, 0); e != nil {
+		e.Market, e.Side, e.OrderID, e.Price = m.number, op.Side, op.OrderID, op.Price
+	}
+}
+
+func (k *keyCell) view(index uint64) Key {
+	return Key{
+		Index: index, PublicKey: k.public, Account: uint64(k.account),
+		NextSequence: k.sequence, NextForced: k.forced, TradeOnly: k.tradeOnly, Limited: k.flags&limitedKey != 0, Revoked: k.revoked, First: k.older == 0,
+	}
+}
