@@ -21,15 +21,18 @@ const (
 
 // pay offers, after each block, the final withdrawals that the ledger has not paid.
 func (d *Defender) pay(ctx context.Context) error {
-	for seen := uint64(0); ; {
+	for seen, offeredAt := uint64(0), uint64(0); ; {
 		view := d.Ledger.Await(ctx, func(v *replica.LedgerView) bool { return v.Height > seen })
 		if view == nil {
 			return ctx.Err()
 		}
 		seen = view.Height
-		if d.Contact.Freshness(seen).Stale {
+		tip := d.Up.Tip().Height
+		if seen+replica.StaleBlocks < tip && tip == offeredAt { // old blocks are streaming past
 			continue
 		}
+		offeredAt = tip
+		d.hurryFinal(view)
 		var payouts []*ledger.Payout
 		err := d.Engine.ReadFinal(func(at replay.Checkpoint, store *state.Store) {
 			// Only the ledger's last final root pays. This state reaches it within a block or so.
@@ -43,6 +46,17 @@ func (d *Defender) pay(ctx context.Context) error {
 		if len(payouts) > 0 {
 			d.offer(ctx, view.NextSigningID, payouts)
 		}
+	}
+}
+
+// hurryFinal takes the final state to the ledger's last final root, if replay would get there only as the next one replaces it.
+// Reads that need the head's final state are refused while it is ahead, so it goes only to pay something.
+func (d *Defender) hurryFinal(view *replica.LedgerView) {
+	h, outbox := d.Head.Get(), d.Outbox.Load()
+	root, replayed := h.Truth.Root(view.Final.Batch)
+	lags := h.Height+d.Genesis.Limits.BatchBlocks/2 < view.Height
+	if lags && replayed && root == view.Final.Root && outbox != nil && h.Paid+outbox.Used > view.Paid {
+		d.Engine.Finalize(view.Final.Batch)
 	}
 }
 
