@@ -726,7 +726,8 @@ type GetVerifierStatusResponse struct {
 	FinalBatch   uint64 `protobuf:"varint,9,opt,name=final_batch,json=finalBatch,proto3" json:"final_batch,omitempty"`
 	FinalRoot    string `protobuf:"bytes,10,opt,name=final_root,json=finalRoot,proto3" json:"final_root,omitempty"`
 	// Blocks until a root that this node has neither found valid nor seen beaten
-	// could become final. With no such root it is the window, less the node's lag.
+	// could become final, counting those that a liar could still assert. It is at most
+	// the window, and at most 0 until the node has heard from the ledger since its start.
 	SafetyBlocks int64 `protobuf:"varint,11,opt,name=safety_blocks,json=safetyBlocks,proto3" json:"safety_blocks,omitempty"`
 	// Roots of undecided batches that are invalid and not yet beaten.
 	InvalidRoots uint32 `protobuf:"varint,12,opt,name=invalid_roots,json=invalidRoots,proto3" json:"invalid_roots,omitempty"`

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
@@ -135,4 +137,13 @@ func (s *State) holdEnds() uint64 {
 		return 0
 	}
 	return max(opened+s.game.Params().Window, s.height+1) + 1
+}
+
+// NextGame returns the game that a decree has called for, and the first block in which it can begin.
+// With no such decree, that is the game in force.
+func (s *State) NextGame() (_ game.Params, from uint64) {
+	if a := cmp.Or(s.hold.Amendment, s.amendment); a != nil {
+		return a.Game, max(a.Height, s.height)
+	}
+	return s.game.Params(), s.height
 }

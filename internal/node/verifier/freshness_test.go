@@ -26,3 +26,14 @@ func TestANodeThatLagsAcrossAHaltStaysStale(t *testing.T) {
 	replay.open()
 	p.until("it has caught up", func(s *status) bool { return !s.Freshness.Stale })
 }
+
+func TestANodeThatRestartsWhileCutOffClaimsNoSafety(t *testing.T) { // GM105
+	t.Parallel()
+	w := newWorld(t, setup{})
+	p := w.watcher().start()
+	p.reach(w.trade(1))
+	p.stop()
+	w.ledger.StopAll()
+	s := p.launch().until("it has loaded its state", func(s *status) bool { return s.Position != nil })
+	require.LessOrEqual(t, s.SafetyBlocks, int64(0))
+}

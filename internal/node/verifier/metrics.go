@@ -47,7 +47,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	}
 	tip := max(g.Contact.LikelyTip(), a.View.Height)
 	gauge("safety_blocks", "Blocks until a root that this node has not checked or beaten could become final.", float64(a.BlocksLeft))
-	gauge("window_blocks", "The challenge window, which is the most that safety_blocks can be.", float64(a.View.Params.Window))
+	gauge("window_blocks", "The most that safety_blocks can be: the challenge window, or less as a shorter one draws near.", float64(a.Window))
 	gauge("height", "The last block replayed.", float64(a.Head.Height))
 	gauge("lag_blocks", "Blocks by which replay trails the ledger, with those that a silence may hide.", float64(tip-a.Head.Height))
 	gauge("invalid_roots", "Invalid roots that are not beaten yet.", float64(a.Invalid))

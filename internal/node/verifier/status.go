@@ -78,7 +78,7 @@ func (n *node) alerts(a replica.Assessment) (alerts []alert) {
 	}
 	// Until the node has followed the ledger to where it was at the start, the duels that it sees may be long over.
 	current := n.Contact.NotReached(a.View.Height) == ""
-	add(a.BlocksLeft < int64(params.Window/4), "low_safety",
+	add(a.BlocksLeft < int64(a.Window/4), "low_safety",
 		"a root that this node has not checked or beaten %s %d blocks", disputelog.LowSafety, max(a.BlocksLeft, 0))
 	add(current && a.Invalid > 0, "invalid_root", "invalid roots that are not beaten yet: %d", a.Invalid)
 	add(n.defender != nil && n.defender.Braking.Load(), "braking", "replay is %d blocks behind, so this node is braking the ledger to its floor, which adds to its stake's debt",

@@ -30,6 +30,7 @@ type brawl struct {
 	windows  uint64 // of the next batch
 	opened   uint64 // the last of them
 	capped   bool
+	foretold uint64 // the furthest that any outlook has called safe
 }
 
 // story returns the story that ends at one of the roots that liars use.
@@ -111,6 +112,7 @@ func (b *brawl) judge() bool {
 			require.False(b.t, e.Stake.Owner == hal && e.Stake.Out == game.ByProof)
 		case game.Finalized:
 			if e.Root != b.toy.Root(e.Batch) {
+				require.GreaterOrEqual(b.t, b.Height(), b.foretold, "a false root of batch %d is final sooner than an outlook said", e.Batch)
 				stayed := b.upSince != 0 && b.upSince+p.Clock <= e.Opened
 				require.False(b.t, stayed, "a false root of batch %d is final, beside a verifier that stayed", e.Batch)
 				fewStakes := len(b.chains)+b.bonds <= p.Tables.Seats
@@ -144,6 +146,7 @@ func brawlUnder(t *testing.T, seed, window uint64, long game.Long) (capped bool)
 	b := &brawl{table: newTable(t, p, int(batches)), r: r, promised: map[uint64]bool{}}
 	for going := true; going; going = b.judge() {
 		require.Less(t, b.Height(), uint64(20_000))
+		b.foretell()
 		fork, _ := b.Fork(b.Final().Batch+1, b.Final().Root)
 		lastBlock := b.Height()+2 == fork.Opened+p.Window
 		if len(b.chains) < liars && (r.IntN(pace) == 0 || lastBlock) {

@@ -1,6 +1,9 @@
 package challenger
 
-import "github.com/tidewell/quayside/internal/core/dispute/game"
+import (
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/ledger"
+)
 
 // ShortAllowance is in every warning that an allowance is low. That lasts for days, so it is only advice.
 const ShortAllowance = "can be cut off for only"
@@ -13,10 +16,11 @@ type Allowance struct {
 	Spending   bool   // one of its duels has gone past the clock
 }
 
-// allowanceOf counts a period that the stake has yet to back for what it would get in the next block.
-func allowanceOf(g *game.State, stake game.StakeID) Allowance {
-	p := g.Params()
-	a := Allowance{Left: p.Long.Allowance, Full: p.Long.Allowance}
+func allowanceOf(state *ledger.State, stake game.StakeID) Allowance {
+	g, p := state.Game(), state.Game().Params()
+	next, from := state.NextGame()
+	full := min(p.Long.Allowance, from-state.Height()+next.Long.Allowance)
+	a := Allowance{Left: full, Full: full}
 	if !p.IsLong() {
 		return a
 	}
@@ -25,14 +29,7 @@ func allowanceOf(g *game.State, stake game.StakeID) Allowance {
 			a.Left, a.Period = left, period
 		}
 	}
-	backed := g.BackingsOf(stake)
-	for i, n := 0, g.Next(); n <= g.LastOpen(); i, n = i+1, g.After(n) {
-		if i < len(backed) {
-			has(backed[i].Allowance, n)
-		} else if opened, open := g.Opened(n); open {
-			has(p.AllowanceAt(g.Height()+1-opened), n)
-		}
-	}
+	has(g.LeastAllowance(stake))
 	for duel := range g.Duels() {
 		for i, side := range duel.Sides {
 			if side.Stake == stake {

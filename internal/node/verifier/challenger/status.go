@@ -47,7 +47,7 @@ func (s *Scheduler) Status(state *ledger.State) Status {
 		status.Spare = s.shortOf(state, params.MinBond, funds, NoSpareBond+", so it could not stake again after a lost clock or a debt for braking")
 	}
 
-	status.Allowance = allowanceOf(g, stake.ID)
+	status.Allowance = allowanceOf(state, stake.ID)
 	least := params.Clock + params.Long.Allowance
 	for duel := range g.Duels() {
 		for i, side := range duel.Sides {

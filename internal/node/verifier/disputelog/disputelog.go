@@ -29,15 +29,11 @@ import (
 // stake out. Nothing in the game bounds the duels that are dropped, so it keeps only the first.
 type Chronicle struct {
 	saved
-	// Own is the key that the node plays with, or nil. Only its stakes are sure to defend their roots.
-	Own *game.Key
 	// Records has the batches after Floor, under a long window. They are many, so Marshal leaves them to the caller.
 	Records ledger.Records
 	// duels finds a running duel, and claims a root, without a search.
 	duels  map[game.DuelID]*duel
 	claims map[game.Entry]int
-	// ownDuels are the running ones of Own. It is nil after any duel has begun or ended.
-	ownDuels []*duel
 }
 
 // saved is the part that a checkpoint holds.
@@ -49,10 +45,8 @@ type saved struct {
 	Stakes  map[game.StakeID]*stake
 	// OpenCounts is batch.Counts for the frames since the last seal.
 	OpenCounts []uint16
-	// Height and Clock are the last block observed, and each side's time in a duel.
-	Height, Clock uint64
-	Overtime      *Overtime
-	CanRestart    bool
+	Height     uint64 // the last block observed
+	Overtime   *Overtime
 }
 
 type batch struct {
@@ -77,15 +71,10 @@ type batch struct {
 type Outline struct {
 	ledger.Batch
 	First  uint64      // the number of its first transaction
-	Game   game.Params // that it is played by; zero if an earlier release recorded it
+	Game   game.Params // that it was sealed or last backed under; zero if an earlier release recorded it
 	Claims []Claim
 	Final  game.Final // zero until it is decided
 	Voided uint64     // the last block in which an act took its roots away, or 0
-	// Falls has, for each claim that the node's own live stakes back, the first height
-	// at which they could all have run out of time, or 0 if one of them has no duel.
-	Falls map[int]uint64
-	// CanRestart says that a root with no early backer needs a new window to become final.
-	CanRestart bool
 	// WaitsFor is set while it waits for a batch in overtime, which may be itself.
 	WaitsFor *Overtime
 
@@ -98,9 +87,8 @@ type Outline struct {
 // Claim is a root that someone has backed.
 type Claim struct {
 	Parent, Root  merkle.Hash
-	First, Last   uint64 // the heights of its first and last backings
+	First         uint64 // the height of its first backing
 	Opened        uint64 // when its window last opened; the earliest, if its backers have several
-	Early         bool   // it may have a live backer that is early in its window
 	Backers, Live uint32
 	// A root is Removed once all its backings have been. In the open game a liar's chain
 	// can come back to the true roots, and is then thrown out without them.
@@ -254,7 +242,7 @@ func (c *Chronicle) outline(b *batch) Outline {
 	o := b.Outline
 	o.Unended, o.records = o.Game.IsLong() && o.Number > c.Ended, c.Records
 	if !o.decided() {
-		o.WaitsFor, o.CanRestart = c.Overtime, c.CanRestart
+		o.WaitsFor = c.Overtime
 	}
 	return o
 }
@@ -296,7 +284,6 @@ func (c *Chronicle) unindex(b *batch) {
 	for id := range b.Duels {
 		delete(c.duels, id)
 	}
-	c.ownDuels = nil
 	for _, backed := range b.Backings {
 		s := c.Stakes[backed.Stake]
 		if s.Backed = slices.DeleteFunc(s.Backed, func(at place) bool { return at.Batch == b.Number }); len(s.Backed) == 0 {

@@ -43,7 +43,6 @@ func (s *script) block(height uint64, events ...game.Event) []Outline {
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	s.Own = new(game.Key) // which owns every stake that names no owner
 	decided, outlines := s.Observe(&ledger.Effects{Height: height, Game: events}, game.New(game.Config{Params: params}))
 	s.decided = decided
 	return outlines
@@ -53,71 +52,31 @@ func backing1(stake game.StakeID, root merkle.Hash, at uint64) game.Backing {
 	return game.Backing{Batch: 1, Parent: opening, Root: root, Stake: stake, At: at, Opened: 10}
 }
 
-func TestSafetyCountsDownToTheFirstBlockAtRisk(t *testing.T) {
+func TestSafetyCountsTheRootsThatAreNotAccepted(t *testing.T) {
 	s := newScript(t)
-	expect := func(what string, outlines []Outline, truth Truth, height, until uint64, invalid, notChecked int) {
+	expect := func(what string, outlines []Outline, truth Truth, want Safety) {
 		t.Helper()
-		got := Judge{Params: params, Truth: truth, Height: height}.Safety(outlines)
-		if got.Until != until || got.Invalid != invalid || got.Unchecked != notChecked {
-			t.Errorf("%s: got %+v, want until %d with %d invalid and %d unchecked", what, got, until, invalid, notChecked)
+		if got := (Judge{Params: params, Truth: truth}).Safety(outlines, game.Outlook{Horizon: 600}); got != want {
+			t.Errorf("%s: got %+v, want %+v", what, got, want)
 		}
 	}
 	honest := s.block(10, game.Backed{Backing: backing1(1, first, 10)})
-	expect("a root that is not checked", honest, unchecked, 50, 310, 0, 1)
-	expect("a valid root", honest, checked, 50, 350, 0, 0)
+	expect("a root that is not checked", honest, unchecked, Safety{Until: 600, Unchecked: 1})
+	expect("a valid root", honest, checked, Safety{Until: 600})
 
 	onLie := game.Backing{Batch: 2, Parent: lie, Root: second, Stake: 3, At: 60, Opened: 60}
-	expect("a root on a false parent, which cannot be decided", s.block(60, game.Backed{Backing: onLie}), checked, 70, 370, 1, 0)
+	expect("a root on a false parent", s.block(60, game.Backed{Backing: onLie}), checked, Safety{Until: 600, Invalid: 1})
 
 	contested := s.block(300, game.Backed{Backing: backing1(2, lie, 300)})
-	expect("a late rival, whose duel the ledger waits for", contested, checked, 305, 305+params.Clock, 2, 0)
-	expect("but no longer than its grace", contested, checked, 500, 562, 2, 0)
-	expect("a rival with nobody against it", s.block(306, game.Out{Stake: game.Stake{ID: 1, Out: game.ByClock}}), checked, 306, 310, 2, 0)
-	expect("an outline that was handed out earlier", contested, checked, 305, 305+params.Clock, 2, 0)
+	expect("a rival with nobody against it", s.block(306, game.Out{Stake: game.Stake{ID: 1, Out: game.ByClock}}), checked, Safety{Until: 600, Invalid: 2})
 
 	final := s.block(310, game.Finalized{Entry: backing1(2, lie, 0).Entry}, game.Removed{Backing: backing1(1, first, 0)})
-	expect("a false root that is final", final, checked, 320, 310, 1, 0)
+	expect("a false root that is final", final, checked, Safety{Until: 310, Invalid: 1})
+	expect("an outline that was handed out earlier", contested, checked, Safety{Until: 600, Invalid: 2})
 	for _, truth := range []Truth{unchecked, checked} {
 		if state := (Judge{Params: params, Truth: truth}).State(&final[0]); state != api.PostedState_POSTED_STATE_POSTED {
 			t.Errorf("the batch under it is %v", state)
 		}
-	}
-}
-
-func TestSafetyCountsDownWithTheDefendersClock(t *testing.T) {
-	s := newScript(t)
-	expect := func(what string, height, until uint64, events ...game.Event) {
-		t.Helper()
-		if got := (Judge{Params: params, Truth: checked, Height: height}).Safety(s.block(height, events...)); got.Until != until {
-			t.Errorf("%s: safe until %d, want %d", what, got.Until, until)
-		}
-	}
-	duel := game.Duel{ID: 7, Batch: 1, Parent: opening, Since: 300, Sides: [2]game.Side{{Stake: 1, Root: first}, {Stake: 2, Root: lie}}}
-	s.block(10, game.Backed{Backing: backing1(1, first, 10)})
-	expect("the defender is to move", 300, 430, game.Backed{Backing: backing1(2, lie, 300)}, game.DuelStarted{Duel: duel})
-	expect("and does not", 320, 430)
-	duel.Span, duel.Cuts = 1<<36, make([]merkle.Hash, 65)
-	expect("it has moved", 330, 430, game.Split{Duel: duel, Waited: 30})
-	expect("the liar's time is not its own", 350, 450)
-	expect("a second defender has a whole clock", 351, 481, game.Backed{Backing: backing1(3, first, 351)})
-}
-
-func TestARootFallsWithItsLastBackersFirstClock(t *testing.T) {
-	s := newScript(t)
-	duel := func(id game.DuelID, defender, liar game.StakeID, since uint64) game.Event {
-		return game.DuelStarted{Duel: game.Duel{ID: id, Batch: 1, Parent: opening, Since: since, Sides: [2]game.Side{{Stake: defender, Root: first}, {Stake: liar, Root: lie}}}}
-	}
-	until := func(height uint64, events ...game.Event) uint64 {
-		return Judge{Params: params, Truth: checked, Height: height}.Safety(s.block(height, events...)).Until
-	}
-	s.block(10, game.Backed{Backing: backing1(1, first, 10)})
-	s.block(280, game.Backed{Backing: backing1(2, lie, 280)}, duel(1, 1, 2, 280))
-	if got := until(290, game.Backed{Backing: backing1(3, lie, 290)}, duel(2, 1, 3, 290)); got != 280+params.Clock {
-		t.Errorf("one defender in two duels is safe until %d, and not until its older turn runs out", got)
-	}
-	s.block(300, game.Backed{Backing: backing1(4, first, 300)}, duel(3, 4, 2, 300))
-	if got := until(305); got != 300+params.Clock {
-		t.Errorf("two defenders are safe until %d, and not until the later one runs out", got)
 	}
 }
 

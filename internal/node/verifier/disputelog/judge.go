@@ -70,6 +70,25 @@ type Judge struct {
 	BackingFrom uint64
 	// FalseFrom, unless it is 0, is the first batch whose final root was false.
 	FalseFrom uint64
+	// HeldAfter, unless it is 0, is the last batch of the game in force. The later ones wait for Next.
+	HeldAfter uint64
+	Next      game.Params
+}
+
+// Of returns the judge of a batch that is undecided, under the game that it will be played by.
+func (j Judge) Of(batch uint64) Judge {
+	if j.HeldAfter != 0 && batch > j.HeldAfter {
+		j.Params = j.Next
+	}
+	return j
+}
+
+// of is [Judge.Of] for any batch. Its record has the right game once it has been backed.
+func (j Judge) of(o *Outline) Judge {
+	if len(o.Claims) > 0 {
+		j.Params = cmp.Or(o.Game, j.Params)
+	}
+	return j.Of(o.Number)
 }
 
 func (j Judge) verdict(period game.Period, parent, root merkle.Hash) api.Verdict {
@@ -92,11 +111,8 @@ func (j Judge) falseParent(period game.Period, parent merkle.Hash) bool {
 
 // fork sums up the claims of a batch that do not build on a false parent.
 type fork struct {
-	valid      bool   // the true root has been backed
-	defended   uint64 // and has a backer that cannot be out before this height, or 0
-	closes     uint64 // when the first window with a live root closes, or 0
-	last       uint64 // the last backing
-	contenders int    // live roots not known to be valid, which need no new window
+	valid  bool   // the true root has been backed
+	closes uint64 // when the first window with a live root closes, or 0
 }
 
 func (j Judge) fork(o *Outline) (f fork) {
@@ -105,20 +121,9 @@ func (j Judge) fork(o *Outline) (f fork) {
 		if c.Removed || j.falseParent(o.Period(), c.Parent) {
 			continue
 		}
-		valid := j.verdict(o.Period(), c.Parent, c.Root) == api.Verdict_VERDICT_VALID
-		f.valid, f.last = f.valid || valid, max(f.last, c.Last)
-		if c.Live == 0 {
-			continue
-		}
-		if closes := c.Opened + j.Params.Window; f.closes == 0 || closes < f.closes {
+		f.valid = f.valid || j.verdict(o.Period(), c.Parent, c.Root) == api.Verdict_VERDICT_VALID
+		if closes := c.Opened + j.Params.Window; c.Live > 0 && (f.closes == 0 || closes < f.closes) {
 			f.closes = closes
-		}
-		if falls, own := o.Falls[i]; valid && own {
-			f.defended = cmp.Or(falls, j.Height+j.Params.Clock)
-		} else if valid {
-			f.defended = j.Height + 1
-		} else if c.Early || !o.CanRestart {
-			f.contenders++
 		}
 	}
 	return f
@@ -152,6 +157,7 @@ func (j Judge) BlocksToFinal(o *Outline) uint64 {
 	if o.decided() {
 		return 0
 	}
+	j = j.of(o)
 	if closes := j.fork(o).closes; closes != 0 {
 		return max(closes, j.Height+1) - j.Height
 	}
@@ -176,10 +182,9 @@ type Safety struct {
 	Invalid, Unchecked int // roots with a backer that is not out
 }
 
-// Safety weighs all the recorded batches.
-func (j Judge) Safety(outlines []Outline) Safety {
-	// A root in a block that the node has not seen yet needs a whole window.
-	s := Safety{Until: j.Height + j.Params.Window}
+// Safety weighs all the recorded batches, with the game's outlook at the same block.
+func (j Judge) Safety(outlines []Outline, outlook game.Outlook) Safety {
+	s := Safety{Until: outlook.SafeUntil(j.Truth.Root)}
 	for i := range outlines {
 		o := &outlines[i]
 		if o.decided() {
@@ -198,24 +203,13 @@ func (j Judge) Safety(outlines []Outline) Safety {
 				}
 			}
 		}
-		f := j.fork(o)
-		if f.contenders == 0 {
-			continue
-		}
-		// The ledger waits for the duels, but only while the true root has a backer.
-		// In ranked duels it does not wait for long.
-		waits := f.defended
-		if j.Params.Ranked() {
-			waits = min(waits, f.last+j.Params.Grace())
-		}
-		s.Until = min(s.Until, max(f.closes, waits))
 	}
 	return s
 }
 
 // Batch describes a batch with up to limit of its roots.
 func (j Judge) Batch(o *Outline, limit int) *api.Batch {
-	j.Params = cmp.Or(o.Game, j.Params)
+	j = j.of(o)
 	out := j.describe(o, o.Batch, o.First)
 	out.RootCount = uint32(len(o.Claims))
 	if o.decided() {

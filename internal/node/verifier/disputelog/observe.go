@@ -2,7 +2,6 @@ package disputelog
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/ledger"
@@ -15,7 +14,7 @@ import (
 // batches that the block decided, and an outline of all that are recorded.
 // Neither changes afterwards.
 func (c *Chronicle) Observe(e *ledger.Effects, g *game.State) (decided []*Story, outlines []Outline) {
-	c.Height, c.Overtime, c.CanRestart = e.Height, OvertimeOf(g), g.RestartsLeft() > 0
+	c.Height, c.Overtime = e.Height, OvertimeOf(g)
 	for _, placed := range e.Frames {
 		c.OpenCounts = append(c.OpenCounts, uint16(history.Count(placed)))
 	}
@@ -54,59 +53,7 @@ func (c *Chronicle) Outlines() []Outline {
 	for i, b := range c.Batches {
 		outlines[i], b.shared = c.outline(b), true
 	}
-	c.noteFalls(outlines)
 	return outlines
-}
-
-// noteFalls counts on no stranger's stake. It may be a liar's, and throw a duel at any moment.
-func (c *Chronicle) noteFalls(outlines []Outline) {
-	if c.Own == nil {
-		return
-	}
-	if c.ownDuels == nil {
-		c.findOwnDuels()
-	}
-	outAt := map[game.StakeID]uint64{}
-	for _, d := range c.ownDuels {
-		for side, id := range d.Stakes {
-			runsFrom := c.Height // its rival may move at once
-			if side == d.mover() {
-				runsFrom = d.Since
-			}
-			if at := runsFrom + c.Clock + d.Allowances[side] - d.Used[side]; outAt[id] == 0 || at < outAt[id] {
-				outAt[id] = at
-			}
-		}
-	}
-	for id, s := range c.Stakes {
-		if s.Owner != *c.Own || s.Out != game.NotOut {
-			continue
-		}
-		for _, backed := range s.Backed {
-			o := Find(outlines, backed.Batch)
-			if o.Falls == nil {
-				o.Falls = map[int]uint64{}
-			}
-			if other, shared := o.Falls[backed.Claim]; !shared || outAt[id] == 0 || other != 0 && other < outAt[id] {
-				o.Falls[backed.Claim] = outAt[id]
-			}
-		}
-	}
-}
-
-func (c *Chronicle) findOwnDuels() {
-	var own []game.StakeID
-	for id, s := range c.Stakes {
-		if s.Owner == *c.Own {
-			own = append(own, id)
-		}
-	}
-	c.ownDuels = []*duel{}
-	for _, d := range c.duels {
-		if slices.Contains(own, d.Stakes[0]) || slices.Contains(own, d.Stakes[1]) {
-			c.ownDuels = append(c.ownDuels, d)
-		}
-	}
 }
 
 // changing returns a running duel that is about to change, or nil.
@@ -154,10 +101,7 @@ func (c *Chronicle) back(e game.Backed, g *game.State) {
 	if b == nil {
 		return
 	}
-	c.Clock = g.Params().Clock
-	if b.Game.IsLong() { // a decree may have held it back until the game had changed
-		b.Game = g.Params()
-	}
+	b.Game = g.Params() // a decree may have held it back until the game had changed
 	i, known := c.claims[e.Entry]
 	if !known {
 		i, b.Claims = len(b.Claims), append(b.edit(), Claim{Parent: e.Parent, Root: e.Root, First: e.At})
@@ -167,8 +111,7 @@ func (c *Chronicle) back(e game.Backed, g *game.State) {
 	if claim.Live == 0 || e.Opened < claim.Opened {
 		claim.Opened = e.Opened
 	}
-	claim.Early = claim.Early || e.At <= e.Opened+g.Params().Early()
-	claim.Last, claim.Removed = e.At, false
+	claim.Removed = false
 	claim.Backers++
 	claim.Live++
 	b.Backings = append(b.Backings, backing{Stake: e.Stake, Claim: i, At: e.At})
@@ -186,19 +129,17 @@ func (c *Chronicle) back(e game.Backed, g *game.State) {
 // readWindows gives each claim the earliest window of its live backers. They can differ, since a
 // chain that has parted from the others can come back to their roots, and has windows of its own.
 func (c *Chronicle) readWindows(b *batch, g *game.State) {
-	opened, early := map[int]uint64{}, map[int]bool{}
+	opened := map[int]uint64{}
 	for _, backing := range b.Backings {
 		if stake, held := g.Stake(backing.Stake); !held || stake.Out != game.NotOut {
 			continue
 		}
 		if fork, ok := g.ForkOf(backing.Stake, b.Number); ok {
 			opened[backing.Claim] = min(fork.Opened, cmp.Or(opened[backing.Claim], fork.Opened))
-			early[backing.Claim] = early[backing.Claim] || backing.At <= fork.Opened+g.Params().Early()
 		}
 	}
 	for i, at := range opened {
-		claim := &b.edit()[i]
-		claim.Opened, claim.Early = at, early[i]
+		b.edit()[i].Opened = at
 	}
 }
 
@@ -239,7 +180,7 @@ func (c *Chronicle) observeDuel(event game.Event, height uint64, image merkle.Ha
 			Allowances: [2]uint64{sides[0].Allowance, sides[1].Allowance},
 		}
 		b.Duels[d.ID], c.duels[d.ID] = d, d
-		b.Packed, c.ownDuels = nil, nil
+		b.Packed = nil
 	case game.Split:
 		if d := c.changing(&e.Duel); d != nil {
 			d.move(move{Height: height, Start: e.Duel.Start, Steps: e.Duel.Span * uint64(len(e.Duel.Cuts)-1), Waited: e.Waited})
@@ -253,7 +194,6 @@ func (c *Chronicle) observeDuel(event game.Event, height uint64, image merkle.Ha
 		if d := c.changing(&e.Duel); d != nil {
 			d.Ended, d.Reason, d.Loser = height, e.Reason, e.Loser
 			delete(c.duels, d.ID)
-			c.ownDuels = nil
 			if b := c.batch(e.Duel.Batch); b != nil && d.Reason == game.NotOut {
 				c.drop(b, d)
 			}

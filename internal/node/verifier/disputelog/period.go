@@ -49,7 +49,7 @@ func (j Judge) BatchIn(o *Outline, number uint64, limit int) *api.Batch {
 	if number == o.Number {
 		return j.Batch(o, limit)
 	}
-	j.Params = o.Game
+	j = j.of(o)
 	record, _ := o.records.Batch(number)
 	first := o.PeriodFrom
 	if before, kept := o.records.Batch(number - 1); kept {

@@ -72,7 +72,7 @@ func (j Judge) DisputeOf(s *Story, stake game.StakeID) *api.GetDisputeResponse {
 }
 
 func (j Judge) tell(s *Story, listed func(*duel) bool) *api.GetDisputeResponse {
-	j.Params = cmp.Or(s.Game, j.Params)
+	j = j.of(&s.Outline)
 	out := &api.GetDisputeResponse{
 		Batch: j.Batch(&s.Outline, maxRoots), RivalCount: uint32(len(s.rivals)), DuelCount: uint32(s.started),
 		GameEdition: Edition(j.Params), ClockBlocks: j.Params.Clock, RoundCount: uint32(s.dealt), RoundBlocks: j.Params.Long.Round,

@@ -54,13 +54,17 @@ func (m *match) judge() Judge {
 	return Judge{Params: m.Params(), Truth: checked.With(merkle.Hash{4}), Height: m.Height()}
 }
 
+func (m *match) safety(own *game.Key) Safety {
+	return m.judge().Safety(m.outlines, m.Outlook(own, m.judge().Truth.Root))
+}
+
 func TestAWindowThatRestartsClosesLater(t *testing.T) {
 	m := newMatch(t)
 	m.back(10, 0, first)
 	m.back(300, 1, lie)
 	m.endThrough(500) // the first to split has been out since block 459
 	require.EqualValues(t, 759, m.judge().Batch(&m.outlines[0], 2).WindowCloses)
-	require.EqualValues(t, 759, m.judge().Safety(m.outlines).Until)
+	require.EqualValues(t, 759, m.safety(nil).Until)
 	require.Contains(t, m.outlines[0].WaitsFor.Tell(459, 0).GetReason(), "started again in block 459")
 	require.EqualValues(t, 459+210*30_374, m.outlines[0].WaitsFor.Tell(459, 0).GetDecidedByHeight())
 	require.Contains(t, m.outlines[0].WaitsFor.Tell(459, 0).GetReason(), "block 61207 at the latest if a verifier keeps playing")
@@ -80,16 +84,15 @@ func TestSafetyRestsOnNoStakeOfAChainThatHasParted(t *testing.T) {
 	m.back(10, 0, first, second, lie)
 	m.back(200, 1, lie, second, merkle.Hash{4}) // true again in batch 3, but in a fork of its own
 	m.endThrough(300)
-	require.EqualValues(t, 310, m.judge().Safety(m.outlines).Until)
+	require.EqualValues(t, 310, m.safety(nil).Until)
 }
 
 func TestSafetyRestsOnlyOnTheNodesOwnStake(t *testing.T) {
 	m := newMatch(t)
 	m.back(10, 0, lie)
 	m.back(299, 1, first)
-	require.EqualValues(t, 310, m.judge().Safety(m.outlines).Until, "a stranger can throw its duel by a proof at once")
-	m.chronicle.Own = new(game.Key)
-	require.EqualValues(t, 299+159, m.judge().Safety(m.chronicle.Outlines()).Until)
+	require.EqualValues(t, 310, m.safety(nil).Until, "a stranger can throw its duel by a proof at once")
+	require.EqualValues(t, 299+159, m.safety(new(game.Key)).Until)
 }
 
 func TestALateRootCostsNoSafetyUntilItsWindowRestarts(t *testing.T) {
@@ -97,9 +100,9 @@ func TestALateRootCostsNoSafetyUntilItsWindowRestarts(t *testing.T) {
 	m.back(10, 0, first)
 	m.back(300, 1, lie)
 	m.endThrough(458)
-	require.EqualValues(t, 458+300, m.judge().Safety(m.outlines).Until)
+	require.EqualValues(t, 458+300, m.safety(nil).Until)
 	m.endThrough(470)
-	require.EqualValues(t, 459+300, m.judge().Safety(m.outlines).Until)
+	require.EqualValues(t, 459+300, m.safety(nil).Until)
 }
 
 func TestABatchKeepsItsWindowWhenADecreeChangesTheGame(t *testing.T) {
@@ -118,7 +121,7 @@ func TestAVoidedBatchStartsAfresh(t *testing.T) {
 	m.back(20, 1, lie)
 	m.events = m.Void().Events
 	m.endThrough(21)
-	require.Equal(t, Safety{Until: 321}, m.judge().Safety(m.outlines))
+	require.Equal(t, Safety{Until: 321}, m.safety(nil))
 	require.Empty(t, m.chronicle.Stakes)
 
 	m.back(100, 0, first)
@@ -127,4 +130,21 @@ func TestAVoidedBatchStartsAfresh(t *testing.T) {
 	require.Equal(t, first.String(), told.Batch.FinalRoot)
 	require.Equal(t, []uint32{1, 1, 0}, []uint32{told.Batch.RootCount, told.RivalCount, told.DuelCount})
 	require.EqualValues(t, 21, told.Batch.VoidedHeight)
+}
+
+func TestABatchThatIsHeldBackIsToldOfByTheNextGame(t *testing.T) { // GM106
+	m, next := newMatch(t), game.DefaultParams()
+	next.Window = 60
+	holding := m.judge()
+	holding.HeldAfter, holding.Next = 1, next
+	require.EqualValues(t, 301, holding.Batch(&m.outlines[0], 1).BlocksToFinal)
+	require.EqualValues(t, 61, holding.Batch(&m.outlines[1], 1).BlocksToFinal)
+
+	m.State = game.New(game.Config{Params: next, Opening: opening})
+	for m.Seal(); m.Height() < 9; {
+		m.EndBlock()
+	}
+	require.EqualValues(t, 61, m.judge().Batch(&m.outlines[0], 1).BlocksToFinal)
+	m.back(10, 0, first)
+	require.EqualValues(t, 70, m.judge().Batch(&m.outlines[0], 1).WindowCloses)
 }

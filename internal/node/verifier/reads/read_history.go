@@ -33,7 +33,7 @@ func (s *Service) stateOf(batch uint64) (api.PostedState, uint64) {
 	case batch <= view.Sealed: // it became final between the two loads
 		return s.stateOf(batch)
 	}
-	return api.PostedState_POSTED_STATE_POSTED, judge.BlocksFromEnd(max(s.Genesis.Limits.BatchBlocks, view.Params.Long.Period))
+	return api.PostedState_POSTED_STATE_POSTED, judge.Of(batch).BlocksFromEnd(max(s.Genesis.Limits.BatchBlocks, view.Params.Long.Period))
 }
 
 // GetTransaction implements the API.

@@ -82,7 +82,8 @@ func (h *Historian) historyHangs(b *replica.Block) bool {
 // longer being followed promptly while it has a duel.
 func (h *Historian) atRisk() bool {
 	s := h.Assess()
-	return s.BlocksLeft < int64(s.View.Params.Window/2) || h.Pressed().AwaitsReplay ||
+	usual := s.View.Params.Window - s.View.Params.Early() // the least of a node that is in step, which can be under half
+	return s.BlocksLeft < int64(min(s.Window/2, usual*2/3)) || h.Pressed().AwaitsReplay ||
 		h.Player != nil && h.Player.InDuel() && s.View.Height+replica.StaleBlocks < h.Up.Tip().Height
 }
 

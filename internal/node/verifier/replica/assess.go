@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 )
@@ -16,6 +18,8 @@ type Assessment struct {
 	Head       *Head
 	View       *LedgerView
 	BlocksLeft int64
+	// Window is the most that BlocksLeft can be: the challenge window, or less as a shorter one draws near.
+	Window uint64
 }
 
 // Judge returns the latest view of the ledger with a judge for it. The head
@@ -23,18 +27,29 @@ type Assessment struct {
 func (r *Replica) Judge() (disputelog.Judge, *Head, *LedgerView) {
 	h := r.Head.Get()
 	view := r.Ledger.Get()
-	return disputelog.Judge{Params: view.Params, Truth: h.Truth, Height: view.Height, BlockTime: r.Genesis.BlockTime(), BackingFrom: view.BackingFrom, FalseFrom: r.alarm.from.Load()}, h, view
+	return disputelog.Judge{
+		Params: view.Params, Truth: h.Truth, Height: view.Height, BlockTime: r.Genesis.BlockTime(),
+		BackingFrom: view.BackingFrom, FalseFrom: r.alarm.from.Load(), HeldAfter: view.HeldAfter, Next: view.HeldParams,
+	}, h, view
+}
+
+func (r *Replica) outlook(base *ledger.State, truth disputelog.Truth) game.Outlook {
+	var own *game.Key
+	if r.Player != nil {
+		own = new(r.Player.Key())
+	}
+	return base.Game().Outlook(own, truth.Root).Then(base.NextGame())
 }
 
 // Assess needs a published head.
 func (r *Replica) Assess() Assessment {
 	judge, h, view := r.Judge()
-	safety := judge.Safety(view.outlines)
+	safety := judge.Safety(view.outlines, view.outlook)
 	left := int64(safety.Until) - int64(max(r.Contact.LikelyTip(), view.Height))
-	if h.Diverged() {
+	if h.Diverged() || !r.Contact.Called.Load() { // it may have been down for any time
 		left = min(left, 0)
 	}
-	return Assessment{Safety: safety, Head: h, View: view, BlocksLeft: left}
+	return Assessment{Safety: safety, Head: h, View: view, BlocksLeft: left, Window: view.outlook.Horizon - view.Height}
 }
 
 // Backed reports whether somebody has backed the last true root that there has been time to back.

@@ -42,6 +42,8 @@ type Facts struct {
 	Image         merkle.Hash   // of the guest in force
 	LacksImage    bool          // so the node only defends the periods from before it
 	Params        game.Params   // in force
+	HeldParams    game.Params   // of the batches after HeldAfter
+	HeldAfter     uint64        // the last batch before a hold that is under way, or 0
 	Fees          genesis.Fees  // in force
 	OpeningFee    uint64
 	BackingFrom   uint64
@@ -52,6 +54,11 @@ type Facts struct {
 
 // factsOf returns those of a state.
 func factsOf(base *ledger.State) Facts {
+	hold, _ := base.Hold()
+	next := base.Game().Params()
+	if hold.Amendment != nil {
+		next = hold.Amendment.Game
+	}
 	return Facts{
 		Height: base.Height(), Transactions: base.Posted(),
 		Sealed: base.Sealed(), Final: base.Final(), Paid: base.Paid(), Escrows: base.Escrows(), Catalog: base.Catalog(),
@@ -59,7 +66,7 @@ func factsOf(base *ledger.State) Facts {
 		Excess: base.Excess(), Slowed: base.Slowed(), Image: base.Image(), NextSigningID: base.SigningID(),
 		Fees: base.Fees(), OpeningFee: base.OpeningFee(), BackingFrom: base.BackingFrom(),
 		StateHash: base.Hash(), SalesClosed: base.CheckSalesOpen(), LacksImage: base.CheckImage() != nil,
-		Params: base.Game().Params(), Overtime: disputelog.OvertimeOf(base.Game()),
+		Params: base.Game().Params(), HeldParams: next, HeldAfter: hold.Through, Overtime: disputelog.OvertimeOf(base.Game()),
 	}
 }
 
@@ -68,6 +75,7 @@ type LedgerView struct {
 	Facts
 	Floor    uint64 // outlines start after this batch
 	outlines []disputelog.Outline
+	outlook  game.Outlook
 	Vouchers []follow.Voucher
 }
 
@@ -162,6 +170,7 @@ func (r *Replica) publish(view *LedgerView, base *ledger.State, effects *ledger.
 	if view.Final.Batch != r.Ledger.Get().Final.Batch {
 		view.Vouchers = vouch(view.Vouchers, base)
 	}
+	view.outlook = r.outlook(base, r.Head.Get().Truth)
 	r.chronicleMu.Lock()
 	defer r.chronicleMu.Unlock()
 	r.chronicle.Forget(r.Recorder.StoredBatch())

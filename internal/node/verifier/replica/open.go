@@ -165,11 +165,10 @@ func (f *follower) open(engine *replay.Engine) (*ledger.State, error) {
 	f.Lookout.Reached(max(recorded, base.Height()), base.SigningID())
 	f.Engine.Finalize(base.Final().Batch)
 	if f.Player != nil {
-		f.chronicle.Own = new(f.Player.Key())
 		f.Player.Resume(base)
 	}
 
-	f.Ledger.Set(&LedgerView{Facts: factsOf(base), outlines: f.chronicle.Outlines(), Floor: f.chronicle.Floor, Vouchers: vouch(nil, base)})
+	f.Ledger.Set(&LedgerView{Facts: factsOf(base), outlines: f.chronicle.Outlines(), outlook: f.outlook(base, saved.Truth), Floor: f.chronicle.Floor, Vouchers: vouch(nil, base)})
 	f.setHead(&Head{Facts: factsOf(base), Truth: saved.Truth, Agreed: f.agreedThrough(saved.Agreed)})
 	f.Log.Info("replaying", "from_block", base.Height()+1, "batch", saved.Batch, "challenger", f.Player != nil)
 	f.opened()

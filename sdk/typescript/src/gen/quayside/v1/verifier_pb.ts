@@ -201,7 +201,8 @@ export type GetVerifierStatusResponse = Message<"quayside.v1.GetVerifierStatusRe
 
   /**
    * Blocks until a root that this node has neither found valid nor seen beaten
-   * could become final. With no such root it is the window, less the node's lag.
+   * could become final, counting those that a liar could still assert. It is at most
+   * the window, and at most 0 until the node has heard from the ledger since its start.
    *
    * @generated from field: int64 safety_blocks = 11;
    */
