@@ -11,7 +11,8 @@ import (
 // Pace is what the nodes say of the caps.
 type Pace struct {
 	Excess, BrakedThrough uint64
-	// Sure says that enough answered to outweigh those that may lie. Otherwise each figure is the highest given.
+	Bond                  uint64 // that a brake would lock
+	// Sure says that enough answered to outweigh those that may lie. Otherwise each figure is the one that most calls for a brake.
 	Sure bool
 }
 
@@ -28,10 +29,10 @@ func (c *Client) Pace(ctx context.Context) (Pace, bool) {
 }
 
 func paceOf(answers []*api.LedgerGetCursorsResponse, faulty int) (Pace, bool) {
-	var excess, braked []uint64
+	var excess, braked, bonds []uint64
 	for _, at := range answers {
 		if at != nil {
-			excess, braked = append(excess, at.Excess), append(braked, at.BrakedThrough)
+			excess, braked, bonds = append(excess, at.Excess), append(braked, at.BrakedThrough), append(bonds, at.Bond)
 		}
 	}
 	if len(excess) == 0 {
@@ -39,9 +40,12 @@ func paceOf(answers []*api.LedgerGetCursorsResponse, faulty int) (Pace, bool) {
 	}
 	slices.Sort(excess)
 	slices.Sort(braked)
+	slices.Sort(bonds)
 	at, sure := len(excess)-1, len(excess) > 2*faulty
+	bond := bonds[0]
 	if sure {
 		at -= faulty
+		bond = bonds[at]
 	}
-	return Pace{Excess: excess[at], BrakedThrough: braked[at], Sure: sure}, true
+	return Pace{Excess: excess[at], BrakedThrough: braked[at], Bond: bond, Sure: sure}, true
 }

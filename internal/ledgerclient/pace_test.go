@@ -26,3 +26,14 @@ func TestFaultyNodesCannotMoveThePace(t *testing.T) {
 		require.Equal(t, c.want, got, name)
 	}
 }
+
+func TestLiarsCannotChangeTheBond(t *testing.T) {
+	for _, bonds := range [][]uint64{{0, 0, 5, 5, 5}, {5, 5, 5, 9, 9}, {5, 9, 9}} {
+		var answers []*api.LedgerGetCursorsResponse
+		for _, bond := range bonds {
+			answers = append(answers, &api.LedgerGetCursorsResponse{Bond: bond})
+		}
+		got, _ := paceOf(answers, 2)
+		require.EqualValues(t, 5, got.Bond, bonds)
+	}
+}

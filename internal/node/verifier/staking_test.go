@@ -3,6 +3,7 @@ package verifier
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/hex"
 	"errors"
 	"path/filepath"
 	"slices"
@@ -141,4 +142,28 @@ func TestAChallengerBacksOnlyWhatItMay(t *testing.T) {
 	if second := p.dispute(2); second.RivalCount != 0 || len(s.Alerts) > 0 {
 		t.Errorf("the next batch is %v, and the status %v", second, s)
 	}
+}
+
+func TestAStandbyThatIsBehindItsKeysStakeLocksNoOther(t *testing.T) { // GM112
+	t.Parallel()
+	const lag = 30
+	w := newWorld(t, setup{genesis: openGame(300, 2)})
+	watcher := w.watcher().start()
+	w.trade(1)
+	sealed := watcher.until("batch 1 is replayed", func(s *status) bool { return s.CheckedBatch > 0 }).FollowedHeight
+	w.until("it has waited for a backer", func() bool { return w.tip() > sealed+lag })
+	root := must(hex.DecodeString(watcher.dispute(1).Batch.TrueRoot))
+	back := &game.Back{Tag: 1, Amount: w.g.Game.MinBond, Until: w.tip() + 100, Entries: []game.Entry{{Batch: 1, Parent: w.g.Opening.Root, Root: merkle.Hash(root)}}}
+	locked := w.land(ledger.Sign(validatortest.Key("honest"), w.g.ID(), &ledger.Play{Tx: back}))
+
+	standby := w.challenger()
+	standby.adjust = func(n *node) {
+		n.Hold = func(stage string, height uint64) { // one old block for each new one
+			for tip := n.Up.Tip().Height; stage == "follow" && sealed < height && height < locked.Height && n.Up.Tip().Height == tip && t.Context().Err() == nil; {
+				n.Up.Statuses(t.Context())
+			}
+		}
+	}
+	standby.launch().until("it has caught up", func(s *status) bool { return s.FollowedHeight > locked.Height+2*lag })
+	require.Equal(t, w.g.Game.MinBond, w.balance("honest"))
 }

@@ -41,6 +41,7 @@ type Pace struct {
 	// Excess is what all blocks up to Tip held above the floor, in [game.FloorBlock]s, and ExcessReplayed is that up to Replayed.
 	Excess, ExcessReplayed uint64
 	BrakedThrough          uint64
+	Bond                   uint64 // at Tip, or 0 if that is not known
 	// Sure says that faulty validators cannot have made up Excess and BrakedThrough.
 	Sure bool
 	// Standby is the last block at which another machine, with this player's key and duties, said that it keeps up, or 0.
@@ -89,8 +90,9 @@ func (b *Braker) Step(p game.Params, pace Pace) *game.Brake {
 		b.least = arrears
 	}
 	braked := pace.BrakedThrough > pace.Tip // perhaps by this player, before a restart
-	pressing := pace.Excess > pace.ExcessReplayed && (!pace.Sure || b.looked && pace.Excess > b.lastExcess)
-	wanted := b.Braking || pressing && arrears >= b.limit(p, pace) || braked && pace.Sure && !pace.KeepsUp(p)
+	pressing := !pace.Sure || b.looked && pace.Excess > b.lastExcess
+	high := pace.Excess > pace.ExcessReplayed // some block that waits is
+	wanted := b.Braking || high && (pressing && arrears >= b.limit(p, pace) || braked && pace.Sure && !pace.KeepsUp(p))
 	b.Braking = wanted && arrears > caughtUp(p)
 	b.looked, b.lastTip, b.lastExcess = true, pace.Tip, pace.Excess
 	if !b.Braking {

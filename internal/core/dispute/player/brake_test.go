@@ -23,6 +23,7 @@ func TestWhenAPlayerThatHasJustStartedBrakes(t *testing.T) {
 		"too few nodes say that it is quiet":     {100, func(p *Pace) { p.Sure = false }, true},
 		"far behind under the floor":             {100, func(p *Pace) { p.Sure, p.ExcessReplayed = false, p.Excess }, false},
 		"far behind, and a brake runs":           {20, func(p *Pace) { p.BrakedThrough = 510 }, true},
+		"a stranger brakes under the floor":      {100, func(p *Pace) { p.BrakedThrough, p.ExcessReplayed = 510, p.Excess }, false}, // GM111
 		"nearly caught up, and a brake runs":     {19, func(p *Pace) { p.BrakedThrough = 510 }, false},
 		"a sum that the lag does not bear out":   {5, func(p *Pace) { p.Sure, p.Excess = false, 1<<60 }, false},
 		"far behind, and a standby keeps up":     {100, func(p *Pace) { p.Sure, p.Standby = false, 490 }, false},

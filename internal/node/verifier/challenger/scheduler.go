@@ -63,6 +63,7 @@ type Scheduler struct {
 	moves        map[Turn]*move
 	awaitsReplay bool     // some other move is due in a batch that is not replayed yet
 	others       [][]byte // the backing and releases that the last block called for, until they are flushed
+	backs        bool     // the first of them is a backing
 	trouble      string
 
 	plannedTip uint64 // the tip when a block was last acted on
@@ -110,13 +111,13 @@ func (s *Scheduler) Observe(b Block) Actions {
 		s.plannedTip, s.behind, s.falling = b.Tip, behind, s.behind > game.Reaction && behind >= s.behind
 	}
 	actions.Start, actions.Abandon = s.planMoves(b)
-	s.others = nil
+	s.others, s.backs = nil, false
 	if b.MovesOnly {
 		return actions
 	}
 	if backing := s.backing(b); backing != nil {
 		backing.Bases = b.State.BasesOf(backing.Entries)
-		s.others = append(s.others, s.sign(backing))
+		s.others, s.backs = append(s.others, s.sign(backing)), true
 	}
 	for _, release := range s.releases(b) {
 		s.others = append(s.others, s.sign(release))
@@ -198,10 +199,18 @@ func (s *Scheduler) Worked(turn Turn, answer *game.Move, tip uint64) {
 	m.answer, m.signed, m.readyAt = answer, s.sign(&bound), tip
 }
 
+// takeBacking takes the backing, if there is one, out of the next flush.
+func (s *Scheduler) takeBacking() (backing [][]byte) {
+	if s.backs {
+		backing, s.others, s.backs = s.others[:1], s.others[1:], false
+	}
+	return backing
+}
+
 // Flush returns all that is ready and has not been flushed since the last block, the most urgent first.
 // Pools forget, so each block offers the same transactions again until they have landed.
 func (s *Scheduler) Flush() (txs [][]byte) {
-	txs, s.others = s.others, nil
+	txs, s.others, s.backs = s.others, nil, false
 	for _, m := range s.due {
 		if m.signed != nil && !m.flushed {
 			txs, m.flushed = append(txs, m.signed), true

@@ -21,6 +21,8 @@ import (
 const (
 	// A submission is waited for this long, only to measure it and report a failure. Sending goes on.
 	minSubmitPatience, submitPatienceBlocks = 2 * time.Second, 2 * game.Reaction
+	// minAskPatience lets nodes answer, however short the blocks are.
+	minAskPatience = 200 * time.Millisecond
 	// minDelay is too short to blame on a link, however short the blocks are.
 	minDelay = time.Second
 	// delayMemory keeps a delay in view. The blocks that a thin link has held up come in a rush, and so do their statuses.
@@ -96,6 +98,9 @@ func (c *Challenger) Observe(ctx context.Context, state *ledger.State, effects *
 			c.work(ctx, wanted, work, now.Add(left))
 		})
 	}
+	if tip > state.Height()+game.Reaction {
+		c.backFromBehind(ctx, state.Game())
+	}
 	c.flush(ctx)
 	c.cfg.Metrics.count(actions.Landed)
 	status := c.scheduler.Status(state)
@@ -106,6 +111,26 @@ func (c *Challenger) Observe(ctx context.Context, state *ledger.State, effects *
 		status.RecentDelay = c.delay
 	}
 	return status
+}
+
+// backFromBehind sends the backing that an old state calls for, unless the key has locked a stake since. The tag
+// that it names may then be free again, and would lock a second bond. It needs the lock.
+func (c *Challenger) backFromBehind(ctx context.Context, g *game.State) {
+	backing, owner := c.scheduler.takeBacking(), c.scheduler.owner
+	if backing == nil {
+		return
+	}
+	var newest game.StakeID
+	for _, own := range g.StakesOf(owner) {
+		newest = max(newest, own.ID)
+	}
+	c.tasks.Go(func() {
+		asking, cancel := context.WithTimeout(ctx, max(c.cfg.Genesis.BlockTime()/2, minAskPatience))
+		defer cancel()
+		if !c.cfg.Ledger.HasStakeAfter(asking, owner, uint64(newest)) {
+			c.submit(ctx, backing)
+		}
+	})
 }
 
 // work makes a move, and sends it without waiting for the next block.

@@ -46,7 +46,7 @@ func (b *brakeman) look(ctx context.Context) {
 		return
 	}
 	pace, known := b.pace(ctx)
-	params, tag, able := b.means()
+	params, tag, able := b.means(pace.Bond)
 	if !known {
 		return
 	}
@@ -118,7 +118,7 @@ func (b *brakeman) pace(ctx context.Context) (player.Pace, bool) {
 	ctx, cancel := b.patience(ctx)
 	defer cancel()
 	told, answered := b.Up.Pace(ctx)
-	pace := player.Pace{Tip: b.Up.Tip().Height, Excess: told.Excess, BrakedThrough: told.BrakedThrough, Sure: told.Sure}
+	pace := player.Pace{Tip: b.Up.Tip().Height, Excess: told.Excess, BrakedThrough: told.BrakedThrough, Bond: told.Bond, Sure: told.Sure}
 	switch {
 	case h != nil: // if a flood keeps the nodes from answering, the blocks followed must do
 		pace.Excess, pace.Replayed, pace.ExcessReplayed = max(pace.Excess, b.Ledger.Get().Excess), h.Height, h.Excess
@@ -135,7 +135,7 @@ func (b *brakeman) pace(ctx context.Context) (player.Pace, bool) {
 
 // means returns what a brake is made from, and whether the node may send one. A brake
 // can lock a stake, so a node that knows that it must not lock one sends none.
-func (b *brakeman) means() (params game.Params, tag uint32, able bool) {
+func (b *brakeman) means(bond uint64) (params game.Params, tag uint32, able bool) {
 	params, view := b.Genesis.Game, b.Ledger.Get()
 	if view != nil {
 		params = view.Params
@@ -145,7 +145,7 @@ func (b *brakeman) means() (params game.Params, tag uint32, able bool) {
 		params = game.DefaultParams()
 		params.Window, params.MinBond = window, 0
 	}
-	able = b.cfg.Stake == 0 || b.cfg.Stake >= params.MinBond
+	able = b.cfg.Stake == 0 || b.cfg.Stake >= cmp.Or(bond, params.MinBond) // a decree may have changed it since the node's last block
 	c := b.Standing()
 	if view == nil || c == nil {
 		return params, 0, able
