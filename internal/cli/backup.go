@@ -2,15 +2,20 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"golang.org/x/time/rate"
 
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/node/validator"
 	"github.com/tidewell/quayside/internal/sys/archive"
 	"github.com/tidewell/quayside/internal/user/outfile"
@@ -33,12 +38,23 @@ func (f backupFlags) open(out *Output) (b validator.Backup, _ error) {
 	}
 	b.Genesis, b.Progress = n.Genesis, blockProgress(out)
 	if f.Archive != "" {
-		if b.Archive, err = archive.Open(archive.Config{Location: f.Archive}, "."); err != nil {
+		if !strings.Contains(f.Archive, "://") {
+			f.Archive = kong.ExpandPath(f.Archive)
+		}
+		if b.Archive, err = archive.Open(archive.Config{Location: f.Archive}, f.folder()); err != nil {
 			return b, exitError{err, exitUsage}
 		}
 	}
 	b.Ledger, err = dialLedger(n)
 	return b, err
+}
+
+// folder is where the archive's mount point is noted: beside the file, since the command may run anywhere. A pipe has no such place.
+func (f backupFlags) folder() string {
+	if info, err := os.Stat(f.File); err == nil && !info.Mode().IsRegular() {
+		return f.Archive
+	}
+	return filepath.Dir(f.File)
 }
 
 // blockProgress says now and then how far a long job has got.
@@ -70,7 +86,7 @@ func (c backupCmd) Run(ctx context.Context, out *Output) error {
 	}
 	defer b.Ledger.Close()
 	b.Recheck = c.Recheck
-	if b.AtLeast, err = lastBackedUp(c.File); err != nil {
+	if b.AtLeast, err = lastBackedUp(c.File, b.Genesis.ID()); err != nil {
 		return fmt.Errorf("%s was not replaced: %w", c.File, err)
 	}
 	var made validator.Contents
@@ -87,7 +103,7 @@ func (c backupCmd) Run(ctx context.Context, out *Output) error {
 }
 
 // lastBackedUp returns 0 unless there is a file at path.
-func lastBackedUp(path string) (uint64, error) {
+func lastBackedUp(path string, chain frame.ChainID) (uint64, error) {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
 		return 0, nil //nolint:nilerr // writing reports any trouble
 	}
@@ -96,11 +112,18 @@ func lastBackedUp(path string) (uint64, error) {
 		return 0, err
 	}
 	defer file.Close()
-	last, err := validator.LastInBackup(file)
-	if err == nil && last == 0 {
+	found, err := validator.SkimBackup(file)
+	if err == nil && found.Last == 0 {
 		return 0, errors.New("it is no backup of a ledger")
 	}
-	return last, err
+	return found.Last, cmp.Or(err, checkChainOf(found, chain))
+}
+
+func checkChainOf(backup validator.Contents, chain frame.ChainID) error {
+	if backup.Chain != chain && backup.Chain != (frame.ChainID{}) {
+		return fmt.Errorf("it is a backup of chain %s, and the network is chain %s; check --network and QUAYSIDE_NETWORK", backup.Chain, chain)
+	}
+	return nil
 }
 
 func (f backupFlags) describe(c validator.Contents) string {
@@ -123,13 +146,21 @@ func (c checkBackupCmd) Run(ctx context.Context, out *Output) error {
 	}
 	defer file.Close()
 	found, err := validator.CheckBackup(bufio.NewReader(file))
+	if n, unnamed := c.load(); unnamed == nil { // a whole backup can be checked with no network
+		if err := checkChainOf(found, n.Genesis.ID()); err != nil {
+			return fmt.Errorf("%s: %w", c.File, err)
+		}
+	}
+	if err == nil && found.Chain == (frame.ChainID{}) {
+		err = errors.New("it holds no checkpoint")
+	}
 	if err == nil && found.First != 1 {
 		err = c.checkEarlier(ctx, out, found)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w; keep the last good backup, and make another with `quayside backup`", c.File, err)
 	}
-	return out.Result(found, "None of its %d files is damaged, and no block lacks a chunk.\n%s", found.Files, c.describe(found))
+	return out.Result(found, "None of its %d files is damaged, and no block lacks a chunk. It is of chain %s.\n%s", found.Files, found.Chain, c.describe(found))
 }
 
 func (c checkBackupCmd) checkEarlier(ctx context.Context, out *Output, found validator.Contents) error {

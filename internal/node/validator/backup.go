@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/data"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/oldblocks"
@@ -25,7 +26,9 @@ const tarEndBytes = 1024
 
 // Contents describes a backup.
 type Contents struct {
-	Files int `json:"files"`
+	// Chain is zero if it has no checkpoint.
+	Chain frame.ChainID `json:"chain_id"`
+	Files int           `json:"files"`
 	// It has every block from First to Last.
 	First uint64 `json:"first_block"`
 	Last  uint64 `json:"last_block"`
@@ -39,10 +42,12 @@ type Contents struct {
 func CheckBackup(backup io.Reader) (c Contents, _ error) {
 	found := inventory{seed: maphash.MakeSeed()}
 	counted := &io.LimitedReader{R: backup, N: math.MaxInt64}
-	err := eachFile(counted, func(name string, file io.Reader, size int64) error {
+	var packed bool
+	err := eachFile(counted, func(entry *tar.Header, file io.Reader) error {
 		defer func() { counted.N = math.MaxInt64 }()
+		packed = packed || c.Files == 0 && beginsPacked(entry)
 		c.Files++
-		return found.add(name, file, size)
+		return found.add(path.Clean(entry.Name), file, entry.Size)
 	})
 	switch {
 	case err != nil:
@@ -51,6 +56,11 @@ func CheckBackup(backup io.Reader) (c Contents, _ error) {
 		return c, errors.New("it holds no file")
 	case math.MaxInt64-counted.N < tarEndBytes:
 		return c, errors.New("it is not a whole tar archive: it is cut short")
+	}
+	if _, err := io.Copy(padding{}, backup); err != nil {
+		return c, err
+	} else if packed && found.eras == nil {
+		return c, errors.New("it is not a whole backup: its last files have been lost or zeroed")
 	}
 	slices.SortFunc(found.blocks, func(a, b heldBlock) int { return cmp.Compare(a.height, b.height) })
 	for _, b := range found.blocks {
@@ -62,21 +72,44 @@ func CheckBackup(backup io.Reader) (c Contents, _ error) {
 	if c.Last < found.saved {
 		return c, fmt.Errorf("its blocks end at %d, and its checkpoint is of block %d", c.Last, found.saved)
 	}
-	c.eras = found.eras
+	if packed && c.First > max(found.saved, 1) {
+		return c, fmt.Errorf("it lacks blocks before %d, and its checkpoint is of block %d", c.First, found.saved)
+	}
+	c.Chain, c.eras = found.chain, found.eras
 	return c, found.checkChunks()
 }
 
-// LastInBackup returns the highest block of a backup. It reads only the names.
-func LastInBackup(backup io.Reader) (last uint64, _ error) {
-	err := eachFile(backup, func(name string, _ io.Reader, _ int64) error {
-		height, _ := blockNamed(name)
-		last = max(last, height)
-		return nil
-	})
-	return last, err
+// beginsPacked reports whether a first file is as [Backup.Write] makes it, which ends with the list of eras. The program tar names an owner.
+func beginsPacked(first *tar.Header) bool {
+	return first.Name == "./"+root.checkpoint() && first.Format == tar.FormatUSTAR && first.Uname == ""
 }
 
-func eachFile(backup io.Reader, use func(name string, file io.Reader, size int64) error) error {
+// padding takes what follows the end of a tar archive. Zeros mark that end, so a zeroed sector passes for it.
+type padding struct{}
+
+func (padding) Write(p []byte) (int, error) {
+	if bytes.Count(p, []byte{0}) < len(p) {
+		return 0, errors.New("it is not a whole tar archive: a part of it has been zeroed")
+	}
+	return len(p), nil
+}
+
+// SkimBackup returns only a backup's chain and last block. It reads no file but the checkpoint.
+func SkimBackup(backup io.Reader) (c Contents, _ error) {
+	var found inventory
+	err := eachFile(backup, func(entry *tar.Header, file io.Reader) error {
+		height, _ := blockNamed(entry.Name)
+		c.Last = max(c.Last, height)
+		if name := path.Clean(entry.Name); name == root.checkpoint() {
+			_ = found.add(name, file, entry.Size) // a damaged backup is of no chain
+		}
+		return nil
+	})
+	c.Chain = found.chain
+	return c, err
+}
+
+func eachFile(backup io.Reader, use func(entry *tar.Header, file io.Reader) error) error {
 	for r := tar.NewReader(backup); ; {
 		entry, err := r.Next()
 		switch {
@@ -87,7 +120,7 @@ func eachFile(backup io.Reader, use func(name string, file io.Reader, size int64
 		case entry.Typeflag != tar.TypeReg || path.Ext(entry.Name) == ".tmp": // a write that a crash cut off
 			continue
 		}
-		if err := use(path.Clean(entry.Name), r, entry.Size); err != nil {
+		if err := use(entry, r); err != nil {
 			return fmt.Errorf("%s: %w", entry.Name, err)
 		}
 	}
@@ -108,6 +141,7 @@ type inventory struct {
 	named  []namedChunk
 	blocks []heldBlock
 	saved  uint64 // the checkpoint's height
+	chain  frame.ChainID
 	eras   []byte
 }
 
@@ -128,10 +162,11 @@ func (v *inventory) add(name string, file io.Reader, size int64) error {
 		return data.NewFiles(chunks).CheckCopy(name, file, size)
 	case name == root.erasFile():
 		body, err := erasFormat.ReadCopy(file, size)
-		v.eras = body
+		v.eras = append([]byte{}, body...)
 		return err
 	case name == storage(path.Dir(name)).checkpoint():
 		body, err := checkpointFormat.ReadCopy(file, size)
+		copy(v.chain[:], body)
 		v.saved = ledgerclient.CheckpointHeight(body[min(binary.Size(checkpointHead{}), len(body)):])
 		return err
 	}

@@ -45,7 +45,7 @@ func (b Backup) Write(ctx context.Context, w io.Writer) (c Contents, _ error) {
 	if err != nil {
 		return c, err
 	}
-	c = Contents{First: 1, Last: max(b.Ledger.Tip().Height, checkpoint.State.Height()+1)}
+	c = Contents{Chain: b.Genesis.ID(), First: 1, Last: max(b.Ledger.Tip().Height, checkpoint.State.Height()+1)}
 	if c.Last < b.AtLeast {
 		return c, fmt.Errorf("the last backup ends at block %d, and the ledger at %d; keep that backup under another name", b.AtLeast, c.Last)
 	}
@@ -53,6 +53,10 @@ func (b Backup) Write(ctx context.Context, w io.Writer) (c Contents, _ error) {
 		c.First = max(neededFrom(checkpoint.State)/span*span, 1)
 	}
 	p := packer{tar: tar.NewWriter(w)}
+	// The mark keeps a node from going on as if nothing were lost, even if the backup is unpacked by hand.
+	if err := p.tar.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: "./" + root.restoredMark() + "/", Mode: 0o755, ModTime: time.Now().Truncate(time.Second)}); err != nil {
+		return c, err
+	}
 	if err := p.add(root.checkpoint(), checkpointFormat, savedState{oldest: int64(c.First), encoded: checkpoint.Encode()}.body(b.Genesis.ID())); err != nil {
 		return c, err
 	}

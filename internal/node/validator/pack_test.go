@@ -2,8 +2,10 @@ package validator_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -151,4 +153,79 @@ func TestCheckingAnArchiveFindsDamageThatNoReadHas(t *testing.T) {
 	}
 	require.Empty(t, faults(false))
 	w.replaysFromGenesis(0)
+}
+
+func TestARestoreGivesUpNoBlockThatTheArchiveMayYetShow(t *testing.T) { // ER100
+	t.Parallel()
+	w := newArchivingWorld(t, 1)
+	n := w.Nodes[0]
+	w.StartAll()
+	var early bytes.Buffer
+	cut := must(w.backup(nil).Write(t.Context(), &early)).Last
+	for c := (&chunker{id: w.state.ID()}); w.status(0).ArchivedHeight < cut+2*testSpan; w.awaitArchived(0) {
+		w.age(c)
+	}
+	archived := w.status(0).ArchivedHeight
+	w.Wipe(0)
+	check(network.WriteTOML(filepath.Join(n.Home, home.ConfigFile), n.Config))
+	restore := func(giveUp bool) (act.Outcome, error) {
+		o := act.Options{Backup: "-", Input: bytes.NewReader(early.Bytes()), GiveUpArchive: giveUp, Hooks: n.Hooks}
+		return act.One(t.Context(), n.Home, filepath.Join(t.TempDir(), "act.json"), o)
+	}
+	folder, whole := w.archiveOf(0), t.TempDir()
+	check(os.CopyFS(whole, os.DirFS(folder)))
+	next := volumesWith(folder, cut+1)[0]
+	for name, spoil := range map[string]func(){
+		"a bare mount point": func() { check(errors.Join(os.RemoveAll(folder), os.Mkdir(folder, 0o700))) },
+		"a missing volume":   func() { check(os.Remove(next)) },
+		"a short volume":     func() { check(os.Truncate(next, 100)) },
+		"a short last one":   func() { check(os.Truncate(volumesWith(folder, archived)[0], 100)) },
+	} {
+		spoil()
+		_, err := restore(false)
+		require.ErrorContains(t, err, "--give-up-archive", name)
+		require.Less(t, must(restore(true)).Act.Cut.Height, archived, name)
+		check(errors.Join(os.RemoveAll(w.Data(0)), os.RemoveAll(folder), os.CopyFS(folder, os.DirFS(whole))))
+	}
+	require.GreaterOrEqual(t, must(restore(false)).Act.Cut.Height, archived)
+}
+
+func TestNoZerosInABackupPassForItsEnd(t *testing.T) { // ER101
+	t.Parallel()
+	w := newArchivingWorld(t, 1)
+	w.StartAll()
+	w.advance(5)
+	var whole bytes.Buffer
+	must(w.backup(nil).Write(t.Context(), &whole))
+	w.Wipe(0)
+	require.Equal(t, w.Genesis.ID(), must(validator.CheckBackup(bytes.NewReader(whole.Bytes()))).Chain)
+	for from := max(0, whole.Len()-16<<10); from < whole.Len(); from += 512 {
+		for _, size := range []int{1024, whole.Len()} {
+			bad := bytes.Clone(whole.Bytes())
+			if clear(bad[from:min(from+size, len(bad))]); bytes.Equal(bad, whole.Bytes()) {
+				continue
+			}
+			_, err := validator.CheckBackup(bytes.NewReader(bad))
+			require.Error(t, err, "%d zeros from byte %d", size, from)
+			_, err = validator.Unpack(w.Nodes[0].Home, bytes.NewReader(bad))
+			require.Error(t, err, "%d zeros from byte %d", size, from)
+		}
+	}
+}
+
+func TestABackupThatIsUnpackedByHandAsksForAnAct(t *testing.T) { // ER108
+	t.Parallel()
+	w := newArchivingWorld(t, 1)
+	w.StartAll()
+	w.advance(5)
+	var backup bytes.Buffer
+	last := must(w.backup(nil).Write(t.Context(), &backup)).Last
+	w.Wipe(0)
+	check(os.MkdirAll(filepath.Join(w.Data(0), "consensus"), 0o700)) // as a start that never voted leaves it
+	unpack := exec.Command("tar", "-C", w.Data(0), "-x")
+	unpack.Stdin = &backup
+	check(unpack.Run())
+	stopped := w.Open(0)
+	defer stopped.Close()
+	require.ErrorContains(t, stopped.Lossless(last), "its data is from a backup")
 }

@@ -2,6 +2,10 @@ package validator
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
 
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/ledger"
@@ -10,19 +14,23 @@ import (
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
-// Reclaim runs the blocks that the node's archive has after its last, so that a restore does not give them up.
-// Unusable says why a later volume was of no use, if there is one. After an error, the home must be closed.
-func (s *Stopped) Reclaim(ctx context.Context, progress func(height uint64)) (unusable, _ error) {
+// ErrArchiveInDoubt means that an archive may have blocks which it has not given.
+var ErrArchiveInDoubt = errors.New("its disk may not be mounted, or its copy not finished")
+
+// Reclaim runs the blocks that the node's archive has after its last, so that a restore does not give them up. It fails, and keeps
+// none, if the archive may have still more, unless those need not come from here: it is told each height that is in doubt.
+// After an error, the home must be closed.
+func (s *Stopped) Reclaim(ctx context.Context, needless func(height uint64) bool, progress func(height uint64)) error {
 	n := s.n
 	if n.pending() != nil && !n.restored {
-		return nil, nil // it has signed for its cut
+		return nil // it has signed for its cut
 	}
 	last, err := n.lastRecord()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	n.keeper.Introduce = n.learnFromBlock
-	entries, unusable, err := n.keeper.Ahead(ctx, last, func(b ledgerclient.Block) error {
+	entries, err := n.keeper.Ahead(ctx, last, func(b ledgerclient.Block) error {
 		if b.PriorState != n.app.Progress().Hash {
 			return ledgerclient.ErrStateMismatch
 		}
@@ -30,11 +38,14 @@ func (s *Stopped) Reclaim(ctx context.Context, progress func(height uint64)) (un
 		_, err := n.app.apply(b.Txs, b.Time, b.Data...)
 		return err
 	})
+	if err == nil {
+		err = n.checkReclaimed(ctx, needless)
+	}
 	if err != nil || len(entries) == 0 {
-		return unusable, err
+		return err
 	}
 	if err := disk.MkdirAll(n.disk.restoredMark()); err != nil {
-		return nil, err
+		return err
 	}
 	// As in a leap, only the blocks that must not depend on the archive come to the disk.
 	from := max(n.keeper.SpanStart(neededFrom(s.State())), entries[0].From)
@@ -45,18 +56,34 @@ func (s *Stopped) Reclaim(ctx context.Context, progress func(height uint64)) (un
 				err = n.keeper.write(b)
 			}
 			if err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
 	checkpoint := ledgerclient.Checkpoint{State: s.State(), NextStart: n.app.Progress().NextStart}
 	if err := n.disk.save(n.id, savedState{oldest: int64(from), encoded: checkpoint.Encode()}); err != nil {
-		return nil, err
+		return err
 	}
 	if err := n.open(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	return unusable, s.Learn()
+	return s.Learn()
+}
+
+// checkReclaimed returns nil if the archive shows that it ends by the last block that has been run.
+func (n *node) checkReclaimed(ctx context.Context, needless func(height uint64) bool) error {
+	last := n.app.state.Height()
+	reach, err := n.keeper.Reach(ctx, neededFrom(n.app.state), last)
+	tooYoung := n.hooks.Now().Sub(n.genesis.Created).Abs() < time.Duration(n.keeper.Span/2)*n.timing.Block // for any volume
+	switch {
+	case err != nil:
+		return err
+	case reach > last && !needless(reach):
+		return fmt.Errorf("%s lists blocks up to %d, but block %d is missing, damaged or of another history; %w", n.archive, reach, last+1, ErrArchiveInDoubt)
+	case reach == 0 && !n.archive.Unused() && !tooYoung && n.store.keepsAll && !needless(math.MaxUint64):
+		return fmt.Errorf("%s lists no recent block of this chain; %w", n.archive, ErrArchiveInDoubt)
+	}
+	return nil
 }
 
 // learnFromBlock takes the era that the node's next block opens, if it proves one.

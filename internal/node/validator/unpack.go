@@ -96,13 +96,13 @@ func (d storage) extract(archive io.Reader) error {
 	checked := make(chan error, 1)
 	go func() {
 		_, err := CheckBackup(toCheck)
-		if err == nil {
-			_, _ = io.Copy(io.Discard, toCheck) // the archive's padding
-		}
 		_ = toCheck.CloseWithError(err)
 		checked <- err
 	}()
 	err := d.writeFiles(tar.NewReader(io.TeeReader(archive, copied)))
+	if err == nil {
+		_, err = io.Copy(copied, archive) // what follows its end is checked too
+	}
 	_ = copied.CloseWithError(err)
 	if verdict := <-checked; verdict != nil && !diskFailed(err) {
 		return verdict

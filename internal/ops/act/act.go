@@ -26,6 +26,8 @@ type Options struct {
 	Lossy bool
 	// FromGenesis accepts that those are all the blocks that the chain had.
 	FromGenesis bool
+	// GiveUpArchive accepts the loss of any blocks that the archive should have, and cannot give.
+	GiveUpArchive bool
 	// Backup is a tar archive to put in place first, or "-" for Input.
 	Backup string
 	Input  io.Reader
@@ -91,7 +93,11 @@ func One(ctx context.Context, home, file string, o Options) (Outcome, error) {
 	if err := s.askPeers(ctx, o); err != nil {
 		return Outcome{}, err
 	}
-	if err := s.reclaim(ctx, o); err != nil {
+	var kept uint64
+	if draft != nil && len(draft.Acts) > 0 {
+		kept = draft.Act().Cut.Height // which is checked below
+	}
+	if err := s.reclaim(ctx, o, kept); err != nil {
 		return Outcome{}, err
 	}
 	if draft == nil {
@@ -171,7 +177,7 @@ func All(ctx context.Context, homes []string, o Options) (*era.Act, error) {
 	}
 	known := drafter.Handovers()
 	for _, s := range all {
-		if err := s.reclaim(ctx, o, known...); err != nil {
+		if err := s.reclaim(ctx, o, drafter.State().Height(), known...); err != nil {
 			return nil, err
 		}
 		if s.State().Height() > drafter.State().Height() {

@@ -52,7 +52,11 @@ func open(ctx context.Context, dir string, o Options) (_ *signer, err error) {
 	if err := network.ReadTOML(filepath.Join(dir, home.ConfigFile), &s.config); err != nil {
 		return nil, fmt.Errorf("%s is not a ledger node's home: %w", dir, err)
 	}
-	defer handBack(dir)
+	defer func() {
+		if err != nil {
+			handBack(dir)
+		}
+	}()
 	if err := unpack(dir, o); err != nil {
 		return nil, err
 	}
@@ -114,8 +118,6 @@ func handBack(dir string) {
 		}
 		if info, err := entry.Info(); err == nil && owner(info).Uid == 0 {
 			_ = os.Lchown(path, int(owner(top).Uid), int(owner(top).Gid))
-		} else if entry.IsDir() && filepath.Base(filepath.Dir(path)) == "blocks" { // the node's own, with millions of files
-			return filepath.SkipDir
 		}
 		return nil
 	}
@@ -164,8 +166,9 @@ func (s *signer) askPeers(ctx context.Context, o Options) error {
 	return nil
 }
 
-// reclaim takes from the archive the blocks that a lossy act would give up. It comes after the peers have been asked, so that it takes none which an earlier act dropped.
-func (s *signer) reclaim(ctx context.Context, o Options, known ...era.Handover) error {
+// reclaim takes from the archive the blocks that a lossy act would give up. Another home has those up to kept.
+// It comes after the peers have been asked, so that it takes none which an earlier act dropped.
+func (s *signer) reclaim(ctx context.Context, o Options, kept uint64, known ...era.Handover) error {
 	const reportBlocks = 10_000
 	before := s.State().Height()
 	if !o.restores(s.Lossless(before)) {
@@ -174,20 +177,20 @@ func (s *signer) reclaim(ctx context.Context, o Options, known ...era.Handover) 
 	if err := s.Learn(known...); err != nil {
 		return err
 	}
-	unusable, err := s.Reclaim(ctx, func(height uint64) {
+	err := s.Reclaim(ctx, func(height uint64) bool { return height <= kept || o.GiveUpArchive }, func(height uint64) {
 		if height%reportBlocks == 0 {
 			o.say("Running the archive's later blocks; at block %d.", height)
 		}
 	})
-	if err != nil {
-		return fmt.Errorf("the archive of %s may have later blocks: %w. Mend it, or give them up by naming an empty one in node.toml", s.home, err)
+	if errors.Is(err, validator.ErrArchiveInDoubt) {
+		return fmt.Errorf("the archive of %s may have later blocks: %w. Mend it, or accept their loss with --give-up-archive", s.home, err)
+	} else if err != nil {
+		return fmt.Errorf("the archive of %s may have later blocks: %w. Mend it, or name an empty one in node.toml and add --give-up-archive", s.home, err)
 	}
-	height, at := s.Last()
-	if height > before {
+	if height, at := s.Last(); height > before {
 		o.say("The archive of %s had later blocks, so it now has those up to %d, of %s.", s.home, height, date(at))
-	}
-	if unusable != nil {
-		o.say("Its archive has a block %d that is damaged, or that an earlier act gave up: %v", height+1, unusable)
+	} else {
+		o.say("No later block was found in an archive of %s.", s.home)
 	}
 	return nil
 }

@@ -23,6 +23,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -133,8 +134,9 @@ func (a *Archive) upload(ctx context.Context, f File, write func(io.Writer) erro
 		_ = pipe.CloseWithError(err)
 		written <- err
 	}()
-	_, err := call(ctx, a, f.Key(), func(ctx context.Context, progress func()) (struct{}, error) {
-		return struct{}{}, a.store.put(ctx, f.Key(), watch(content, progress), f.Size+int64(len(hashes)))
+	_, err := call(ctx, a, f.Key(), func(ctx context.Context, dog watchdog) (struct{}, error) {
+		size := f.Size + int64(len(hashes))
+		return struct{}{}, a.store.put(ctx, f.Key(), &sending{watch(content, dog.progress), size, dog}, size)
 	})
 	_ = content.Close()
 	if own := <-written; own != nil && !errors.Is(own, io.ErrClosedPipe) {
@@ -163,17 +165,26 @@ func (a *Archive) Check(ctx context.Context, f File) error {
 
 // Sync makes a file that was found, and not put, survive a power loss. A killed writer or a plain copy may have left it unsaved.
 func (a *Archive) Sync(ctx context.Context, f File) error {
-	_, err := call(ctx, a, f.Key(), func(context.Context, func()) (struct{}, error) { return struct{}{}, a.store.sync(f.Key()) })
+	_, err := call(ctx, a, f.Key(), func(context.Context, watchdog) (struct{}, error) { return struct{}{}, a.store.sync(f.Key()) })
 	return err
 }
 
 // List returns the files whose names lie directly in dir, by name, but for any that are cut short. That is the archive's word: reads
 // will match the hashes that it gives, but only the caller can judge whether the content is true.
 func (a *Archive) List(ctx context.Context, dir string) ([]File, error) {
-	return call(ctx, a, dir, func(ctx context.Context, progress func()) (files []File, _ error) {
+	return a.list(ctx, dir, false)
+}
+
+// ListAll is [Archive.List] with the files that are cut short too, for a caller that is about to give up what is not there.
+func (a *Archive) ListAll(ctx context.Context, dir string) ([]File, error) {
+	return a.list(ctx, dir, true)
+}
+
+func (a *Archive) list(ctx context.Context, dir string, short bool) ([]File, error) {
+	return call(ctx, a, dir, func(ctx context.Context, dog watchdog) (files []File, _ error) {
 		err := a.store.list(ctx, dir, func(name string, size int64) {
-			progress()
-			if f, ok := ParseKey(path.Join(dir, name)); ok && size >= rootOffset(f.Size)+sha256.Size {
+			dog.progress()
+			if f, ok := ParseKey(path.Join(dir, name)); ok && (short || size >= rootOffset(f.Size)+sha256.Size) {
 				files = append(files, f)
 			}
 		})
@@ -203,14 +214,16 @@ func (a *Archive) ReadPiece(ctx context.Context, f File, offset, size int64, wan
 // get returns stored bytes, unchecked.
 func (a *Archive) get(ctx context.Context, f File, offset, size int64) ([]byte, error) {
 	key := f.Key()
-	return call(ctx, a, key, func(ctx context.Context, progress func()) ([]byte, error) {
+	return call(ctx, a, key, func(ctx context.Context, dog watchdog) ([]byte, error) {
 		body, err := a.store.get(ctx, key, offset, size)
 		if err != nil {
 			return nil, err
 		}
 		defer body.Close()
 		got := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
-		if _, err := got.ReadFrom(watch(io.LimitReader(body, size), progress)); err != nil {
+		if _, err := got.ReadFrom(watch(io.LimitReader(body, size), dog.progress)); errors.Is(err, syscall.EIO) {
+			return nil, fmt.Errorf("%w: %w", errUnreadable, err)
+		} else if err != nil {
 			return nil, err
 		}
 		if int64(got.Len()) < size {

@@ -17,7 +17,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
-// tries of one request ride out a closed connection. More would make a store that is down pass for a slow one.
+// tries of one read ride out a closed connection. More would make a store that is down pass for a slow one.
 const tries = 2
 
 // bucket is a store that speaks S3.
@@ -44,8 +44,14 @@ func openBucket(c Config) (*bucket, error) {
 	if (c.AccessKey == "") != (c.SecretKey == "") {
 		return nil, errors.New("the archive needs both an access key and a secret key, or neither")
 	}
+	transport, err := minio.DefaultTransport(at.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	transport.ResponseHeaderTimeout = 0 // each call has its watchdog
 	b.core, err = minio.NewCore(at.Host, &minio.Options{
 		Creds: credentials.NewStaticV4(c.AccessKey, c.SecretKey, token), Secure: at.Scheme == "https", Region: c.Region, MaxRetries: tries,
+		Transport: storeOnly{transport},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the archive's location: %w", err)

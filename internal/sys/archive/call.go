@@ -10,14 +10,29 @@ import (
 	"time"
 )
 
-var errShort = errors.New("it is cut short")
+var (
+	errShort      = errors.New("it is cut short")
+	errUnreadable = errors.New("its disk cannot read it")
+)
+
+// confirmFactor times its usual patience is what a store gets to save a file that it has been sent in full. It shows no progress meanwhile.
+const confirmFactor = 30
+
+// watchdog ends a call that makes no progress.
+type watchdog struct {
+	timer    *time.Timer
+	patience time.Duration
+}
+
+func (w watchdog) progress() { w.timer.Reset(w.patience) }
+func (w watchdog) sentAll()  { w.timer.Reset(confirmFactor * w.patience) }
 
 // call uses the store on a goroutine that it can leave behind, since nothing interrupts a hung disk.
-func call[T any](outer context.Context, a *Archive, key string, use func(ctx context.Context, progress func()) (T, error)) (none T, _ error) {
+func call[T any](outer context.Context, a *Archive, key string, use func(ctx context.Context, dog watchdog) (T, error)) (none T, _ error) {
 	ctx, cancel := context.WithCancel(outer)
 	defer cancel()
-	watchdog := time.AfterFunc(a.Patience, cancel)
-	defer watchdog.Stop()
+	dog := watchdog{time.AfterFunc(a.Patience, cancel), a.Patience}
+	defer dog.timer.Stop()
 	var result T
 	done := make(chan error, 1)
 	select {
@@ -25,7 +40,7 @@ func call[T any](outer context.Context, a *Archive, key string, use func(ctx con
 		go func() {
 			defer func() { <-a.calls }()
 			var err error
-			result, err = use(ctx, func() { watchdog.Reset(a.Patience) })
+			result, err = use(ctx, dog)
 			done <- err
 		}()
 	case <-ctx.Done():
@@ -45,7 +60,7 @@ func call[T any](outer context.Context, a *Archive, key string, use func(ctx con
 		return none, fault(ErrSlow, key, fmt.Sprint("no progress for ", a.Patience))
 	case errors.Is(err, fs.ErrNotExist):
 		return none, fmt.Errorf("%w: %s", ErrMissing, key)
-	case errors.Is(err, errShort):
+	case errors.Is(err, errShort), errors.Is(err, errUnreadable):
 		return none, fault(ErrDamaged, key, err.Error())
 	}
 	return none, fault(ErrDown, key, err.Error())
@@ -73,6 +88,22 @@ func (w *watchedReader) Read(p []byte) (int, error) {
 	if w.read >= pieceBytes {
 		w.read = 0
 		w.progress()
+	}
+	return n, err
+}
+
+// sending tells a watchdog when the last byte of an upload has been taken.
+type sending struct {
+	r    io.Reader
+	left int64
+	dog  watchdog
+}
+
+func (s *sending) Read(p []byte) (int, error) {
+	n, err := s.r.Read(p)
+	s.left -= int64(n)
+	if n > 0 && s.left == 0 {
+		s.dog.sentAll()
 	}
 	return n, err
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -36,7 +37,7 @@ func (f *folder) put(_ context.Context, key string, content io.Reader, size int6
 	if err := disk.MkdirAll(dir); err != nil {
 		return err
 	}
-	if err := f.checkMounted(); err != nil {
+	if err := f.checkMounted(true); err != nil {
 		return err
 	}
 	sweep(dir)
@@ -91,17 +92,20 @@ func (f *folder) get(_ context.Context, key string, offset, size int64) (io.Read
 	for errors.Is(err, syscall.EINTR) {
 		fd, err = syscall.Open(path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
 	}
+	if errors.Is(err, os.ErrNotExist) {
+		err = cmp.Or(f.checkMounted(false), err)
+	}
 	if err != nil {
 		return nil, &os.PathError{Op: "open", Path: path, Err: err}
 	}
 	file := os.NewFile(uintptr(fd), path)
-	return struct {
-		io.Reader
-		io.Closer
-	}{io.NewSectionReader(file, offset, size), file}, nil
+	return readCloser{io.NewSectionReader(file, offset, size), file}, nil
 }
 
 func (f *folder) list(_ context.Context, dir string, found func(string, int64)) error {
+	if err := f.checkMounted(false); err != nil {
+		return err
+	}
 	entries, err := os.ReadDir(f.path(dir))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
@@ -117,13 +121,23 @@ func (f *folder) list(_ context.Context, dir string, found func(string, int64)) 
 	return err
 }
 
+// Unused reports whether the archive is a home's default folder, and nobody has made that, not even as a mount point.
+func (a *Archive) Unused() bool {
+	f, isFolder := a.store.(*folder)
+	if !isFolder || f.dir != filepath.Join(f.home, DefaultDir) {
+		return false
+	}
+	_, err := os.Lstat(f.dir)
+	return errors.Is(err, os.ErrNotExist)
+}
+
 // SharesDiskWith reports whether the archive is a folder on dir's file system. One that does not answer is not.
 func (a *Archive) SharesDiskWith(ctx context.Context, dir string) bool {
 	f, isFolder := a.store.(*folder)
 	if !isFolder {
 		return false
 	}
-	same, _ := call(ctx, a, "", func(context.Context, func()) (bool, error) {
+	same, _ := call(ctx, a, "", func(context.Context, watchdog) (bool, error) {
 		ours, err := deviceOf(f.dir)
 		theirs, otherErr := deviceOf(dir)
 		return ours == theirs, errors.Join(err, otherErr)

@@ -15,14 +15,15 @@ const mountFile = "archive.mount"
 
 var mountFormat = disk.Format{Name: "archivemount", Version: 1}
 
-// checkMounted refuses a folder whose disk has been unmounted. What was stored there would vanish under the next mount.
-func (f *folder) checkMounted() error {
+// checkMounted refuses a folder whose disk has been unmounted. It would pass for empty, and what was stored there would
+// vanish under the next mount. Only a writer takes note of a new disk.
+func (f *folder) checkMounted(writing bool) error {
 	f.noting.Lock()
 	defer f.noting.Unlock()
 	dir, mount, err := mountOf(f.dir)
 	_, homeMount, homeErr := mountOf(f.home)
 	if err := errors.Join(err, homeErr); err != nil {
-		return err
+		return fmt.Errorf("its disk cannot be found: %s", err.Error()) // which must not pass for a missing file
 	}
 	note := filepath.Join(f.home, mountFile)
 	noted, err := mountFormat.ReadBytes(note)
@@ -32,7 +33,7 @@ func (f *folder) checkMounted() error {
 	switch before := string(noted); {
 	case len(before) > len(mount) && strings.HasPrefix(dir+"/", before+"/"):
 		return fmt.Errorf("its disk is no longer mounted at %s; mount it, or delete %s if the archive has left that disk", before, note)
-	case before == mount || mount == homeMount:
+	case !writing || before == mount || mount == homeMount:
 		return nil
 	}
 	return mountFormat.WriteBytes(note, []byte(mount))
@@ -41,7 +42,7 @@ func (f *folder) checkMounted() error {
 // mountOf returns a folder's real path, and the highest folder above it on the same device.
 func mountOf(path string) (dir, mount string, err error) {
 	if dir, err = filepath.Abs(path); err == nil {
-		dir, err = filepath.EvalSymlinks(dir)
+		dir, err = realPath(dir)
 	}
 	if err != nil {
 		return "", "", err
@@ -54,4 +55,13 @@ func mountOf(path string) (dir, mount string, err error) {
 		}
 	}
 	return dir, mount, err
+}
+
+// realPath resolves the links in as much of an absolute path as exists. A link that leads nowhere is an error.
+func realPath(path string) (string, error) {
+	if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) {
+		return filepath.EvalSymlinks(path)
+	}
+	above, err := realPath(filepath.Dir(path))
+	return filepath.Join(above, filepath.Base(path)), err
 }

@@ -11,11 +11,11 @@ import (
 
 func TestAFolderOnAnotherDiskIsNoted(t *testing.T) {
 	f := folder{dir: "/dev", home: t.TempDir()}
-	require.NoError(t, f.checkMounted())
+	require.NoError(t, f.checkMounted(true))
 	noted, err := mountFormat.ReadBytes(filepath.Join(f.home, mountFile))
 	require.NoError(t, err)
 	require.Equal(t, "/dev", string(noted))
-	require.NoError(t, f.checkMounted())
+	require.NoError(t, f.checkMounted(true))
 }
 
 func TestNothingIsStoredWhereADiskWasMounted(t *testing.T) {
@@ -36,10 +36,22 @@ func TestNothingIsStoredWhereADiskWasMounted(t *testing.T) {
 	err = put()
 	require.ErrorIs(t, err, ErrDown)
 	require.ErrorContains(t, err, "no longer mounted at "+a.String())
+	_, err = a.List(t.Context(), "blocks")
+	require.ErrorIs(t, err, ErrDown, "it must not pass for empty") // ER100
+	require.ErrorIs(t, a.Probe(t.Context(), File{Name: "blocks/1"}), ErrDown, "nor a file for lost")
+
+	require.NoError(t, os.Remove(note))
 	files, err := a.List(t.Context(), "blocks")
 	require.NoError(t, err)
 	require.Empty(t, files)
-
-	require.NoError(t, os.Remove(note))
 	require.NoError(t, put())
+}
+
+func TestALinkToADiskThatIsAwayIsNoEmptyArchive(t *testing.T) { // ER100
+	home := t.TempDir()
+	require.NoError(t, os.Symlink(filepath.Join(home, "mnt", "archive"), filepath.Join(home, DefaultDir)))
+	a, err := Open(Config{}, home)
+	require.NoError(t, err)
+	_, err = a.List(t.Context(), "blocks")
+	require.ErrorIs(t, err, ErrDown)
 }

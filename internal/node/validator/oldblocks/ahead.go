@@ -5,38 +5,38 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
 	"github.com/tidewell/quayside/internal/sys/archive"
 )
 
 // Ahead passes use each block that the archive has after last, which is nil before block 1. It returns where they lie,
-// and lists none in the catalog. If it ends at a volume that fails its checks, unusable says why.
-func (s *Store) Ahead(ctx context.Context, last *signed.Record, use func(ledgerclient.Block) error) (entries []Entry, unusable, _ error) {
+// and lists none in the catalog. It ends at the first block that it cannot use: see [Store.Reach] for what may follow.
+func (s *Store) Ahead(ctx context.Context, last *signed.Record, use func(ledgerclient.Block) error) (entries []Entry, _ error) {
 	next, parent := uint64(1), unknown
 	if last != nil {
 		next, parent = uint64(last.Block.Height)+1, linkTo(last)
 	}
 	for from := uint64(0); from != next; {
-		from, unusable = next, nil
+		from = next
 		offered, err := s.having(ctx, next)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		for _, v := range offered {
 			for ; next <= v.Last; next++ {
 				b, err := s.Load(ctx, v, next)
 				if archive.Lost(err) {
-					unusable = err
 					break
 				} else if err != nil {
-					return nil, nil, err
+					return nil, err
 				}
 				if !ParentOf(b.Record).admits(parent) {
 					break
 				}
 				if err := use(b); err != nil {
-					return nil, nil, err
+					return nil, err
 				}
 				parent = linkTo(b.Record)
 			}
@@ -46,7 +46,38 @@ func (s *Store) Ahead(ctx context.Context, last *signed.Record, use func(ledgerc
 			}
 		}
 	}
-	return entries, unusable, nil
+	return entries, nil
+}
+
+// Reach returns the highest block that any file of the archive is named for, even one that is damaged or cut short, or 0 if
+// there is none near from or after it. Of the blocks after last, it leaves out those that an act is proved to have given up.
+func (s *Store) Reach(ctx context.Context, from, last uint64) (reach uint64, _ error) {
+	for start := from - min(from, dirBlocks); start <= max(last, reach)+2*dirBlocks; start += dirBlocks {
+		files, err := s.Archive.ListAll(ctx, s.dirOf(start))
+		if err != nil {
+			return 0, err
+		}
+		for _, f := range slices.Backward(files) {
+			v, ok := s.parse(f)
+			if !ok || v.Last <= reach {
+				continue
+			}
+			if v.Last > last && s.givenUp(ctx, v, max(v.First, last+1)) {
+				v.Last = last
+			}
+			reach = max(reach, v.Last)
+		}
+	}
+	return reach, nil
+}
+
+// givenUp reports whether a volume's block is known to be of an era that had ended below that height.
+func (s *Store) givenUp(ctx context.Context, v Volume, height uint64) bool {
+	b, err := s.readUnchecked(ctx, v, height, false)
+	return err == nil && slices.ContainsFunc(s.Eras().All(), func(e era.Era) bool {
+		_, unsigned := signed.ValidatorsOf(s.Genesis, e).Record(b.Encoded, height)
+		return unsigned == nil && e.Number < s.Eras().At(height).Number
+	})
 }
 
 // having returns the volumes with a block of that height, latest first: of two histories, the later has replaced the other.
