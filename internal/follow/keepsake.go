@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -10,8 +11,10 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/follow/replay"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/disk"
@@ -23,6 +26,8 @@ import (
 const (
 	keepsakesDir = "keepsakes"
 	maxKeepsakes = 6
+	// recentKeepsakes more are kept, with none left out, where the ledger prunes. It can then be followed only from one near the cut.
+	recentKeepsakes = 6
 )
 
 type keepsake struct {
@@ -48,7 +53,7 @@ func keepsakesIn(folders ...string) (found []keepsake) {
 func LastKeepsake(data string) uint64 { return append(keepsakesIn(data), keepsake{})[0].height }
 
 // WriteKeepsake saves a snapshot in a data folder, and deletes one of the others if they are too many.
-func WriteKeepsake(data string, height uint64, snapshot func(io.Writer) error) error {
+func WriteKeepsake(data string, height uint64, ledgerPrunes bool, snapshot func(io.Writer) error) error {
 	dir := filepath.Join(data, keepsakesDir)
 	next := filepath.Join(dir, "next") // so that crashes leave one stray file at most
 	if err := disk.MkdirAll(dir); err != nil {
@@ -58,10 +63,41 @@ func WriteKeepsake(data string, height uint64, snapshot func(io.Writer) error) e
 		return err
 	}
 	err := cmp.Or(disk.Rename(next, filepath.Join(dir, strconv.FormatUint(height, 10))), disk.SyncDir(dir))
-	for kept := keepsakesIn(data); err == nil && len(kept) > maxKeepsakes; kept = keepsakesIn(data) {
-		err = disk.Remove(kept[leastMissed(kept)].path)
+	recent := 0
+	if ledgerPrunes {
+		recent = recentKeepsakes
+	}
+	for kept := keepsakesIn(data); err == nil && len(kept) > recent+maxKeepsakes; kept = keepsakesIn(data) {
+		err = disk.Remove(kept[recent+leastMissed(kept[recent:])].path)
 	}
 	return err
+}
+
+// KeptBefore returns the block of the newest keepsake's state that a restore to cut would leave final, or 0.
+func KeptBefore(g *genesis.Genesis, data string, cut uint64) (height uint64) {
+	aside, _ := filepath.Glob(filepath.Join(data, asidePrefix+"*"))
+	for _, kept := range keepsakesIn(append(aside, data)...) {
+		height = max(height, kept.finalBy(g, cut))
+	}
+	return height
+}
+
+// finalBy returns the block of a keepsake's state, or 0 unless that can be read and was final before cut.
+func (k keepsake) finalBy(g *genesis.Genesis, cut uint64) (height uint64) {
+	file, err := os.Open(k.path)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	r := bufio.NewReaderSize(file, SnapshotPieceBytes)
+	vouchers, _ := readVouchers(r, cut) // with none, it is not final
+	_, _, _ = replay.ReadExport(r, g.ID(), func(at replay.Checkpoint) error {
+		if slices.ContainsFunc(vouchers, func(v Voucher) bool { return v.Proof.Batch == at.Batch }) {
+			height = at.Height
+		}
+		return io.EOF // the cells are not needed
+	})
+	return height
 }
 
 // leastMissed chooses the keepsake whose neighbours are the nearest in the ratio of their ages. The
@@ -81,6 +117,13 @@ func leastMissed(kept []keepsake) (least int) {
 
 // Aside returns the folders of the histories that restores have lost, the oldest first.
 func (l *Lookout) Aside() []string { return *l.aside.Load() }
+
+// SigningIDOf returns that of the history in such a folder. If that is lost, it counts as from before any restore.
+func SigningIDOf(g *genesis.Genesis, aside string) frame.ChainID {
+	encoded, _ := memoryFormat.ReadBytes(filepath.Join(aside, memoryFile)) // nothing decodes to an error
+	saved, _, _ := decodeMemory(g, encoded)
+	return cmp.Or(saved.signingID, g.ID())
+}
 
 // IsBeforeCut reports whether the last restore has kept a block at a greater height.
 func (l *Lookout) IsBeforeCut(height uint64) bool { return height+1 < restoreOf(l.Eras.List()).First }

@@ -112,15 +112,10 @@ func dialVerifier(up *ledgerclient.Client, through *http.Client, address string)
 // read takes a snapshot from a later block than after, which a block up to through shows to be final. It calls checked once the ledger has been asked.
 func (v *verifier) read(ctx context.Context, snapshot io.Reader, after, through uint64, checked func()) (Start, error) {
 	r := bufio.NewReaderSize(snapshot, SnapshotPieceBytes)
-	var vouchers []Voucher
-	line, err := r.ReadSlice('\n')
-	if err == nil {
-		err = json.Unmarshal(line, &vouchers)
-	}
+	vouchers, err := readVouchers(r, through)
 	if err != nil {
 		return Start{}, fmt.Errorf("reading the snapshot: %w", err)
 	}
-	vouchers = slices.DeleteFunc(vouchers, func(v Voucher) bool { return v.Height >= through })
 	start := Start{Source: v.address}
 	start.Cells, _, err = replay.ReadExport(r, v.genesis.ID(), func(at replay.Checkpoint) (err error) {
 		if at.Height <= after {
@@ -132,6 +127,15 @@ func (v *verifier) read(ctx context.Context, snapshot io.Reader, after, through 
 		return err
 	})
 	return start, err
+}
+
+// readVouchers returns those of a snapshot's that a block up to through can confirm.
+func readVouchers(r *bufio.Reader, through uint64) (vouchers []Voucher, _ error) {
+	line, err := r.ReadSlice('\n')
+	if err == nil {
+		err = json.Unmarshal(line, &vouchers)
+	}
+	return slices.DeleteFunc(vouchers, func(v Voucher) bool { return v.Height >= through }), err
 }
 
 // checkFinal makes sure, against a block that the validators signed, that a checkpoint's root is final.

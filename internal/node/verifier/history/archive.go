@@ -41,6 +41,8 @@ type Node interface {
 	SigningID() frame.ChainID
 	// OnChain reports whether the ledger has a block that was summed up under a signing id. The node has reached its height.
 	OnChain(context.Context, *api.BlockSummary, frame.ChainID) (bool, error)
+	// GivenUp reports whether an act has dropped a block that was summed up under a signing id.
+	GivenUp(height uint64, signingID frame.ChainID) bool
 	// TrustedFinal returns the last final batch whose root the node has taken on trust, or 0.
 	TrustedFinal() uint64
 	// GiveWay waits while the node has more urgent work.
@@ -58,9 +60,11 @@ type archiver struct {
 	heads *volumes.Heads // nil until the archive has been asked for them
 	// recalled is what an earlier life archived, as far as that is not yet adopted.
 	recalled   volumes.Head
+	packings   int // steps of that
 	copyFailed int
-	surveyed   uint64 // the height
-	nextStory  uint64 // to borrow, or 0 until that is known
+	rota       volumes.Rota // of the lenders
+	surveyed   uint64       // the height
+	nextStory  uint64       // to borrow, or 0 until that is known
 	// borrowing is held for a step of that, and to disown what it has brought.
 	borrowing sync.Mutex
 }
@@ -169,12 +173,8 @@ func (s *Store) Borrowed() (unchecked, uncopied segmentlog.Spans) {
 
 // pack moves one volume's worth of segments to the archive, unless an earlier life has.
 func (a *archiver) pack(ctx context.Context) (bool, error) {
-	if a.heads == nil {
-		heads, recalled, err := a.library.Recall(ctx)
-		if err != nil {
-			return false, err
-		}
-		a.heads, a.recalled = heads, recalled
+	if err := a.recall(ctx); err != nil {
+		return false, err
 	}
 	log := a.store.log.Load()
 	span := log.Unarchived(VolumeBytes)
@@ -192,6 +192,26 @@ func (a *archiver) pack(ctx context.Context) (bool, error) {
 	return true, a.library.Add(ctx, span, log.View().Records(span))
 }
 
+// recall asks the archive what an earlier life left there. An empty answer proves nothing, so it asks again now and then, and before a new head could hide one.
+func (a *archiver) recall(ctx context.Context) error {
+	if a.heads == nil {
+		heads, recalled, err := a.library.Recall(ctx)
+		if err == nil {
+			a.heads, a.recalled = heads, recalled
+		}
+		return err
+	}
+	a.packings++
+	if len(a.recalled.Refs) > 0 || a.packings%retryBlocks != 0 && !a.heads.Due() {
+		return nil
+	}
+	late, err := a.heads.Renew(ctx)
+	view := a.store.View()
+	late.Refs = volumes.Within(late.Refs, segmentlog.Spans{{To: view.End()}}.Without(view.Sound().Without(a.library.Uncopied())))
+	a.recalled = late
+	return err
+}
+
 // adoptRecalled takes over what an earlier life archived, as far as this one has come and a restore has not undone it.
 // What lies further ahead must wait, since the node would not notice if a restore lost that.
 func (a *archiver) adoptRecalled(ctx context.Context) (bool, error) {
@@ -200,7 +220,7 @@ func (a *archiver) adoptRecalled(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	reached, end := a.store.View().End(), a.recalled.Refs[len(a.recalled.Refs)-1].To
-	lacking := segmentlog.Spans{{To: end}}.Without(a.library.Archived().Spans)
+	lacking := segmentlog.Spans{{To: end}}.Without(a.library.Archived().Spans.Without(a.library.Uncopied()))
 	due := volumes.Within(a.recalled.Refs, lacking.Within(Gap{To: reached}))
 	later := volumes.Within(a.recalled.Refs, lacking.Within(Gap{From: reached, To: end}))
 	for len(due) > 0 {
@@ -212,7 +232,7 @@ func (a *archiver) adoptRecalled(ctx context.Context) (bool, error) {
 			last.To, later = kept, nil
 		}
 		if !last.IsEmpty() {
-			if err := a.library.Adopt(due); err != nil {
+			if err := a.library.TakeBack(due); err != nil {
 				return false, err
 			}
 			break
@@ -223,12 +243,19 @@ func (a *archiver) adoptRecalled(ctx context.Context) (bool, error) {
 	return len(due) > 0, nil
 }
 
-// keptOf returns how far a recalled ref's blocks are the ledger's. A file that is lost counts as a block that is.
+// keptOf returns how far a recalled ref's blocks are the ledger's. Where a file is missing, which may yet come, only the acts can tell.
 func (a *archiver) keptOf(ctx context.Context, ref volumes.Ref) (Position, error) {
 	kept := ref.From
 	var failure error
 	isLost := func(i int) bool {
-		summary, err := a.summaryIn(ctx, ref, ref.From.Height+1+uint64(i))
+		height := ref.From.Height + 1 + uint64(i)
+		summary, err := a.summaryIn(ctx, ref, height)
+		if archive.Lost(err) && !a.Node.GivenUp(height, a.recalled.SigningID) {
+			if height == ref.To.Height {
+				kept = ref.To
+			}
+			return false
+		}
 		onChain := false
 		if err == nil && failure == nil {
 			onChain, err = a.Node.OnChain(ctx, summary, a.recalled.SigningID)

@@ -60,6 +60,7 @@ func copyOf(b *Block) *Block {
 }
 
 func (*chain) SigningID() frame.ChainID            { return testChain }
+func (*chain) GivenUp(uint64, frame.ChainID) bool  { return false }
 func (*chain) TrustedFinal() uint64                { return 0 }
 func (*chain) GiveWay(ctx context.Context) error   { return ctx.Err() }
 func (*chain) RoomInArchive(context.Context) error { return nil }

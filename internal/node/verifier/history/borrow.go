@@ -35,7 +35,7 @@ type Catalog struct {
 
 // Catalog returns what the store can lend.
 func (s *Store) Catalog() Catalog {
-	c := Catalog{Held: s.View().Held()}
+	c := Catalog{Held: s.View().Sound()}
 	if s.archiver != nil {
 		c.Refs = s.archiver.library.Own()
 	}
@@ -60,33 +60,62 @@ func (a *archiver) borrow(ctx context.Context) (bool, error) {
 		return false, a.borrowStories(ctx)
 	}
 	var failure error
-	for _, lender := range a.Lenders {
-		more, err := a.borrowFrom(ctx, lender)
-		if err != nil {
-			failure = fmt.Errorf("history cannot be had from %v: %w", lender, err)
-		} else if more {
-			return true, nil
+	for range a.Lenders {
+		o, err := volumes.Ask(ctx, &a.rota, a.Lenders, a.offerOf)
+		if refusal, refused := errors.AsType[*lenderError](err); refused {
+			return false, refusal
+		} else if err != nil {
+			break
 		}
+		if err := a.take(ctx, o); err != nil {
+			failure = &lenderError{o.lender, err}
+			a.rota.Pass()
+			continue
+		}
+		return true, nil
 	}
 	return false, failure
 }
 
-func (a *archiver) borrowFrom(ctx context.Context, lender Lender) (bool, error) {
+type lenderError struct {
+	lender Lender
+	cause  error
+}
+
+func (e *lenderError) Error() string {
+	return fmt.Sprintf("history cannot be had from %v: %v", e.lender, e.cause)
+}
+
+func (e *lenderError) Unwrap() error { return e.cause }
+
+// offer is a span that a lender has, and the store lacks.
+type offer struct {
+	lender Lender
+	span   Gap
+	refs   []volumes.Ref
+}
+
+var errNoOffer = errors.New("it has none of the blocks that are lacking")
+
+func (a *archiver) offerOf(ctx context.Context, lender Lender) (offer, error) {
 	offered, err := lender.Catalog(ctx)
 	if err != nil {
-		return false, err
+		return offer{}, &lenderError{lender, err}
 	}
 	for _, gap := range a.store.Gaps() {
 		if held := offered.Held.Within(gap); len(held) > 0 {
-			span := held[0]
-			if adopted, err := a.adopt(offered.Refs, span); adopted || err != nil {
-				return true, err
-			}
-			filler := a.store.log.Load().Filler()
-			return true, errors.Join(a.fetch(ctx, lender, span, filler), filler.Flush())
+			return offer{lender, held[0], offered.Refs}, nil
 		}
 	}
-	return false, nil
+	return offer{}, errNoOffer
+}
+
+func (a *archiver) take(ctx context.Context, o offer) error {
+	if adopted, err := a.adopt(o.refs, o.span); adopted || err != nil {
+		return err
+	}
+	filler := a.store.log.Load().Filler()
+	return errors.Join(a.fetch(ctx, o.lender, o.span, filler), filler.Flush())
 }
 
 // adopt takes those of a lender's files that have a span's blocks.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/node/verifier/history/segmentlog"
+	"github.com/tidewell/quayside/internal/node/verifier/history/volumes"
 )
 
 // A node that starts from a snapshot never saw how the batches up to it began, so it cannot tell their
@@ -95,7 +96,7 @@ func (a *archiver) borrowStories(ctx context.Context) error {
 		} else if has {
 			continue
 		}
-		story, err := askLenders(a, func(l Lender) (*api.GetDisputeResponse, error) { return l.Story(ctx, a.nextStory) })
+		story, err := volumes.Ask(ctx, &a.rota, a.Lenders, func(ctx context.Context, l Lender) (*api.GetDisputeResponse, error) { return l.Story(ctx, a.nextStory) })
 		if err != nil {
 			return err
 		}
@@ -119,7 +120,9 @@ func (a *archiver) firstUntold(ctx context.Context, last uint64) (uint64, error)
 		return last + 1, nil
 	}
 	// A lender may itself have stored earlier ones late, after the blocks that it lent.
-	return askLenders(a, func(l Lender) (uint64, error) { return l.LowestStory(ctx, borrowed[0].To.Height, last+1) })
+	return volumes.Ask(ctx, &a.rota, a.Lenders, func(ctx context.Context, l Lender) (uint64, error) {
+		return l.LowestStory(ctx, borrowed[0].To.Height, last+1)
+	})
 }
 
 // LowestStory returns the lowest batch below another whose story is stored after a height, or else that other.
@@ -135,14 +138,4 @@ func (v View) LowestStory(after, below uint64) (uint64, error) {
 		lowest, count = min(lowest, binary.LittleEndian.Uint64(r.Payload)), count+1
 	}
 	return lowest, nil
-}
-
-// askLenders returns the first answer.
-func askLenders[T any](a *archiver, ask func(Lender) (T, error)) (answer T, err error) {
-	for _, lender := range a.Lenders {
-		if answer, err = ask(lender); err == nil {
-			break
-		}
-	}
-	return answer, err
 }

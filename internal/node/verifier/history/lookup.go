@@ -36,21 +36,21 @@ func (v View) ByNumber(number uint64) (*api.Transaction, error) {
 
 // BySequence returns the transaction that used up a key's sequence number.
 func (v View) BySequence(key, sequence uint64, forced bool) (*api.Transaction, error) {
-	find := func(in *segmentlog.View, term segmentlog.Term) (*api.Transaction, error) {
-		return v.first(in.FindNewest(term, term), func(_ *page, tx *entry) bool {
+	find := func(search func(low, high segmentlog.Term) segmentlog.Records, term segmentlog.Term) (*api.Transaction, error) {
+		return v.first(search(term, term), func(_ *page, tx *entry) bool {
 			return tx.signed() && tx.effect == api.Effect_EFFECT_APPLIED &&
 				tx.key == key && tx.sequence == sequence && (tx.kind == frame.Forced) == forced
 		})
 	}
-	tx, err := find(v.WithOlder(), sequenceTerm(key, sequence))
+	tx, err := find(v.FindAnywhere, sequenceTerm(key, sequence))
 	outdated := v.Outdated()
 	if outdated == nil || !errors.Is(err, ErrNotFound) {
 		return tx, err
 	}
-	if tx, err := find(outdated, releasedSequenceTerm(key, sequence)); !errors.Is(err, ErrNotFound) {
+	if tx, err := find(outdated.FindNewest, releasedSequenceTerm(key, sequence)); !errors.Is(err, ErrNotFound) {
 		return tx, err
 	}
-	return find(outdated, sequenceTerm(key, sequence)) // one may have left for the archive between the two searches
+	return find(outdated.FindNewest, sequenceTerm(key, sequence)) // one may have left for the archive between the two searches
 }
 
 // Deposit returns the deposit that had a number in the ledger's inbox.
@@ -74,7 +74,7 @@ func (v View) ByID(id merkle.Hash) (*api.Transaction, error) {
 }
 
 func (v View) newest(term segmentlog.Term, match func(*page, *entry) bool) (*api.Transaction, error) {
-	return v.first(v.WithOlder().FindNewest(term, term), match)
+	return v.first(v.FindAnywhere(term, term), match)
 }
 
 // first returns the last transaction that matches, in the first page that has one.
@@ -94,7 +94,7 @@ func (v View) first(records segmentlog.Records, match func(*page, *entry) bool) 
 
 // Withdrawal returns a withdrawal and the transaction that made it.
 func (v View) Withdrawal(number uint64) (*api.Payout, *api.Transaction, error) {
-	for p, err := range pages(v.WithOlder().FindNewest(withdrawals.term(number), withdrawals.term(number))) {
+	for p, err := range pages(v.FindAnywhere(withdrawals.term(number), withdrawals.term(number))) {
 		if err != nil {
 			return nil, nil, err
 		}

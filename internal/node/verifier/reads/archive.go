@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 	"github.com/tidewell/quayside/internal/node/verifier/history/lending"
@@ -42,6 +44,9 @@ func (k keeper) archiving() (*history.Archiving, error) {
 	}
 	secret, err := k.keeping.Secret()
 	a := &history.Archiving{Archive: k.keeping.Archive, Secret: secret, Node: k}
+	for _, folder := range k.Lookout.Aside() {
+		a.Lenders = append(a.Lenders, &history.Aside{Dir: filepath.Join(folder, history.Dir), Chain: k.ID, SigningID: follow.SigningIDOf(k.Genesis, folder), Node: k})
+	}
 	for _, address := range k.keeping.Lenders {
 		a.Lenders = append(a.Lenders, lending.NewLender(k, address))
 	}
@@ -69,9 +74,13 @@ func (k keeper) SigningID() frame.ChainID {
 	return id
 }
 
+func (k keeper) GivenUp(height uint64, signingID frame.ChainID) bool {
+	return k.Up.Eras.List().At(height).SigningID.Follows(signingID, k.ID)
+}
+
 // OnChain goes by the block's time, which also tells a branch that no act has declared. Of a pruned block only the acts are known.
 func (k keeper) OnChain(ctx context.Context, summary *api.BlockSummary, signingID frame.ChainID) (bool, error) {
-	if k.Up.Eras.List().At(summary.Height).SigningID.Follows(signingID, k.ID) {
+	if k.GivenUp(summary.Height, signingID) {
 		return false, nil
 	}
 	b, err := k.Up.Block(ctx, summary.Height)

@@ -45,6 +45,7 @@ type Facts struct {
 	HeldParams    game.Params   // of the batches after HeldAfter
 	HeldAfter     uint64        // the last batch before a hold that is under way, or 0
 	Fees          genesis.Fees  // in force
+	PostingKey    genesis.Address
 	OpeningFee    uint64
 	BackingFrom   uint64
 	StateHash     merkle.Hash
@@ -64,7 +65,7 @@ func factsOf(base *ledger.State) Facts {
 		Sealed: base.Sealed(), Final: base.Final(), Paid: base.Paid(), Escrows: base.Escrows(), Catalog: base.Catalog(),
 		Duels: base.Game().Counts().Duels, InboxPlaced: base.InboxPlaced(),
 		Excess: base.Excess(), Slowed: base.Slowed(), Image: base.Image(), NextSigningID: base.SigningID(),
-		Fees: base.Fees(), OpeningFee: base.OpeningFee(), BackingFrom: base.BackingFrom(),
+		Fees: base.Fees(), OpeningFee: base.OpeningFee(), BackingFrom: base.BackingFrom(), PostingKey: base.Operator(),
 		StateHash: base.Hash(), SalesClosed: base.CheckSalesOpen(), LacksImage: base.CheckImage() != nil,
 		Params: base.Game().Params(), HeldParams: next, HeldAfter: hold.Through, Overtime: disputelog.OvertimeOf(base.Game()),
 	}

@@ -158,6 +158,24 @@ func (v *View) FindNewest(low, high Term) Records {
 	return v.FindBefore(low, high, Everything.Before)
 }
 
+// FindAnywhere is [View.FindNewest] on both sides of any gap, for finding one record. It searches blocks that the archive
+// is known to have lost last, since that fails. So it may yield a record twice.
+func (v *View) FindAnywhere(low, high Term) Records {
+	views := []*View{v.Lasting()}
+	if len(v.archived.Damaged) > 0 {
+		views = append(views, v.WithOlder())
+	}
+	return func(yield func(*Record, error) bool) {
+		for _, in := range views {
+			for r, err := range in.FindNewest(low, high) {
+				if !yield(r, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
 // FindBefore is [View.FindNewest] for the records that start before a transaction number.
 func (v *View) FindBefore(low, high Term, before uint64) Records {
 	q := Query{Bounds: v.bounds, Low: low, High: high, Newest: true}

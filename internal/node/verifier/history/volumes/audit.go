@@ -43,8 +43,12 @@ func (t *tally) add(entry uint64) error {
 func (n *node) audit(ctx context.Context) (err error) {
 	stored := tally{seed: maphash.MakeSeed()}
 	due := stored
+	used := make([]Ref, len(n.children)) // a child that has been replaced may be gone, and no read goes to it
+	for i, child := range n.children {
+		used[i] = child.within(n.Span)
+	}
 	if n.Level > 0 {
-		err = n.library.mergeTables(ctx, n.children, due.add)
+		err = n.library.mergeTables(ctx, used, due.add)
 	} else {
 		err = n.tallyRecords(ctx, &due)
 	}
@@ -58,7 +62,9 @@ func (n *node) audit(ctx context.Context) (err error) {
 			return n.errKeys()
 		}
 		for _, entry := range leaf {
-			_ = stored.add(entry) // it cannot fail
+			if place := entry & placeMask; place >= uint64(len(used)) || !used[place].IsEmpty() {
+				_ = stored.add(entry) // it cannot fail
+			}
 		}
 	}
 	if stored.sum != due.sum {

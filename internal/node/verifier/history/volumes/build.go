@@ -119,15 +119,18 @@ func (l *Library) writeDirectory(ctx context.Context, children []Ref) (Ref, erro
 	return w.finish()
 }
 
-// mergeTables passes take the entries of a directory of children, in order and with repeats.
+// mergeTables passes take the entries of a directory of children, in order and with repeats. An empty child has none.
 func (l *Library) mergeTables(ctx context.Context, children []Ref, take func(uint64) error) error {
-	runs := make([]batches, len(children))
+	var runs []batches
 	for place, child := range children {
+		if child.IsEmpty() {
+			continue
+		}
 		n, err := l.open(ctx, child)
 		if err != nil {
 			return err
 		}
-		runs[place] = func(yield func([]uint64, error) bool) {
+		runs = append(runs, func(yield func([]uint64, error) bool) {
 			var entries []uint64
 			for leaf, err := range n.leaves(ctx, wholeTree) {
 				for _, entry := range leaf {
@@ -143,7 +146,7 @@ func (l *Library) mergeTables(ctx context.Context, children []Ref, take func(uin
 				}
 			}
 			yield(entries, nil)
-		}
+		})
 	}
 	return merge(runs, take)
 }

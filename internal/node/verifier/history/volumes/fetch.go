@@ -44,12 +44,15 @@ func (l *Library) fetch(ctx context.Context, ref Ref, file archive.File, pieces 
 		return nil, err
 	}
 	l.suspect(ref, file)
-	for _, peer := range l.Peers {
-		if data, err := peer.ReadFile(ctx, file, first.offset, size); err == nil {
-			if parts, err := split(data, pieces); err == nil {
-				return parts, nil
-			}
+	parts, refusal := Ask(ctx, &l.rota, l.Peers, func(ctx context.Context, peer Peer) ([][]byte, error) {
+		data, err := peer.ReadFile(ctx, file, first.offset, size)
+		if err != nil {
+			return nil, err
 		}
+		return split(data, pieces)
+	})
+	if refusal == nil {
+		return parts, nil
 	}
 	return nil, err
 }

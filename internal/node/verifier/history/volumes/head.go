@@ -34,7 +34,8 @@ type Head struct {
 type Heads struct {
 	library *Library
 	next    int
-	last    []byte // the refs of the newest
+	// The refs of the newest, and of this node's last. They differ if a standby has the same key.
+	newest, published []byte
 }
 
 func (l *Library) sign(parts ...[]byte) []byte {
@@ -61,14 +62,15 @@ func (l *Library) Recall(ctx context.Context) (*Heads, Head, error) {
 		folders *= 2
 	}
 	folders = sort.Search(folders, func(i int) bool { return i >= folders/2 && len(list(i)) == 0 })
-	heads := &Heads{library: l, last: EncodeRefs(nil)}
+	heads := &Heads{library: l, newest: EncodeRefs(nil), published: EncodeRefs(nil)}
 	for folder := folders - 1; folder >= max(0, folders-2); folder-- {
 		for _, f := range slices.Backward(list(folder)) {
 			number, _ := strconv.Atoi(path.Base(f.Name)) // any other name is no head, and 0 skips nothing
 			heads.next = max(heads.next, folder*folderHeads+min(number+1, folderHeads))
 			head, whole, err := l.readHead(ctx, f)
 			if whole || err != nil {
-				heads.last = EncodeRefs(head.Refs)
+				heads.newest = EncodeRefs(head.Refs)
+				heads.published = heads.newest
 				return heads, head, err
 			}
 		}
@@ -90,18 +92,36 @@ func (l *Library) readHead(ctx context.Context, f archive.File) (head Head, whol
 	return head, err == nil, err
 }
 
-// Publish adds a head, unless the newest has the library's refs.
+// Renew looks at the archive again, whose disk may have been mounted or copied since. It returns the newest head if that is news.
+func (h *Heads) Renew(ctx context.Context) (Head, error) {
+	now, head, err := h.library.Recall(ctx)
+	if err != nil || now.next == h.next && bytes.Equal(now.newest, h.newest) {
+		return Head{}, err
+	}
+	if now.next <= h.next { // it lacks the node's last
+		h.published = now.newest
+	}
+	h.next, h.newest = now.next, now.newest
+	return head, nil
+}
+
+// Due reports whether the library has other refs than it last published.
+func (h *Heads) Due() bool {
+	return !bytes.Equal(EncodeRefs(h.library.state.Load().Refs), h.published)
+}
+
+// Publish adds a head, if one is due.
 func (h *Heads) Publish(ctx context.Context, signingID func() frame.ChainID) error {
-	l := h.library
-	refs := EncodeRefs(l.state.Load().Refs)
-	if bytes.Equal(refs, h.last) {
+	if !h.Due() {
 		return nil
 	}
+	l := h.library
+	refs := EncodeRefs(l.state.Load().Refs)
 	name, id := fmt.Sprintf("%s/%03d", l.headFolder(h.next/folderHeads), h.next%folderHeads), signingID()
 	body := slices.Concat(id[:], refs)
 	if _, err := l.storeBytes(ctx, name, append(l.sign([]byte(name), body), body...)); err != nil {
 		return err
 	}
-	h.next, h.last = h.next+1, refs
+	h.next, h.newest, h.published = h.next+1, refs, refs
 	return nil
 }

@@ -63,6 +63,8 @@ type Library struct {
 	cache     *lru.TwoQueueCache[archive.Hash, any] // so that one long read does not push out what all need
 	loading   singleflight.Group
 	scratches atomic.Uint64
+	rota      Rota
+	unread    error // why the catalog could not be read, if so
 
 	// Tests lower these.
 	fileBytes                int64
@@ -104,7 +106,7 @@ func Open(c Config, reached segmentlog.Position) (*Library, error) {
 	if errors.Is(err, disk.ErrVersion) {
 		return nil, err
 	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
-		saved = catalog{Unchecked: segmentlog.Spans{}.With(segmentlog.Span{To: reached})}
+		saved, l.unread = catalog{Unchecked: segmentlog.Spans{}.With(segmentlog.Span{To: reached})}, err
 	}
 	l.state.Store(&state{catalog: saved, spans: spansOf(saved.Refs)})
 	return l, nil
@@ -213,12 +215,19 @@ func (l *Library) Enter(refs ...Ref) error {
 
 // Adopt takes another's word for the blocks of refs that the library lacks.
 func (l *Library) Adopt(refs []Ref) error {
-	return l.change(func(s *state) {
-		if fresh := spansOf(refs).Without(s.spans); s.Disowned == 0 {
-			s.replace(fresh, Within(refs, fresh)...)
-			s.Unchecked, s.Uncopied = s.Unchecked.With(fresh...), s.Uncopied.With(fresh...)
-		}
-	})
+	return l.change(func(s *state) { s.adopt(refs, s.spans) })
+}
+
+// TakeBack is [Library.Adopt] for an earlier life's refs. They also replace a peer's that have yet to be copied.
+func (l *Library) TakeBack(refs []Ref) error {
+	return l.change(func(s *state) { s.adopt(refs, s.spans.Without(s.Uncopied)) })
+}
+
+func (s *state) adopt(refs []Ref, but segmentlog.Spans) {
+	if fresh := spansOf(refs).Without(but); s.Disowned == 0 {
+		s.replace(fresh, Within(refs, fresh)...)
+		s.Unchecked, s.Uncopied = s.Unchecked.With(fresh...), s.Uncopied.With(fresh...)
+	}
 }
 
 // Trust notes that the log is about to take some blocks on another's word.

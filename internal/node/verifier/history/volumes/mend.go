@@ -90,11 +90,14 @@ func (l *Library) copyFile(ctx context.Context, f archive.File, why error) error
 	if !l.owns(f) {
 		return fmt.Errorf("%w: it names %s", ErrMalformed, f.Key())
 	}
-	for _, peer := range l.Peers {
+	first := int(l.rota.first.Load())
+	for turn := range l.Peers {
+		peer := l.Peers[(first+turn)%len(l.Peers)]
 		refusal, err := l.copyFrom(ctx, peer, f)
 		if refusal == nil || err != nil {
 			return err
 		}
+		l.rota.Pass()
 		why = fmt.Errorf("%w; from %v: %s", why, peer, refusal.Error())
 	}
 	return why
@@ -168,6 +171,13 @@ func (l *Library) mend(ctx context.Context, s *state, ref Ref, f archive.File) e
 		err = l.copyFile(ctx, f, err)
 	}
 	if archive.Lost(err) && ref.Level > 0 && unopened == nil {
+		if kept := Within(used.children, segmentlog.Spans{ref.Span}); len(kept) < len(used.children) { // the others have been replaced, and may be gone
+			return l.change(func(now *state) {
+				if blocks := spansOf(kept); slices.Equal(Within(now.Refs, blocks), Within(s.Refs, blocks)) {
+					now.replace(blocks, kept...)
+				}
+			})
+		}
 		if _, err := l.writeDirectory(ctx, used.children); err != nil {
 			return fmt.Errorf("%s is lost, and cannot be written anew for now: %s", f.Key(), err.Error())
 		}

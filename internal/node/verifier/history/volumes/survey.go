@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/gob"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -67,6 +68,9 @@ func firstBlockOf(span segmentlog.Span) segmentlog.Spans {
 
 // Check reads every byte of every file, and tells progress each height that it has reached.
 func (l *Library) Check(ctx context.Context, progress func(height uint64)) (faults []Fault, _ error) {
+	if l.unread != nil {
+		return nil, fmt.Errorf("nothing was checked, since the node's list of its archive is lost: %w; restart the node, which makes that again", l.unread)
+	}
 	s := l.state.Load()
 	err := l.each(ctx, s.Refs, s.spans, func(n *node, unopened error) error {
 		progress(n.From.Height)

@@ -3,6 +3,7 @@ package volumes
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -84,6 +85,25 @@ func TestALostVolumeIsReplacedInsideItsDirectory(t *testing.T) {
 	require.NoError(t, m.Mend(ctx))
 	require.Empty(t, m.Archived().Damaged)
 	require.NoError(t, m.readAll())
+
+	m.open(m.Config)                                                                         // with nothing cached
+	require.NoError(t, m.Checked(ctx, m.all()), "the directory still names the lost volume") // ER106
+	for _, ref := range m.Own() {
+		if ref.Level > 0 {
+			require.NoError(t, os.RemoveAll(filepath.Join(m.Archive.String(), ref.File.Key())))
+		}
+	}
+	require.NoError(t, m.readAll())
+	require.NoError(t, m.Mend(ctx))
+	require.NoError(t, m.readAll())
+}
+
+func TestACheckWithNoCatalogPassesNothing(t *testing.T) { // ER103
+	t.Parallel()
+	m := newModel(t, 3).grow(1)
+	spoil(t, m.catalogPath(), 30)
+	_, err := must(Open(m.Config, segmentlog.Position{})).Check(t.Context(), func(uint64) {})
+	require.ErrorContains(t, err, "nothing was checked")
 }
 
 func TestWhatACheckFindsIsMendedByTheNode(t *testing.T) {
