@@ -80,7 +80,7 @@ func TestABadBackupIsRefusedAndKeepsTheLastOne(t *testing.T) {
 	s.refuses("file is damaged", "check-backup", "later.tar")
 	keeps("later.tar", "the last backup ends at block 999999")
 	keeps("cluster/genesis.json", "was not replaced")
-	s.run("init", "other", "--devnet", "--ledger", "127.0.0.1:1", "--sequencers", "127.0.0.1:11", "--verifiers", "127.0.0.1:21", "--no-split")
+	s.run("init", "other", "--devnet", "--ledger", hosts(t, 1), "--sequencers", hosts(t, 1), "--verifiers", hosts(t, 1), "--no-split")
 	for _, command := range []string{"backup", "check-backup"} { // ER102; neither gets as far as dialling
 		s.refuses("it is a backup of chain", command, "ledger.tar", "--network", "other")
 	}

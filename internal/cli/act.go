@@ -29,6 +29,8 @@ type actCmd struct {
 
 	FromGenesis   bool `help:"Accept that every block is lost. With no backup, the chain starts again from its genesis."`
 	GiveUpArchive bool `help:"Accept the loss of any blocks that the node's archive should have, and cannot give."`
+	GiveUpBackup  bool `help:"Accept the loss of blocks that a later backup had."`
+	Pruned        bool `help:"Draft though this node has pruned blocks that the verifiers would need, since another node has them."`
 
 	Replace    map[string]string `placeholder:"OLD=NEW" help:"Give a validator's seat and addresses to a new key, which must sign too."`
 	Add        []genesis.Address `placeholder:"HEX" help:"Make this key a validator. It must sign too."`
@@ -52,7 +54,8 @@ func (actCmd) Help() string {
 
 func (c actCmd) options(out *Output) (act.Options, error) {
 	o := act.Options{
-		Lossy: c.Lossy, FromGenesis: c.FromGenesis, GiveUpArchive: c.GiveUpArchive, Backup: c.Backup, Input: os.Stdin, Add: c.Add, Remove: c.Remove, PostingKey: c.PostingKey,
+		Lossy: c.Lossy, FromGenesis: c.FromGenesis, GiveUpArchive: c.GiveUpArchive, GiveUpBackup: c.GiveUpBackup, Pruned: c.Pruned,
+		Backup: c.Backup, Input: os.Stdin, Add: c.Add, Remove: c.Remove, PostingKey: c.PostingKey,
 		Challengers: c.Challenger, Replace: map[genesis.Address]genesis.Address{}, Say: out.Progress,
 	}
 	for old, fresh := range c.Replace {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/node/validator"
+	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/sys/archive"
 	"github.com/tidewell/quayside/internal/user/outfile"
 )
@@ -99,7 +100,23 @@ func (c backupCmd) Run(ctx context.Context, out *Output) error {
 	}); err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
 	}
+	if err := c.attest(ctx, b, made.Last); err != nil {
+		out.Progress("The ledger nodes' homes could not be told of this backup: %v", err)
+	}
 	return out.Result(made, "%s", c.describe(made))
+}
+
+// attest tells any ledger nodes' homes beside network.toml of the backup.
+func (c backupCmd) attest(ctx context.Context, b validator.Backup, last uint64) error {
+	n, err := c.load()
+	if err != nil {
+		return err
+	}
+	dir := c.Network
+	if info, err := os.Stat(dir); err == nil && !info.IsDir() {
+		dir = filepath.Dir(dir)
+	}
+	return deploy.Attest(ctx, dir, n, b.Ledger, last)
 }
 
 // lastBackedUp returns 0 unless there is a file at path.

@@ -67,6 +67,12 @@ func (c configureCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
+	if n, err = network.Load(c.Dir); err != nil { // with any new nodes
+		return err
+	}
+	if err := deploy.Attest(ctx, c.Dir, n, up, 0); err != nil {
+		out.Progress("The ledger nodes' homes could not be told how far the chain has come, so run `quayside configure %s` again: %v", c.Dir, err)
+	}
 	addresses := make(map[string]string)
 	for _, node := range nodes {
 		addresses[node.Name] = node.Client.Address

@@ -43,6 +43,31 @@ func AskRestores(ctx context.Context, client *http.Client, g *genesis.Genesis, v
 	return told.SigningID, list, nil
 }
 
+// LossPath is where a verifier serves a [Loss], for the block in the query's cut.
+const LossPath = "/v1/loss"
+
+// Loss is what a verifier knows of the blocks after a cut, which a restore is about to give up. It comes with no proof.
+type Loss struct {
+	Chain frame.ChainID `json:"chain_id"`
+	// Height is the verifier's last block, and PostingKey the ledger's there.
+	Height     uint64          `json:"height"`
+	PostingKey genesis.Address `json:"posting_key"`
+	// GoesOnFrom is the block of the last state that it would keep. It needs every block after that.
+	GoesOnFrom uint64 `json:"goes_on_from"`
+}
+
+// AskLoss returns what a verifier knows of the blocks after cut.
+func AskLoss(ctx context.Context, client *http.Client, chain frame.ChainID, verifier string, cut uint64) (told Loss, _ error) {
+	encoded, err := download(ctx, client, fmt.Sprint(call.URL(verifier), LossPath, "?cut=", cut), maxRestoresBytes)
+	if err == nil {
+		err = json.Unmarshal(encoded, &told)
+	}
+	if err == nil && told.Chain != chain {
+		err = fmt.Errorf("it serves chain %s", told.Chain)
+	}
+	return told, err
+}
+
 // DecodeEras is [era.DecodeList] for the client's chain.
 func (c *Client) DecodeEras(encoded []byte) (era.List, error) {
 	return era.DecodeList(c.genesis, encoded)

@@ -2,6 +2,7 @@ package validator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -36,7 +37,10 @@ func CheckArchive(ctx context.Context, home string, cfg Config, hooks Hooks, men
 	}
 	r = ArchiveReport{Location: s.archive.String(), Blocks: k.Top(), Faults: []ArchiveFault{}}
 	if r.Blocks == 0 {
-		return r, nil
+		if last, err := s.disk.highestBlock(); err != nil || last == 0 || cfg.KeepBlocks != 0 || exists(k.loose.path(1)) {
+			return r, err
+		}
+		return r, errors.New("nothing was checked: the node lacks block 1, and its list of its archive is lost or not yet made; restart it, and try again once it has no gap")
 	}
 	next, err := k.loose.load(int64(r.Blocks + 1))
 	if err != nil {

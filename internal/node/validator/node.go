@@ -150,6 +150,7 @@ type node struct {
 
 	eras     knownEras
 	evidence evidence
+	witness  Witness
 	finish   finishing
 	sighted  atomic.Pointer[sighting]
 	tipRose  clock.Signal // when sighted did
@@ -240,7 +241,7 @@ func (n *node) open(ctx context.Context) error {
 		}
 		n.store.publish(block)
 	}
-	return errors.Join(n.openMarks(), n.openEvidence(ctx))
+	return errors.Join(n.openMarks(), n.openEvidence(ctx), n.hearWitness())
 }
 
 func (n *node) openChunks() (err error) {

@@ -153,6 +153,11 @@ func TestCheckingAnArchiveFindsDamageThatNoReadHas(t *testing.T) {
 	}
 	require.Empty(t, faults(false))
 	w.replaysFromGenesis(0)
+
+	w.StopAll()
+	damage(filepath.Join(w.Data(0), "blocks/archived/0"))
+	_, err := validator.CheckArchive(t.Context(), n.Home, n.Config, n.Hooks, false, func(uint64) {})
+	require.ErrorContains(t, err, "nothing was checked") // ER103
 }
 
 func TestARestoreGivesUpNoBlockThatTheArchiveMayYetShow(t *testing.T) { // ER100

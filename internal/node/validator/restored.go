@@ -79,10 +79,11 @@ func (n *node) lastDate() time.Time {
 //
 // A node with an old last block may be on an image, and so may all its peers. Their verifiers may then have to replay from block 1,
 // and a window that ran meanwhile could make a false root final. A long outage looks the same, and must end without the
-// operator. So that node also goes on once no verifier has been seen replaying, or past the last block, for [longStop].
+// operator. So that node also goes on once no verifier has been seen to get further, or past the last block, for [longStop].
 func (n *node) hold(ctx context.Context) error {
 	client := call.NewClient()
 	defer client.CloseIdleConnections()
+	progress := furthest{}
 	for astrayAt := n.hooks.Now(); n.held.Load(); {
 		if !clock.Sleep(ctx, holdInterval) {
 			return nil
@@ -93,7 +94,7 @@ func (n *node) hold(ctx context.Context) error {
 		case peers.PeersVoting > faulty, n.restored && peers.PeersSound > faulty:
 			n.held.Store(false)
 		case !n.restored:
-			replayed, astray := n.replayed(ctx, client)
+			replayed, astray := n.replayed(ctx, client, progress)
 			now := n.hooks.Now()
 			if astray {
 				astrayAt = now
@@ -112,7 +113,7 @@ func (n *node) awaitChallenger(ctx context.Context) error {
 	for {
 		applied := n.app.applied.Next()
 		for e := n.app.state.Era(); e.Kind == era.Restore && uint64(n.store.Height()) == e.First && n.guarded.Load() != e.Number; {
-			if replayed, _ := n.replayed(ctx, client); replayed {
+			if replayed, _ := n.replayed(ctx, client, furthest{}); replayed {
 				n.guarded.Store(e.Number)
 			} else if !clock.Sleep(ctx, holdInterval) {
 				return nil
@@ -137,32 +138,45 @@ func (n *node) challengers() []string {
 // needsChallenger is false for a devnet that lists none, which has no money to wait for.
 func (n *node) needsChallenger() bool { return len(n.challengers()) > 0 || !n.genesis.Devnet }
 
+// furthest is the highest block that each verifier has been seen to replay. One that gets no further guards nothing, like one that is down.
+type furthest map[string]uint64
+
+func (f furthest) rises(verifier string, height uint64) bool {
+	before := f[verifier]
+	f[verifier] = max(before, height)
+	return height > before
+}
+
 // replayed reports whether a listed challenger stands at the ledger's last block. One that is past it follows a lost history.
 // One with no money counts only once all that are listed are there, since it takes a block to give it any.
-// It also reports whether a listed verifier is astray: behind, or further on than the one block that an outage can leave undecided here.
-func (n *node) replayed(ctx context.Context, client *http.Client) (replayed, astray bool) {
+// It also reports whether a listed verifier is astray: behind and gaining, or further on than the one block that an outage can leave undecided here.
+func (n *node) replayed(ctx context.Context, client *http.Client, progress furthest) (replayed, astray bool) {
 	ctx, cancel := context.WithTimeout(ctx, verifierPatience)
 	defer cancel()
 	listed := n.challengers()
 	statuses := make([]*api.GetVerifierStatusResponse, len(listed))
+	heights := make([]uint64, len(listed)) // in whatever history
 	var calls sync.WaitGroup
 	for i, address := range listed {
 		verifier := apiconnect.NewVerifierServiceClient(client, call.URL(address), call.Bounded(verifierAnswerBytes))
 		calls.Go(func() {
 			sameHistory := n.sharesHistory(ctx, client, address)                              // first, since a verifier never goes back to a lost one
 			statuses[i], _ = verifier.GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{}) // one that is down guards nothing
+			heights[i] = statuses[i].GetPosition().GetHeight()
 			if statuses[i] != nil && !sameHistory {
 				statuses[i].Position = nil
 			}
 		})
 	}
 	calls.Wait()
-	up := slices.DeleteFunc(statuses, func(s *api.GetVerifierStatusResponse) bool { return s.GetChainId() != n.id.String() })
 	tip := uint64(n.tip())
-	there := slices.DeleteFunc(slices.Clone(up), func(s *api.GetVerifierStatusResponse) bool { return s.GetPosition().GetHeight() != tip })
-	astray = slices.ContainsFunc(up, func(s *api.GetVerifierStatusResponse) bool {
-		return s.GetPosition().GetHeight() < tip || s.GetPosition().GetHeight() > tip+1
-	})
+	for i, s := range statuses {
+		if s.GetChainId() == n.id.String() && (heights[i] > tip+1 || progress.rises(listed[i], heights[i])) {
+			astray = true
+		}
+	}
+	up := slices.DeleteFunc(statuses, func(s *api.GetVerifierStatusResponse) bool { return s.GetChainId() != n.id.String() })
+	there := slices.DeleteFunc(up, func(s *api.GetVerifierStatusResponse) bool { return s.GetPosition().GetHeight() != tip })
 	return slices.ContainsFunc(there, func(s *api.GetVerifierStatusResponse) bool {
 		return s.Challenger != nil && (s.Challenger.Staked > 0 || s.Challenger.CanStake || len(there) == len(listed))
 	}), astray

@@ -282,19 +282,20 @@ func holdsAtStart(t *testing.T, c *validatortest.Cluster) bool {
 	return !first.Voting
 }
 
-// anHourLater moves the clocks of stopped nodes on, and returns a function that does so again.
-func anHourLater(c *validatortest.Cluster) (again func()) {
-	var hours atomic.Int64
-	hours.Store(1)
+// anHourLater moves the clocks of stopped nodes on, and returns a function that moves them further.
+func anHourLater(c *validatortest.Cluster) (further func(time.Duration)) {
+	var lead atomic.Int64
+	lead.Store(int64(time.Hour))
 	for _, n := range c.Nodes {
-		n.Hooks.Now = func() time.Time { return time.Now().Add(time.Duration(hours.Load()) * time.Hour) }
+		n.Hooks.Now = func() time.Time { return time.Now().Add(time.Duration(lead.Load())) }
 	}
-	return func() { hours.Add(1) }
+	return func(by time.Duration) { lead.Add(int64(by)) }
 }
 
 func TestALedgerThatIsRestoredFromOldImagesWaitsForAChallenger(t *testing.T) {
 	t.Parallel()
 	c, verifier := guardedLedger(t)
+	must(c.Client().Block(t.Context(), 10))
 	restoreImages(t, c)
 	later := anHourLater(c)
 	require.True(t, holdsAtStart(t, c), "with its verifier away")
@@ -307,12 +308,16 @@ func TestALedgerThatIsRestoredFromOldImagesWaitsForAChallenger(t *testing.T) {
 		asked := verifier.asked.Load()
 		require.Eventually(t, func() bool { return verifier.asked.Load() > asked+20 }, validatortest.Patience, 10*time.Millisecond)
 	}
-	for _, height := range []uint64{1 << 20, 0} { // it has kept the lost blocks, and then replays
+	holds := func(height uint64, span time.Duration) {
 		standAt(height)
 		awaitQuestions()
-		later()
+		later(span)
 		awaitQuestions()
 		require.False(t, up.Statuses(t.Context())[0].Status.GetVoting())
+	}
+	holds(1<<20, time.Hour) // it has kept the lost blocks, and then replays, for twice as long as the node waits for one that is away
+	for height := range uint64(7) {
+		holds(height, 3*time.Minute)
 	}
 	require.Eventually(t, func() bool {
 		first := up.Statuses(t.Context())[0].Status
@@ -328,7 +333,7 @@ func TestALongOutageEndsWithoutTheVerifiers(t *testing.T) {
 	later := anHourLater(c)
 	require.True(t, holdsAtStart(t, c))
 	up := c.Client()
-	require.Eventually(t, func() bool { later(); return up.Statuses(t.Context())[0].Status.GetVoting() }, validatortest.Patience, 10*time.Millisecond)
+	require.Eventually(t, func() bool { later(time.Hour); return up.Statuses(t.Context())[0].Status.GetVoting() }, validatortest.Patience, 10*time.Millisecond)
 }
 
 // A verifier may have read a block from one validator just before the outage. Only a vote can bring the others that block.
@@ -343,7 +348,7 @@ func TestALongOutageEndsThoughAVerifierIsOneBlockAhead(t *testing.T) {
 		first := up.Statuses(t.Context())[0].Status
 		verifier.status.Store(&api.GetVerifierStatusResponse{ChainId: c.Genesis.ID().String(), Position: &api.Position{Height: first.GetTip() + 1}})
 		if verifier.asked.Load() > before+20 { // so that no node is let go by an answer from before this one
-			later()
+			later(time.Hour)
 		}
 		return first.GetVoting()
 	}, validatortest.Patience, 10*time.Millisecond)
@@ -356,5 +361,34 @@ func TestRecentImagesThatNoReaderHasOutlivedWaitForAChallenger(t *testing.T) {
 		c, _ := guardedLedger(t)
 		restoreImages(t, c)
 		require.True(t, holdsAtStart(t, c), symptom)
+	})
+}
+
+func TestAVerifierThatGetsNoFurtherHaltsTheLedgerNoLongerThanOneThatIsDown(t *testing.T) { // ER115
+	t.Parallel()
+	c, verifier := guardedLedger(t)
+	must(c.Client().Block(t.Context(), 4))
+	c.StopAll()
+	later := anHourLater(c)
+	verifier.status.Store(&api.GetVerifierStatusResponse{ChainId: c.Genesis.ID().String(), Challenger: new(api.Challenger), Position: &api.Position{Height: 1}})
+	require.True(t, holdsAtStart(t, c))
+	up := c.Client()
+	require.Eventually(t, func() bool {
+		later(time.Hour)
+		return up.Statuses(t.Context())[0].Status.GetVoting()
+	}, validatortest.Patience, 100*time.Millisecond)
+}
+
+func TestEmptyNodesWithNoWitnessFoundNoChainTwice(t *testing.T) {
+	knownbug.Expect(t, knownbug.Bug{ID: "ER114", Symptom: "it made a second block 2"}, func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.StartAll()
+		w.advance(3)
+		w.Wipe(0)
+		w.Restart(0)
+		ctx, cancel := context.WithTimeout(t.Context(), validatortest.Patience)
+		defer cancel()
+		_, err := w.Client().Block(ctx, 2)
+		require.Error(t, err, "it made a second block 2")
 	})
 }

@@ -87,6 +87,14 @@ func (s *Stopped) State() *ledger.State { return s.n.app.state }
 // Last returns the height and the date of the node's last block.
 func (s *Stopped) Last() (uint64, time.Time) { return uint64(s.n.store.Height()), s.n.lastDate() }
 
+// Pruned returns the last block that the node has deleted for good, or 0.
+func (s *Stopped) Pruned() uint64 {
+	if s.n.store.keepsAll {
+		return 0
+	}
+	return uint64(s.n.store.oldestHeight()) - 1
+}
+
 // Now returns the date that the home's vote would have.
 func (s *Stopped) Now() time.Time { return s.n.hooks.Now() }
 

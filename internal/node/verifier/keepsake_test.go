@@ -8,6 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/follow"
+	"github.com/tidewell/quayside/internal/ops/act"
+	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/user/network"
 )
 
 func TestAfterALossyRestoreAChallengerStartsFromItsLastKeepsakeBeforeTheCut(t *testing.T) {
@@ -44,4 +47,40 @@ func TestAfterALossyRestoreAChallengerStartsFromItsLastKeepsakeBeforeTheCut(t *t
 	refill.open()
 	reference := w.watcher().start()
 	requireWhole(t, reference, p, p.settle(kept))
+}
+
+func TestAChallengerOutlivesALossyRestoreOfALedgerThatPrunes(t *testing.T) { // ER104
+	t.Parallel()
+	w := newWorld(t, setup{genesis: quick})
+	w.ledger.Stop(0)
+	node := w.ledger.Nodes[0]
+	node.Config.KeepBlocks = 1
+	w.ledger.Restart(0)
+	p, image := w.challenger().start(), filepath.Join(t.TempDir(), "data")
+	first := w.trade(1)
+	w.until("the first batch is pruned", func() bool {
+		p.settle(w.trade(1))
+		return w.up.Pruning(t.Context(), first.Height+w.g.Game.Window).ByAny
+	})
+	kept := w.trade(1)
+	p.settle(kept)
+	w.until("it has kept that state", func() bool { return follow.KeptBefore(w.g, filepath.Join(p.home, "data"), w.tip()) >= kept.Height })
+	w.ledger.Stop(0)
+	check(t, os.CopyFS(image, os.DirFS(w.ledger.Data(0))))
+	w.ledger.Restart(0)
+	p.settle(w.trade(1))
+
+	w.ledger.Stop(0)
+	check(t, os.RemoveAll(w.ledger.Data(0)))
+	check(t, os.CopyFS(w.ledger.Data(0), os.DirFS(image)))
+	check(t, network.WriteTOML(filepath.Join(node.Home, home.ConfigFile), node.Config))
+	o := act.Options{Lossy: true, Hooks: node.Hooks}
+	_, err := act.All(t.Context(), []string{node.Home}, o)
+	require.ErrorContains(t, err, "could not be rebuilt", "nobody has said that it has a state")
+	o.Challengers = []string{p.config.Listen}
+	cut := must(act.All(t.Context(), []string{node.Home}, o)).Cut.Height
+	w.ledger.StartAll()
+	p.until("it has gone on, with all its history", func(s *status) bool {
+		return hasAlert(s, follow.KeptAside) && s.Position.GetHeight() > cut+2 && s.HistoryTo != nil && s.HistoryFrom.GetHeight() == 0
+	})
 }

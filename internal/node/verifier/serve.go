@@ -26,6 +26,7 @@ func (n *node) serve(ctx context.Context) error {
 	}
 	server.Service(path, serve.NameSigningID(handler, n.knownSigningID))
 	server.Mux.HandleFunc("GET "+ledgerclient.RestoresPath, n.serveRestores)
+	server.Mux.HandleFunc("GET "+ledgerclient.LossPath, lossTeller{n, budget.NewTurns(1)}.serve)
 	return server.Run(ctx, n.cfg.Config)
 }
 

@@ -28,6 +28,10 @@ type Options struct {
 	FromGenesis bool
 	// GiveUpArchive accepts the loss of any blocks that the archive should have, and cannot give.
 	GiveUpArchive bool
+	// GiveUpBackup accepts the loss of blocks that a backup is known to have had.
+	GiveUpBackup bool
+	// Pruned says that some other node has what verifiers need of the blocks that the drafter has pruned.
+	Pruned bool
 	// Backup is a tar archive to put in place first, or "-" for Input.
 	Backup string
 	Input  io.Reader
@@ -101,9 +105,11 @@ func One(ctx context.Context, home, file string, o Options) (Outcome, error) {
 		return Outcome{}, err
 	}
 	if draft == nil {
-		if draft, err = s.draft(o, s.Lossless(s.State().Height())); err != nil {
+		if draft, err = s.draft(ctx, o, s.Lossless(s.State().Height()), s.Pruned()); err != nil {
 			return Outcome{}, err
 		}
+	} else if len(draft.Acts) > 0 && draft.Act().Kind == era.Restore {
+		s.askSurvivors(ctx, kept, o)
 	}
 	checked, err := s.Check(draft)
 	if errors.Is(err, validator.ErrStranger) { // it can still draft, since nobody trusts a drafter
@@ -175,8 +181,9 @@ func All(ctx context.Context, homes []string, o Options) (*era.Act, error) {
 	if err := drafter.askPeers(ctx, o); err != nil {
 		return nil, err
 	}
-	known := drafter.Handovers()
+	known, pruned := drafter.Handovers(), drafter.Pruned()
 	for _, s := range all {
+		pruned = min(pruned, s.Pruned())
 		if err := s.reclaim(ctx, o, drafter.State().Height(), known...); err != nil {
 			return nil, err
 		}
@@ -185,7 +192,7 @@ func All(ctx context.Context, homes []string, o Options) (*era.Act, error) {
 		}
 	}
 	willing, why := vouching(all, drafter)
-	draft, err := drafter.draft(o, why)
+	draft, err := drafter.draft(ctx, o, why, pruned)
 	if err != nil {
 		return nil, err
 	}
@@ -281,11 +288,18 @@ func Finish(ctx context.Context, home string, height uint64, o Options) error {
 	return s.Finish(height)
 }
 
-// draft makes an act that loses nothing, unless the owner says otherwise or there is a reason why not.
-func (s *signer) draft(o Options, mayLose error) (*validator.Draft, error) {
+// draft makes an act that loses nothing, unless the owner says otherwise or there is a reason why not. No home here has the blocks through pruned.
+func (s *signer) draft(ctx context.Context, o Options, mayLose error, pruned uint64) (*validator.Draft, error) {
+	if !o.lossy() && s.State().Height() == 0 && !s.Newest.Validators.Has(s.Key()) {
+		return nil, errors.New("this node has a new key and no block, so it cannot draft; draft on a validator that has its own disk, and sign here afterwards")
+	}
 	kind := era.Resume
 	if o.restores(mayLose) {
 		kind = era.Restore
+		s.askSurvivors(ctx, s.State().Height(), o)
+		if err := s.checkFollowed(pruned, o); err != nil {
+			return nil, err
+		}
 	} else if mayLose != nil {
 		return nil, s.explain(mayLose)
 	}

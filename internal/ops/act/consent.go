@@ -81,10 +81,10 @@ func (s *signer) demands(c validator.Checked, o Options) (demands []demand, _ er
 	for _, k := range a.Validators.Without(wanted) {
 		key(k, "the new validator's key", "--add")
 	}
-	// A node that has not reached the cut cannot tell which key posted there.
+	// A node that has not reached the cut cannot tell which key posted there. A newcomer leaves that to the validators, of whom a quorum must sign.
 	if o.PostingKey != (genesis.Address{}) && o.PostingKey != a.Operator {
 		return nil, fmt.Errorf("the draft's posting key is %s, not %s", a.Operator, o.PostingKey)
-	} else if o.PostingKey != a.Operator && s.State().Operator() != a.Operator {
+	} else if o.PostingKey != a.Operator && s.State().Operator() != a.Operator && c.Signers.Validators.Has(s.Key()) {
 		key(a.Operator, "the posting key", "--posting-key")
 	}
 	if len(a.Move) > 0 {
@@ -98,6 +98,15 @@ func (s *signer) demands(c validator.Checked, o Options) (demands []demand, _ er
 	}
 	if a.Kind != era.Restore {
 		return demands, nil
+	}
+	if err := s.checkPostingKey(a, o); err != nil {
+		return nil, err
+	}
+	if last := s.BackedUp(); last > a.Cut.Height && !o.GiveUpBackup {
+		demands = append(demands, demand{
+			fmt.Sprintf("A backup was made that has the blocks up to %d. Restore that instead. If it is lost, type lost", last), "lost",
+			fmt.Sprintf("--give-up-backup (a backup was made that has the blocks up to %d; if you have it, give that as --backup instead)", last),
+		})
 	}
 	if s.KeepsNothing(a.Cut) && !o.FromGenesis {
 		const all = "It gives up the whole chain, since the disks have been emptied. Restore a backup instead, if there is one. Otherwise type genesis"

@@ -30,8 +30,10 @@ import (
 
 const (
 	// peerPatience is how long the other validators get to say where they are. Most are stopped.
-	peerPatience  = 3 * time.Second
-	maxDraftBytes = 64 << 20
+	peerPatience = 3 * time.Second
+	// survivorPatience is how long verifiers get to say what a restore would lose.
+	survivorPatience = 15 * time.Second
+	maxDraftBytes    = 64 << 20
 )
 
 var errNoKey = errors.New("has no " + home.KeyFile)
@@ -39,8 +41,9 @@ var errNoKey = errors.New("has no " + home.KeyFile)
 // signer is a validator's home.
 type signer struct {
 	*validator.Stopped
-	home   string
-	config validator.Config
+	home      string
+	config    validator.Config
+	survivors []survivor
 }
 
 // open puts any backup in place, and says what the home then holds.

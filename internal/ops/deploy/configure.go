@@ -198,12 +198,16 @@ func (c Changes) checkDefended(dir string, n *network.Network) error {
 // open reads the key that other nodes must know a node by, and pins the eras in its home.
 func (c Changes) open(dir string, n *network.Network, node *Node) (err error) {
 	homeDir := filepath.Join(dir, node.Name)
-	if _, err := os.Stat(homeDir); errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("%s lists %s, which has no home: take it out, and add it with a flag of configure", network.FileName, node.Name)
-	}
 	if node.Role.RunsAs() != Verifier && node.Role != Relay {
 		node.public, err = publicKey(dir, n, node.Name)
 	}
+	if _, missing := os.Stat(homeDir); errors.Is(missing, os.ErrNotExist) {
+		if node.homeless = node.public != (genesis.Address{}); node.homeless { // its peers know it, and must until it has a successor
+			return nil
+		}
+		return fmt.Errorf("%s lists %s, which has no home: take it out, and add it with a flag of configure", network.FileName, node.Name)
+	}
+	node.hadSources = hadSources(dir, n, node.Name)
 	if err == nil && node.Role == Sequencer && c.CloseSequencers {
 		err = amend(homeDir, node, func(_ *Node, config *sequencer.Config) { config.Closed = true })
 	}
@@ -213,18 +217,39 @@ func (c Changes) open(dir string, n *network.Network, node *Node) (err error) {
 	return home.SaveHandovers(homeDir, c.Eras)
 }
 
+// hadSources reports whether the folder, as it was last written, gave a node other verifiers to start and borrow from.
+func hadSources(dir string, n *network.Network, name string) bool {
+	others := maps.Collect(Listed(n, Verifier))
+	listed := others[name] != "" || maps.Collect(Listed(n, Challenger))[name] != ""
+	delete(others, name)
+	for ledger := range Listed(n, Ledger) {
+		var config validator.Config
+		if network.ReadTOML(filepath.Join(dir, ledger, home.ConfigFile), &config) == nil && config.Advertise != "" { // which came with lenders, in 0.3.0
+			return listed && len(others) > 0
+		}
+	}
+	return false
+}
+
 // publicKey returns a node's key. Its file may be lost, which is a reason to replace the node, so the lists of peers also serve.
 func publicKey(dir string, n *network.Network, name string) (genesis.Address, error) {
 	key, lost := keyfile.Read(filepath.Join(dir, name, home.KeyFile))
 	if lost == nil {
 		return keyfile.Public(key), nil
-	} else if !errors.Is(lost, os.ErrNotExist) {
-		return genesis.Address{}, lost
 	}
-	var own sequencer.Config // a sequencer lists itself
-	if network.ReadTOML(filepath.Join(dir, name, home.ConfigFile), &own) == nil {
-		if at := slices.IndexFunc(own.Peers, func(p sequencer.Peer) bool { return p.Name == name }); at >= 0 {
-			return own.Peers[at].Key, nil
+	var gateways []string // in the order of their keys
+	for gateway := range Listed(n, Gateway) {
+		gateways = append(gateways, gateway)
+	}
+	for other := range Listed(n, Sequencer) {
+		var config sequencer.Config
+		if network.ReadTOML(filepath.Join(dir, other, home.ConfigFile), &config) != nil {
+			continue
+		}
+		if at := slices.IndexFunc(config.Peers, func(p sequencer.Peer) bool { return p.Name == name }); at >= 0 {
+			return config.Peers[at].Key, nil
+		} else if at := slices.Index(gateways, name); at >= 0 && len(config.GatewayKeys) == len(gateways) {
+			return config.GatewayKeys[at], nil
 		}
 	}
 	addresses := maps.Collect(Listed(n, Ledger))
@@ -246,5 +271,10 @@ func (p Plan) addHome(dir string, node *Node, operator ed25519.PrivateKey) error
 	if _, err := os.Stat(filepath.Join(homeDir, home.KeyFile)); err == nil {
 		return nil
 	}
-	return p.furnish(homeDir, node, operator, filepath.Join(dir, p.Nodes[0].Name, home.OpeningFile))
+	openingOf := func(other *Node) string { return filepath.Join(dir, other.Name, home.OpeningFile) }
+	holder := slices.IndexFunc(p.Nodes, func(other *Node) bool {
+		_, err := os.Stat(openingOf(other))
+		return err == nil
+	})
+	return p.furnish(homeDir, node, operator, openingOf(p.Nodes[max(holder, 0)]))
 }

@@ -87,6 +87,8 @@ type Node struct {
 
 	key    ed25519.PrivateKey // of a node whose home is yet to be made
 	public genesis.Address
+	// homeless says that its home is lost. hadSources says that it was given other verifiers' addresses, so its owner has removed any that are gone.
+	homeless, hadSources bool
 }
 
 // Plan describes a new chain and its cluster.

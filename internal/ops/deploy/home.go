@@ -49,6 +49,9 @@ func (p Plan) configure(dir string, ca *authority) (*network.Network, error) {
 		var err error
 		home := filepath.Join(dir, node.Name)
 		list(described, node)
+		if node.homeless {
+			continue
+		}
 		switch node.Role {
 		case Ledger:
 			err = amend(home, node, p.addressLedger)
@@ -149,9 +152,11 @@ func (p Plan) addressRelay(node *Node, config *feedrelay.Config) {
 func (p Plan) addressVerifier(node *Node, config *verifier.Config) {
 	addressClientPort(node, &config.Config)
 	config.Ledger = p.reach(node, Ledger)
-	config.NoReads = node.Role == Challenger
-	if p.Services { // a replaced machine need not replay the chain's whole life
-		config.Snapshot, config.HistoryFrom = p.reach(node, Verifier), p.reach(node, Verifier)
+	config.NoReads = config.NoReads || node.Role == Challenger
+	for _, sources := range []*[]string{&config.Snapshot, &config.HistoryFrom} { // a replaced machine need not replay the chain's whole life
+		if trustsNobody := node.hadSources && len(*sources) == 0; p.Services && !trustsNobody {
+			*sources = p.reach(node, Verifier)
+		}
 	}
 }
 

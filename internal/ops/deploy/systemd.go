@@ -1,8 +1,12 @@
 package deploy
 
 import (
+	"cmp"
 	"fmt"
+	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
@@ -27,7 +31,7 @@ PrivateDevices=yes
 PrivateTmp=yes
 ProtectHome=yes
 ProtectSystem=strict
-ReadWritePaths=/var/lib/quayside/%[1]s
+%[5]s
 %[4]s
 [Install]
 WantedBy=multi-user.target
@@ -35,6 +39,9 @@ WantedBy=multi-user.target
 
 // goesFirst lets a challenger share its machine: the kernel starves or kills anything else before it.
 const goesFirst = "CPUWeight=10000\nIOWeight=10000\nOOMScoreAdjust=-900\n"
+
+// writablePaths are the lines of a unit that its owner changes, for an archive outside the home.
+var writablePaths = regexp.MustCompile(`(?m)^\s*ReadWritePaths\s*=.*$`)
 
 func writeUnit(home string, node *Node) error {
 	files := 1 << 16
@@ -45,6 +52,8 @@ func writeUnit(home string, node *Node) error {
 	if node.Role == Challenger {
 		first = goesFirst
 	}
-	unit := fmt.Appendf(nil, unitText, node.Name, node.Role.RunsAs(), files, first)
-	return disk.ReplaceBytes(filepath.Join(home, "quayside-"+node.Name+".service"), 0o644, unit)
+	path := filepath.Join(home, "quayside-"+node.Name+".service")
+	before, _ := os.ReadFile(path) // a new node has none
+	writable := cmp.Or(strings.Join(writablePaths.FindAllString(string(before), -1), "\n"), "ReadWritePaths=/var/lib/quayside/"+node.Name)
+	return disk.ReplaceBytes(path, 0o644, fmt.Appendf(nil, unitText, node.Name, node.Role.RunsAs(), files, first, writable))
 }

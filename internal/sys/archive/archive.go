@@ -23,10 +23,11 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
 const (
@@ -221,10 +222,8 @@ func (a *Archive) get(ctx context.Context, f File, offset, size int64) ([]byte, 
 		}
 		defer body.Close()
 		got := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
-		if _, err := got.ReadFrom(watch(io.LimitReader(body, size), dog.progress)); errors.Is(err, syscall.EIO) {
-			return nil, fmt.Errorf("%w: %w", errUnreadable, err)
-		} else if err != nil {
-			return nil, err
+		if _, err := got.ReadFrom(watch(io.LimitReader(body, size), dog.progress)); err != nil {
+			return nil, disk.Unreadable(err)
 		}
 		if int64(got.Len()) < size {
 			return nil, errShort

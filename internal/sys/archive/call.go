@@ -8,12 +8,11 @@ import (
 	"io/fs"
 	"strings"
 	"time"
+
+	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
-var (
-	errShort      = errors.New("it is cut short")
-	errUnreadable = errors.New("its disk cannot read it")
-)
+var errShort = errors.New("it is cut short")
 
 // confirmFactor times its usual patience is what a store gets to save a file that it has been sent in full. It shows no progress meanwhile.
 const confirmFactor = 30
@@ -60,7 +59,7 @@ func call[T any](outer context.Context, a *Archive, key string, use func(ctx con
 		return none, fault(ErrSlow, key, fmt.Sprint("no progress for ", a.Patience))
 	case errors.Is(err, fs.ErrNotExist):
 		return none, fmt.Errorf("%w: %s", ErrMissing, key)
-	case errors.Is(err, errShort), errors.Is(err, errUnreadable):
+	case errors.Is(err, errShort), errors.Is(err, disk.ErrDamaged):
 		return none, fault(ErrDamaged, key, err.Error())
 	}
 	return none, fault(ErrDown, key, err.Error())

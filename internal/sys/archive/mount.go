@@ -28,7 +28,7 @@ func (f *folder) checkMounted(writing bool) error {
 	note := filepath.Join(f.home, mountFile)
 	noted, err := mountFormat.ReadBytes(note)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("%w; see that the archive's disk is mounted, and delete that file", err)
+		return fmt.Errorf("%s; see that the archive's disk is mounted, and delete that file", err.Error()) // nor this for a damaged one
 	}
 	switch before := string(noted); {
 	case len(before) > len(mount) && strings.HasPrefix(dir+"/", before+"/"):

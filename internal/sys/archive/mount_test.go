@@ -1,10 +1,13 @@
 package archive
 
 import (
+	"context"
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -54,4 +57,15 @@ func TestALinkToADiskThatIsAwayIsNoEmptyArchive(t *testing.T) { // ER100
 	require.NoError(t, err)
 	_, err = a.List(t.Context(), "blocks")
 	require.ErrorIs(t, err, ErrDown)
+}
+
+// scratched is a store whose files open, and cannot be read.
+type scratched struct{ store }
+
+func (scratched) get(context.Context, string, int64, int64) (io.ReadCloser, error) {
+	return io.NopCloser(iotest.ErrReader(syscall.EIO)), nil
+}
+
+func TestABadSectorIsDamage(t *testing.T) { // ER103
+	require.ErrorIs(t, newArchive(scratched{}, "").Check(t.Context(), File{Name: "file", Size: 1}), ErrDamaged)
 }

@@ -9,7 +9,9 @@ const (
 	OpeningFile = "opening.bin" // ledger nodes only
 	// HandoversFile may lie beside any genesis. It pins the changes of validators since, so that retired ones cannot mislead a new reader.
 	HandoversFile = "handovers.bin"
-	DataDir       = "data" // all that the node writes
+	// WitnessFile, in a ledger node's home, shows that the chain has begun, even once every disk is lost.
+	WitnessFile = "witness.bin"
+	DataDir     = "data" // all that the node writes
 	// BallastFile, in DataDir, holds no data: only room on the disk, for a challenger's duels.
 	BallastFile = "ballast"
 )

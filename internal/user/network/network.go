@@ -192,5 +192,9 @@ func WriteTOML(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return disk.ReplaceBytes(path, 0o644, text)
+	mode := os.FileMode(0o644)
+	if before, err := os.Stat(path); err == nil { // it may hold a store's secret key
+		mode = before.Mode().Perm()
+	}
+	return disk.ReplaceBytes(path, mode, text)
 }

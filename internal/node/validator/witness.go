@@ -1,0 +1,58 @@
+package validator
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/home"
+)
+
+var witnessFormat = disk.Format{Name: "witness", Version: 1}
+
+// Witness is what the operator's own commands have seen of the chain. It travels with a node's home, and so outlasts its disk.
+// Empty nodes could not otherwise tell a new chain from one that has lost every machine, and would found it again.
+type Witness struct {
+	// Header is a signed one, which the node weighs as if a reader had shown it.
+	Header []byte
+	// BackedUp is the last block of the last backup, and SigningID that of its history.
+	BackedUp  uint64
+	SigningID frame.ChainID
+}
+
+// ReadWitness returns a folder's, which is zero if it has none.
+func ReadWitness(dir string) (w Witness, _ error) {
+	if _, err := readJSON(witnessFormat, filepath.Join(dir, home.WitnessFile), &w); err != nil {
+		return Witness{}, fmt.Errorf("%s; copy it from another ledger node's home", err.Error()) // the data is not to blame
+	}
+	return w, nil
+}
+
+// Save puts it in a folder. Whoever runs the node can read it.
+func (w Witness) Save(dir string) error {
+	var file bytes.Buffer
+	if err := witnessFormat.WriteCopy(&file, func(body io.Writer) error { return json.NewEncoder(body).Encode(w) }); err != nil {
+		return err
+	}
+	return disk.ReplaceBytes(filepath.Join(dir, home.WitnessFile), 0o644, file.Bytes())
+}
+
+func (n *node) hearWitness() (err error) {
+	if n.witness, err = ReadWitness(n.disk.home()); err != nil {
+		return err
+	}
+	return n.weigh(n.verify(&api.LedgerShowHeaderRequest{SignedHeader: n.witness.Header}))
+}
+
+// BackedUp returns the last block of the last backup that the home has been told of, or 0 if a restore has followed that.
+func (s *Stopped) BackedUp() uint64 {
+	if s.Newest.SigningID.Follows(s.n.witness.SigningID, s.n.id) {
+		return 0
+	}
+	return s.n.witness.BackedUp
+}

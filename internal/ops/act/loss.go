@@ -1,0 +1,61 @@
+package act
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/sys/net/call"
+)
+
+// survivor is a listed verifier's word on the blocks after a cut. No disk of the ledger's knows of those.
+type survivor struct {
+	address string
+	ledgerclient.Loss
+}
+
+// askSurvivors hears the verifiers that are up, before a restore to cut.
+func (s *signer) askSurvivors(ctx context.Context, cut uint64, o Options) {
+	ctx, cancel := context.WithTimeout(ctx, survivorPatience)
+	defer cancel()
+	client := call.NewClient()
+	defer client.CloseIdleConnections()
+	listed := slices.Concat(s.config.Verifiers, o.Challengers)
+	told, failures := make([]ledgerclient.Loss, len(listed)), make([]error, len(listed))
+	var calls sync.WaitGroup
+	for i, address := range listed {
+		calls.Go(func() { told[i], failures[i] = ledgerclient.AskLoss(ctx, client, s.Genesis().ID(), address, cut) })
+	}
+	calls.Wait()
+	for i, address := range listed {
+		if failures[i] == nil {
+			s.survivors = append(s.survivors, survivor{address, told[i]})
+		} else {
+			o.say("The verifier %s has not said what it knows of any later blocks: %v", address, failures[i])
+		}
+	}
+}
+
+// checkFollowed refuses a restore after which nobody could rebuild the exchange, since the blocks through pruned are gone.
+func (s *signer) checkFollowed(pruned uint64, o Options) error {
+	if pruned == 0 || o.Pruned || slices.ContainsFunc(s.survivors, func(v survivor) bool { return v.GoesOnFrom >= pruned }) {
+		return nil
+	}
+	return fmt.Errorf("%w: the blocks up to %d are pruned here, and no listed verifier that is up has a state between those and the cut, so the exchange could not be rebuilt. "+
+		"Start the verifiers, or find a later disk or a whole backup. If another ledger node or verifier has what is needed, add --pruned", ErrNotAgreed, pruned)
+}
+
+// checkPostingKey refuses to bring back a key that lost blocks replaced, perhaps since it was stolen, unless the owner has named it.
+func (s *signer) checkPostingKey(a *era.Act, o Options) error {
+	for _, v := range s.survivors {
+		if o.PostingKey == (genesis.Address{}) && v.Height > a.Cut.Height && v.PostingKey != a.Operator {
+			return fmt.Errorf("the verifier %s says that by block %d the posting key was %s…, and not %s…; name the sequencers' present key with --posting-key",
+				v.address, v.Height, v.PostingKey.Short(), a.Operator.Short())
+		}
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+package act_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/validator"
+	"github.com/tidewell/quayside/internal/ops/act"
+	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
+)
+
+// survivor returns the address of a verifier that has outlived the ledger's last blocks.
+func (s *site) survivor(told ledgerclient.Loss) []string {
+	told.Chain, told.Height = s.Genesis.ID(), 1_000_000
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(told) }))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	s.t.Cleanup(server.Close)
+	return []string{server.Listener.Addr().String()}
+}
+
+func TestARollbackBringsBackNoPostingKeyThatWasReplaced(t *testing.T) { // ER107
+	s := stopped(t)
+	next := genesis.Address(keyfile.Public(must(keyfile.Generate(filepath.Join(t.TempDir(), "next.key")))))
+	o := act.Options{Lossy: true, Challengers: s.survivor(ledgerclient.Loss{PostingKey: next})}
+	_, err := act.All(t.Context(), s.homes, o)
+	require.ErrorContains(t, err, "--posting-key")
+	o.PostingKey = next
+	require.Equal(t, next, must(act.All(t.Context(), s.homes, o)).Operator)
+}
+
+func TestANewKeyOnAnEmptyDiskDraftsNothingAndJudgesNoPostingKey(t *testing.T) { // ER110
+	s := stopped(t)
+	s.Wipe(0)
+	path := filepath.Join(t.TempDir(), home.KeyFile)
+	fresh := genesis.Address(keyfile.Public(must(keyfile.Generate(path))))
+	require.NoError(t, os.Rename(path, filepath.Join(s.homes[0], home.KeyFile)))
+	o := act.Options{Replace: map[genesis.Address]genesis.Address{s.Genesis.Validators[0]: fresh}}
+	_, err := s.sign(0, o)
+	require.ErrorContains(t, err, "cannot draft")
+
+	s.forge(1, era.Resume, func(d *validator.Draft) { d.Act().Validators[0], d.Act().Operator = fresh, fresh }) // as after a rotation
+	s.mustSign(0, o)
+}
