@@ -7,6 +7,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
 
@@ -57,7 +58,7 @@ func BacklogLimit(t genesis.Terms) uint64 {
 	return t.Game.Window + max(calmBatches*t.Limits.BatchBlocks, calmPeriods*t.Game.Long.Period)
 }
 
-// MostBacklog is [BacklogLimit] with what the inbox and a [Hold] can add.
+// MostBacklog is [BacklogLimit] with what the inbox's reserve and a [Hold] can add.
 func MostBacklog(t genesis.Terms) uint64 {
 	most := BacklogLimit(t) + inboxReserveOf(t)
 	if t.Game.IsLong() {
@@ -109,7 +110,29 @@ func (s *State) Backlog() (weight, limit uint64) {
 func (s *State) Backlogged() bool { return s.backloggedBy(0) }
 
 // InboxBacklogged reports whether the inbox has used up its reserve, and so is closed too.
-func (s *State) InboxBacklogged() bool { return s.backloggedBy(inboxReserveOf(s.Terms())) }
+func (s *State) InboxBacklogged() bool {
+	return !s.keepsInboxOpen() && s.backloggedBy(inboxReserveOf(s.Terms()))
+}
+
+// rationedItems is what a block takes from users once the reserve is spent, which one of them can do alone. A duel crosses
+// only the open periods, so this adds to it no more than one item for each of their blocks, however long nothing is decided.
+const rationedItems = 1
+
+// keepsInboxOpen reports whether the rules ration the inbox past its reserve. Earlier ones close it.
+func (s *State) keepsInboxOpen() bool { return retired.Edition(s.judge()) >= 3 }
+
+// rationed reports whether a sound proposer takes only [rationedItems]. If the rules would close the inbox, it spins out the reserve's second half.
+func (s *State) rationed() bool {
+	reserve := inboxReserveOf(s.Terms())
+	if !s.keepsInboxOpen() {
+		reserve /= 2
+	}
+	return s.backloggedBy(reserve)
+}
+
+func (s *State) errRationed() error {
+	return fmt.Errorf("%w: until batch %d is decided, a block takes only %d deposit or forced transaction", ErrBacklog, s.finalBatch.Number+1, rationedItems)
+}
 
 func (s *State) backloggedBy(reserve uint64) bool {
 	weight, limit := s.Backlog()
@@ -117,7 +140,7 @@ func (s *State) backloggedBy(reserve uint64) bool {
 }
 
 // checkData says why the block at height can place no new data, if it cannot.
-func (s *State) checkData(height, reserve uint64) error {
+func (s *State) checkData(height uint64, backlogged bool) error {
 	if s.pausedAt(height) {
 		from, _ := s.PausesAt()
 		return fmt.Errorf("%w: it goes on once the batches before block %d are final", ErrPaused, from)
@@ -125,7 +148,7 @@ func (s *State) checkData(height, reserve uint64) error {
 	if s.ownFramesOverflow() {
 		return fmt.Errorf("%w: it goes on once the books have been moved to the new rules, or the inbox has drained", ErrPaused)
 	}
-	if s.backloggedBy(reserve) {
+	if backlogged {
 		return fmt.Errorf("%w: it goes on once batch %d is decided", ErrBacklog, s.finalBatch.Number+1)
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 // those that the caller is ready to name, in order, as [State.Decode] returns them.
 func (p *Pool) Build(references ...*Tx) [][]byte {
 	l, block := p.s.Limits(), p.s.newPlan()
+	block.rationed = p.s.rationed()
 	queues := [Lanes][]*Tx{GameLane: p.plays(), DataLane: references, OrdinaryLane: p.ordinary()}
 	for lane, share := range [Lanes]genesis.Lane{GameLane: l.GameLane, DataLane: l.DataLane, OrdinaryLane: l.OrdinaryLane} {
 		queues[lane] = p.fill(block, queues[lane], share)

@@ -104,7 +104,7 @@ func (s *State) checkList(signer Address, b *List) error {
 	if entries(next)-entries(now) > s.ListingsLeft() {
 		return fmt.Errorf("%w: a day takes %d assets and markets, and today %d more", ErrListing, DailyListings, s.ListingsLeft())
 	}
-	return s.checkInboxOpen()
+	return s.checkInboxOpen(s.backloggedBy(inboxReserveOf(s.Terms())))
 }
 
 // addList takes one to a block, and none after a decree, so the catalog that it is checked against is the one that it changes.

@@ -116,7 +116,7 @@ func TestDataStopsWhileTooMuchIsUndecided(t *testing.T) { // R12
 }
 
 func TestTheInboxOutlastsTheChunksInABacklogButNotForEver(t *testing.T) { // R12
-	w := newWorld(t, func(g *genesis.Genesis) { g.Limits.BlockFrames, g.Limits.InboxItems = 8, 1 })
+	w := newWorld(t, editionTwo, func(g *genesis.Genesis) { g.Limits.BlockFrames, g.Limits.InboxItems = 8, 1 })
 	for !w.Backlogged() {
 		w.block(w.chunk(0, slices.Repeat([][]byte{testFrame(100, 1, 1)}, 4)...))
 	}

@@ -92,7 +92,7 @@ func (q *payingQueue) admit(tx *Tx) error {
 		return err
 	}
 	if inbox, ok := tx.Body.(*Inbox); ok {
-		if err := cmp.Or(q.s.checkInbox(inbox), q.checkPace(inbox)); err != nil {
+		if err := cmp.Or(q.s.checkInbox(inbox), q.checkPace(inbox), q.checkRation(tx.Signer, inbox)); err != nil {
 			return err
 		}
 	}
@@ -123,6 +123,18 @@ func (q *payingQueue) admit(tx *Tx) error {
 	}
 	q.waiting, q.bytes = append(q.waiting, tx), q.bytes+bulk
 	q.s.pooled.keep(tx)
+	return nil
+}
+
+// checkRation lets a signer have only one item waiting while a block takes only one.
+func (q *payingQueue) checkRation(signer Address, b *Inbox) error {
+	switch {
+	case !q.s.rationed():
+	case b.intake().items > rationedItems:
+		return q.s.errRationed()
+	case q.money.used[signer] > 0:
+		return fmt.Errorf("%w: the inbox is rationed, and this signer has a transaction waiting; send it again after a block", ErrPoolFull)
+	}
 	return nil
 }
 
@@ -186,8 +198,30 @@ func (q *payingQueue) inTurn() []*Tx {
 		}
 		rounds[round] = append(rounds[round], tx)
 	}
+	if len(rounds) > 0 {
+		q.favour(rounds[0])
+	}
 	for _, round := range rounds {
 		slices.SortStableFunc(round, byPrice)
 	}
 	return slices.Concat(rounds...)
+}
+
+// favour raises the price of the oldest lone forced transaction, if a block takes fewer of those than its lane has slots.
+// So to keep it out for good still costs its bid for every slot. Each one's turn comes, since no later one can be older.
+func (q *payingQueue) favour(round []*Tx) {
+	at := slices.IndexFunc(round, func(tx *Tx) bool {
+		b, ok := tx.Body.(*Inbox)
+		return ok && len(b.Forced) == 1 && len(b.Deposits) == 0
+	})
+	if at < 0 {
+		return
+	}
+	l, favoured := q.s.Limits(), *round[at]
+	if q.s.rationed() {
+		favoured.price *= float64(l.OrdinaryLane.Slots)
+	} else {
+		favoured.price = float64(bidOf(favoured.Body, q.s.Fees())) / (1 / float64(l.OrdinaryLane.Slots)) // as priceOf rounds it
+	}
+	round[at] = &favoured
 }

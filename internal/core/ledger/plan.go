@@ -27,6 +27,7 @@ type plan struct {
 	placeable uint64 // the last inbox item that this room holds
 	intake    intake
 	userItems int
+	rationed  bool
 	openings  uint64
 
 	caps       Load
@@ -47,7 +48,7 @@ func (s *State) newPlan() *plan {
 		s: s, height: s.height + 1,
 		chunks: s.chunks, lastChunk: s.lastChunk,
 		paid: s.paid, rotations: s.rotations, decrees: s.decrees, issued: map[uint16]uint64{},
-		paused: s.Paused(), backlogged: s.Backlogged(),
+		paused: s.Paused(), backlogged: s.Backlogged(), rationed: s.keepsInboxOpen() && s.rationed(),
 	}
 	p.caps, p.chunkBytes = s.NextCaps()
 	p.placeable, p.load = s.inbox.front(InboxShare(s.Limits()))
@@ -112,7 +113,7 @@ func (s *State) checkInbox(b *Inbox) error {
 	if s.AwaitsSkip() && b.takesNumbers() {
 		return s.errAwaitsSkip()
 	}
-	return s.checkInboxOpen()
+	return s.checkInboxOpen(s.InboxBacklogged())
 }
 
 func (s *State) checkUserItems(count int, refusal error) error {
@@ -122,8 +123,8 @@ func (s *State) checkUserItems(count int, refusal error) error {
 	return nil
 }
 
-func (s *State) checkInboxOpen() error {
-	return s.checkData(s.height+1+s.Limits().InboxBlocks, inboxReserveOf(s.Terms()))
+func (s *State) checkInboxOpen(backlogged bool) error {
+	return s.checkData(s.height+1+s.Limits().InboxBlocks, backlogged)
 }
 
 func (p *plan) addInbox(tx *Tx, b *Inbox) error {
@@ -136,6 +137,9 @@ func (p *plan) addInbox(tx *Tx, b *Inbox) error {
 	in := b.intake()
 	if err := p.s.checkUserItems(p.userItems+in.items, ErrBlockFull); err != nil {
 		return err
+	}
+	if p.rationed && p.userItems+in.items > rationedItems {
+		return p.s.errRationed()
 	}
 	if err := p.payIntake(tx, in); err != nil {
 		return err
@@ -179,7 +183,7 @@ func (p *plan) addChunk(tx *Tx, c *Chunk) error {
 	if p.s.AwaitsSkip() {
 		return p.s.errAwaitsSkip()
 	}
-	if err := cmp.Or(p.s.checkData(p.height, 0), p.s.checkNotice()); err != nil {
+	if err := cmp.Or(p.s.checkData(p.height, p.s.Backlogged()), p.s.checkNotice()); err != nil {
 		return err
 	}
 	if err := cmp.Or(p.s.checkOperator(tx.Signer), checkTurn("chunk", c.Number, p.chunks+1), checkLink(c, p.lastChunk)); err != nil {
