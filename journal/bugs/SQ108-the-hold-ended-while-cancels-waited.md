@@ -13,6 +13,9 @@ height.
 **Fix.** Every gap gets a hold. It lasts for its time and as many new blocks, and then until all that is in the inbox is ahead of the next
 frame.
 
+A tester then found that a halt of 10 to 19 s got no hold: the leader counted itself open for its first 10 s, even while a full backlog had
+everybody refused. A gap now runs from the last block at which anybody's cancel was taken.
+
 **Cost.** A hold is up to a block longer, and one more for every 128 forced transactions that still wait. Under edition 2 a forced order
 that is ahead of a forced cancel still trades first, which is RU84.
 

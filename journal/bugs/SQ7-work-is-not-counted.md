@@ -11,6 +11,6 @@ since three gates each let two blocks through at once. So from three blocks of b
 
 **Tests.** `TestABurstOfWorkIsNotTakenWhole` in `intake`, and `TestBurstsThroughSeveralGatesLeaveRoomForAModestUser` in `leader`.
 
-**Cost.** The gate reads each transaction's operations once more, also for those that it refuses. Bursts under some 256 keys can still fill the last block of the backlog.
+**Cost.** The gate reads each transaction's operations once more, also for those that it refuses. Bursts under some 256 keys could still fill the last block of the backlog, until [SQ112](SQ112-unfilled-orders-shut-everybody-out.md).
 
 Second reading: in blocks of 512 signatures, 1/256 is two transactions, so the leader took modest users for bursts. The share is now at least 16 (`TestAFewTransactionsAreNoBurstThoughBlocksAreSmall`).

@@ -75,10 +75,17 @@ type Log struct {
 	Open      int64  // when a leader last said that it took transactions, in Unix milliseconds
 
 	steps           []Step
-	first           uint64 // the position of steps[0], among all steps ever
-	dropped         []Step // the last ones before first
-	adopted         uint64 // chunks above this number, through Head, were the log's own
+	first           uint64     // the position of steps[0], among all steps ever
+	dropped         []Step     // the last ones before first
+	passed          []boundary // the earlier heads that those follow
+	adopted         uint64     // chunks above this number, through Head, were the log's own
 	session, serial uint64
+}
+
+// boundary is the position that follows a chunk.
+type boundary struct {
+	Link
+	position uint64
 }
 
 // Start returns the position of the first unposted step.
@@ -118,6 +125,14 @@ func (l *Log) After(chunk Link) (position uint64, ok bool) {
 		return l.Chunks[i].end, true
 	}
 	return 0, false
+}
+
+// Since is After, but also knows an earlier Head, while [Log.At] still has the steps that followed it.
+func (l *Log) Since(chunk Link) (position uint64, ok bool) {
+	if i := slices.IndexFunc(l.passed, func(b boundary) bool { return b.Link == chunk }); i >= 0 {
+		return l.passed[i].position, true
+	}
+	return l.After(chunk)
 }
 
 // LastChunk returns the number of the last chunk that has been cut.
@@ -206,6 +221,7 @@ func (l *Log) drop(through Link, height uint64) {
 	// Copies, so that the dropped frames can be freed.
 	dropped := slices.Concat(l.dropped, l.steps[:end-l.first])
 	l.dropped = slices.Clone(dropped[max(0, len(dropped)-keptSteps):])
+	l.passed = slices.DeleteFunc(slices.Concat(l.passed, []boundary{{l.Head, l.first}}), func(b boundary) bool { return b.position+uint64(len(l.dropped)) < end })
 	l.Chunks, l.steps = slices.Clone(l.Chunks[count:]), slices.Clone(l.From(end))
 	l.Head, l.first, l.Size = through, end, sizeOfAll(framesOf(l.steps))
 }
@@ -219,7 +235,7 @@ func (l *Log) adopt(head Link, id uint64) {
 		return
 	}
 	unposted := l.Chunks
-	l.ID, l.Head, l.adopted, l.Chunks = id, head, head.Number, nil
+	l.ID, l.Head, l.adopted, l.Chunks, l.passed = id, head, head.Number, nil, nil
 	l.Adoptions++
 	for _, chunk := range unposted {
 		l.attach(chunk)

@@ -26,13 +26,13 @@ const (
 	minRunUp = 750 * time.Millisecond
 )
 
-// batch is what one turn of the session decided.
+// batch is what one turn of the session decided, or a part of that.
 type batch struct {
 	posted  []posted.Taken
 	head    *posted.Head       // if a block has come
 	inbox   []ledger.InboxItem // that may be asked for
 	open    bool               // the leader takes transactions, or would but for the load
-	reached bool               // see [Options.Reached]
+	reached bool               // anybody's cancel can get to it, and is taken
 	drafts  []*drafts
 	doubt   uint64     // the ticket of the last transaction whose outcome the preview cannot know, or 0
 	jobs    []*job.Job // which rest on these drafts and earlier ones
@@ -73,6 +73,8 @@ type builder struct {
 	inbox   uint64 // the last marker
 	settled uint64 // the last doubt whose block the preview agrees with
 
+	surpluses []surplus // of the batch in progress
+
 	// The rules, as of the batch in progress.
 	spread    exchange.Spread
 	keepsWork bool // for each transaction
@@ -100,7 +102,7 @@ func newBuilder(o *Options, w *writer, pen *preview.Pen, pace *pace, flights cha
 }
 
 // run builds until batches is closed, and then closes flights.
-func (b *builder) run(batches <-chan batch) {
+func (b *builder) run(batches <-chan batch, weights chan<- weighed) {
 	defer close(b.flights)
 	for timer := time.NewTimer(0); ; {
 		select {
@@ -112,6 +114,10 @@ func (b *builder) run(batches <-chan batch) {
 			// The posted state's goes first, since a leader that falls behind the ledger is replaced.
 			next.hurry = (next.hurry || len(batches) > 0) && !b.view.Hurries()
 			b.build(next)
+			if len(next.drafts) > 0 {
+				weights <- weighed{b.tickets, b.surpluses}
+				b.surpluses = nil
+			}
 		case <-ringAt(timer, b.cutDue()):
 			b.build(batch{})
 		}

@@ -3,6 +3,7 @@ package leader_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // Three gates have each let two blocks' work through, since none knew of the others'.
@@ -50,5 +52,70 @@ func TestAFewTransactionsAreNoBurstThoughBlocksAreSmall(t *testing.T) {
 	r.inOneBlock(t, 0, func(uint64) {
 		require.Contains(t, r.order(t, numbered(1, 7*512/2)...), job.Overloaded)
 		require.NotContains(t, r.order(t, numbered(2, 10)...), job.Overloaded)
+	})
+}
+
+func TestOrdersThatOnlyLookAtABookLeaveRoomForAModestUser(t *testing.T) { // SQ112, SQ7
+	t.Parallel()
+	const maker, modest, firstLooker, orders = 0, 1, 2, 1024
+	for name, each := range map[string]uint64{"one key": 4 * orders, "many keys": 4} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g, population := roomyGenesis(), workload.NewPopulation(1, firstLooker+orders)
+			g.BlockMillis, g.Limits.InboxWork, g.Limits.BlockWork = 100, frame.TxWork, orders*frame.TxWork
+			r := startRig(t, g, population, false)
+			sign := func(key, sequence uint64, ops ...frame.Op) []byte {
+				return frame.Sign(population.PrivateKey(key), g.ID(), frame.DomainSequenced, key, sequence, ops)
+			}
+			r.order(t, sign(maker, 0, asks(0, 200)...), sign(maker, 1, asks(200, 200)...))
+			var looks [][]byte
+			for sequence := range each {
+				for key := range 4 * orders / each {
+					looks = append(looks, sign(firstLooker+key, sequence, frame.Op{Kind: frame.PlaceOrder, TimeInForce: frame.FillOrKill, Price: 100, Lots: 401}))
+				}
+			}
+			r.inOneBlock(t, 0, func(uint64) {
+				r.order(t, append(looks[1:], looks[0])...) // so that one key's all wait, and are released at once
+				require.Less(t, r.leader.replica.Log().Size.Per(r.leader.view.Room().Block), backlog.MaxBlocks-0.1)
+				require.Equal(t, []job.Verdict{job.Accepted}, r.order(t, sign(modest, 0, frame.Op{Kind: frame.Cancel})))
+			})
+		})
+	}
+}
+
+func asks(firstID, count uint32) (ops []frame.Op) {
+	for id := range count {
+		ops = append(ops, frame.Op{Kind: frame.PlaceOrder, Side: frame.Sell, OrderID: firstID + id, Price: 100, Lots: 1})
+	}
+	return ops
+}
+
+const starved = "the cancel-all has left orders"
+
+func TestAStrangersOrderThatExpiresStarvesNoCancelAll(t *testing.T) { // SQ113
+	t.Parallel()
+	cancelBehindASweepThatExpires(t, true)
+}
+
+func TestAStrangersOrderThatExpiresStarvesNoCancelAllOfOrdersThatAreNotPostedYet(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, knownbug.Bug{ID: "SQ113", Symptom: starved}, func(t *testing.T) { cancelBehindASweepThatExpires(t, false) })
+}
+
+func cancelBehindASweepThatExpires(t *testing.T, quotesPosted bool) {
+	const maker, stranger = 1, 2
+	r, sign := doubtRig(t, exchange.Edition, 1024)
+	quotes := sign(maker, 0, 0, asks(0, 200)...)
+	if quotesPosted {
+		r.post(t, quotes)
+	}
+	r.inOneBlock(t, 1, func(height uint64) {
+		r.order(t, quotes, sign(stranger, 0, height+1, frame.Op{Kind: frame.PlaceOrder, TimeInForce: frame.ImmediateOrCancel, Price: 100, Lots: 200}))
+		require.Eventually(t, func() bool { return len(r.leader.replica.Log().Chunks) > 0 }, time.Minute, time.Millisecond) // or they would share its work
+		r.order(t, sign(maker, 1, 0, frame.Op{Kind: frame.CancelAll}))
+	})
+	r.leader.view.Read(func(posted exchange.View) {
+		account, _ := posted.Account(maker)
+		require.Zero(t, account.OpenOrders, starved)
 	})
 }

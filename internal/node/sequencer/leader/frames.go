@@ -31,6 +31,7 @@ func (b *builder) measure(d *drafts, next batch) {
 		b.tryTurns(d, next.hurry)
 	} else {
 		b.work = b.pen.Try(b.work, d.parsed, next.hurry)
+		b.weigh(d.parsed, b.work)
 		for _, f := range d.frames {
 			b.writeDraft(d, f, next.doubt > b.settled)
 		}

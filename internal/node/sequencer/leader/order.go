@@ -179,6 +179,9 @@ func (s *session) decide(tx *job.Tx, first bool) job.Answer {
 		return job.Answer{Verdict: job.Used}
 	case s.refusal != job.NoRefusal:
 		return job.Answer{Verdict: s.refusal}
+	}
+	s.awaitWeights()
+	switch {
 	case s.sequences.tickets.next > s.lastTicket, s.bursts.refuses(tx.Key):
 		return job.Answer{Verdict: job.Overloaded}
 	case tx.Sequence > next:

@@ -35,12 +35,13 @@ type outage struct {
 // moment is what a hold goes by.
 type moment struct {
 	now     time.Time
-	reached bool   // by those who bring the leader jobs
-	quoted  bool   // some order rests
-	height  uint64 // of the last block that the leader has
-	tip     uint64 // and of the last that it has heard of
-	added   uint64 // the last item in the inbox at that height
-	ahead   uint64 // and the last that is ahead of the next frame
+	seen    time.Time // when the last block came. A halt counts from then, though it closes the leader only later.
+	reached bool      // see [batch]
+	quoted  bool      // some order rests
+	height  uint64    // of the last block that the leader has
+	tip     uint64    // and of the last that it has heard of
+	added   uint64    // the last item in the inbox at that height
+	ahead   uint64    // and the last that is ahead of the next frame
 }
 
 // holds is given each moment at which the leader takes transactions, and reports whether trading must be held.
@@ -53,7 +54,7 @@ func (o *outage) holds(m moment) bool {
 		o.through = max(m.height, m.tip) + uint64(o.grace/o.blockTime)
 	}
 	if m.reached {
-		o.lastOpen = m.now
+		o.lastOpen = m.seen
 	}
 	if o.inGrace && m.now.Sub(o.began) >= o.grace && m.height >= o.through {
 		o.inGrace, o.awaited = false, m.added
@@ -101,7 +102,7 @@ func (b *builder) quoted() bool {
 // reopen comes before each batch that the leader is open for.
 func (b *builder) reopen(now time.Time, reached bool) {
 	o, before := &b.outage, b.outage
-	holding := o.holds(moment{now: now, reached: reached, quoted: b.quoted(), height: b.head.Height, tip: b.view.Ledger.Tip().Height,
+	holding := o.holds(moment{now: now, seen: b.head.Seen, reached: reached, quoted: b.quoted(), height: b.head.Height, tip: b.view.Ledger.Tip().Height,
 		added: b.head.InboxPlaced + uint64(len(b.head.Inbox)), ahead: max(b.inbox, b.head.InboxPlaced)})
 	if o.inGrace && !before.inGrace {
 		b.log.Warn("no transaction could be sent for a while, so cancels go first", "since", before.lastOpen, "hold", o.grace)
@@ -113,7 +114,7 @@ func (b *builder) reopen(now time.Time, reached bool) {
 		b.own(frame.Op{Kind: frame.ResumeTrading})
 	}
 	if !holding && reached && now.Sub(o.noted) >= openEvery {
-		b.entry.Open(now)
+		b.entry.Open(o.lastOpen)
 		o.noted = now
 	}
 }

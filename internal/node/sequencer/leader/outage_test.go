@@ -17,6 +17,7 @@ func TestAHoldLastsUntilCancelsHaveHadTheirChance(t *testing.T) { // SQ108
 	}
 	for name, steps := range map[string][]step{
 		"a short gap": {{second: 10, height: 5}},
+		"a halt, of which the leader was open for the most": {{second: 2, height: 1}, {second: 11, height: 1}, {second: 16, height: 2, holds: true}},
 		"missed blocks come before the ledger makes any": {
 			{second: 30, height: 1, holds: true}, {second: 30, height: 3, holds: true},
 			{second: 38, height: 6, holds: true}, {second: 42, height: 7, holds: true}, {second: 44, height: 8},
@@ -32,8 +33,13 @@ func TestAHoldLastsUntilCancelsHaveHadTheirChance(t *testing.T) { // SQ108
 	} {
 		start := time.Now()
 		o := outage{patience: 10 * time.Second, grace: 10 * time.Second, blockTime: 2 * time.Second, lastOpen: start}
+		var last moment
 		for _, s := range steps {
 			m := moment{now: start.Add(time.Duration(s.second) * time.Second), reached: !s.unreached, quoted: true, height: s.height, added: s.added, ahead: s.ahead}
+			if m.seen = last.seen; m.height > last.height {
+				m.seen = m.now
+			}
+			last = m
 			require.Equal(t, s.holds, o.holds(m), "%s: %+v", name, s)
 		}
 	}

@@ -48,6 +48,12 @@ type session struct {
 	decided    []*job.Job   // in this turn
 	lacking    []uint64     // keys, in this turn
 
+	next    batch // in progress
+	batches chan batch
+	weights chan weighed // with room for all that are sent between two reads
+	// The last tickets that the builder has been sent, and has run.
+	dispatched, weighed uint64
+
 	mu      sync.Mutex
 	queue   []*job.Job
 	queued  int // transactions
@@ -60,7 +66,8 @@ type session struct {
 
 func newSession(options Options, known *sequences) *session {
 	return &session{Options: options, logID: options.Replica.Log().ID, sequences: known, arrived: make(chan struct{}, 1),
-		ripe: make(chan struct{}, 1), pace: newPace(&options), doubts: doubts{blockTime: options.Genesis.BlockTime()}}
+		ripe: make(chan struct{}, 1), pace: newPace(&options), doubts: doubts{blockTime: options.Genesis.BlockTime()},
+		batches: make(chan batch, maxDrafted), weights: make(chan weighed, maxDrafted+2), dispatched: known.tickets.next - 1, weighed: known.tickets.next - 1}
 }
 
 // Order implements [job.Orderer].
@@ -106,14 +113,13 @@ func (s *session) take() (jobs []*job.Job, full bool) {
 }
 
 func (s *session) run(ctx context.Context, end context.CancelCauseFunc, w *writer, pen *preview.Pen) {
-	batches, flights := make(chan batch, maxDrafted), make(chan flight, maxInFlight)
+	flights := make(chan flight, maxInFlight)
 	var stages sync.WaitGroup
-	stages.Go(func() { newBuilder(&s.Options, w, pen, s.pace, flights).run(batches) })
+	stages.Go(func() { newBuilder(&s.Options, w, pen, s.pace, flights).run(s.batches, s.weights) })
 	stages.Go(func() { s.answer(ctx, end, flights) })
 	for timer := time.NewTimer(0); ctx.Err() == nil; {
 		began, block := time.Now(), s.View.Advanced.Next()
-		var next batch
-		if !s.follow(&next) {
+		if !s.follow(&s.next) {
 			end(errForeign)
 			break
 		}
@@ -123,11 +129,8 @@ func (s *session) run(ctx context.Context, end context.CancelCauseFunc, w *write
 			break
 		}
 		jobs, full := s.take()
-		s.turn(&next, jobs, full, began)
-		if len(next.jobs) > 0 {
-			s.unanswered.Add(1)
-		}
-		batches <- next
+		s.turn(&s.next, jobs, full, began)
+		s.dispatch()
 		select {
 		case <-s.arrived:
 		case <-block:
@@ -138,7 +141,7 @@ func (s *session) run(ctx context.Context, end context.CancelCauseFunc, w *write
 			s.gather(timer, began)
 		}
 	}
-	close(batches)
+	close(s.batches)
 	stages.Wait()
 
 	s.mu.Lock()
@@ -185,12 +188,12 @@ func (s *session) turn(next *batch, jobs []*job.Job, full bool, now time.Time) {
 			s.doubts.look(log.PostedBy(ran.Height), posted)
 		})
 	}
-	s.bursts.begin(s.sequences.tickets.next-1, log, s.head.Room.Block)
+	s.reckon()
 	s.doubts.pace(s.head.Height, log.Size, s.head.Room.Block, now)
 	s.doubts.mark(next.inbox, s.sequences.tickets.next)
 	s.refusal = s.Closed()
 	next.open = s.refusal == job.NoRefusal || s.refusal == job.Overloaded
-	next.reached = s.Reached()
+	next.reached = s.refusal == job.NoRefusal && s.Reached()
 	s.lastTicket = log.Posted().Ticket + uint64(backlog.MaxBlocks*s.head.Room.Block.Signatures)
 	s.drafter.oldKeys, s.drafter.wide = s.View.OldKeys(), s.pace.wide.Load()
 	s.orderAll(jobs, s.drafter.oldKeys, now)
@@ -199,9 +202,19 @@ func (s *session) turn(next *batch, jobs []*job.Job, full bool, now time.Time) {
 		now = now.Add(-earlyWait / 2)
 	}
 	s.expire(now)
-	next.drafts, next.jobs, s.decided = s.drafter.take(), s.decided, nil
-	next.doubt, next.oldest = s.doubts.last, s.parking.oldest(s.sequences.tickets.first)
+	next.jobs, next.oldest, s.decided = s.decided, s.parking.oldest(s.sequences.tickets.first), nil
+}
+
+// dispatch gives the builder all that has been accepted, which may be in the middle of a turn.
+func (s *session) dispatch() {
+	next := s.next
+	s.next, s.dispatched = batch{open: next.open, reached: next.reached}, s.sequences.tickets.next-1
+	next.drafts, next.doubt = s.drafter.take(), s.doubts.last
 	next.hurry = slices.ContainsFunc(next.drafts, func(part *drafts) bool { return len(part.txs) > batchTxs })
+	if len(next.jobs) > 0 {
+		s.unanswered.Add(1)
+	}
+	s.batches <- next
 }
 
 // follow acts on a new ledger block. It returns false if that holds a stranger's chunk.

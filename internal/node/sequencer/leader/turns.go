@@ -28,6 +28,7 @@ func (b *builder) tryTurns(d *drafts, hurry bool) {
 				}
 				f.arrange()
 				b.work = b.pen.Take(b.work, f.results, d.parsed[f.first:f.end])
+				b.weigh(d.parsed[f.first:f.end], b.work[f.first:])
 				b.writeDraft(d, f.draft, false)
 			}
 		}

@@ -137,16 +137,16 @@ func (p *Preview) replace(r *run) {
 	p.run = r
 }
 
-// rebuild starts again from the posted state, if the log has reached the same
-// chunk. It takes the lock only for the few steps that have not committed.
+// rebuild starts again from the posted state, if the log has the steps that
+// follow it. It takes the lock only for the few steps that have not committed.
 func (p *Preview) rebuild() {
 	log := p.replica.Log()
-	if _, aligned := log.After(p.view.Ran().Chunk); !aligned || log.ID == 0 || !p.view.Synced() {
+	if _, aligned := log.Since(p.view.Ran().Chunk); !aligned || log.ID == 0 || !p.view.Synced() {
 		return
 	}
 	store, head := p.view.Fork()
 	log = p.replica.Log()
-	position, aligned := log.After(head.Chunk)
+	position, aligned := log.Since(head.Chunk)
 	if !aligned {
 		store.Release()
 		return
@@ -155,7 +155,7 @@ func (p *Preview) rebuild() {
 		forkedAt: head.Height, height: head.Height, inboxPlaced: head.InboxPlaced, feed: &p.Feed}
 	ticket := log.Tickets + 1
 	if position < log.End() {
-		ticket = log.From(position)[0].Ticket
+		ticket = log.At(position)[0].Ticket
 	}
 	for range r.finder.Ended(exchange.NewView(store).View, head.Height) {
 		break // its first search may read every key, which the leader should not wait for

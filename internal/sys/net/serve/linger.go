@@ -171,3 +171,10 @@ func (cs *connections) dismiss(ctx context.Context) {
 	}()
 	<-ctx.Done()
 }
+
+// cut closes the sockets themselves. TLS would first wait 5 s to say goodbye to a client that does not read.
+func (cs *connections) cut() {
+	for socket := range cs.open.Range {
+		_ = socket.(net.Conn).Close() // it may be closed already
+	}
+}

@@ -159,3 +159,40 @@ func TestTheFarewellCutsOffNoCallInProgress(t *testing.T) {
 	defer response.Body.Close()
 	require.Equal(t, [2]int{http.StatusOK, http.StatusOK}, [2]int{response.StatusCode, <-statuses})
 }
+
+func TestAStopDoesNotWaitToSayGoodbyeToAStalledReader(t *testing.T) { // SQ115
+	const goodbye = 5 * time.Second // that package tls allows
+	model := httptest.NewTLSServer(nil)
+	model.Close()
+	s, full := serve.New(chain, func() error { return nil }), make(chan time.Time, 1)
+	s.Drain = 0
+	s.Mux.HandleFunc("/feed", func(w http.ResponseWriter, _ *http.Request) {
+		const wait = 500 * time.Millisecond
+		stuck := time.AfterFunc(patience, func() { full <- time.Now() })
+		for err := error(nil); err == nil; _, err = w.Write(make([]byte, 1<<16)) {
+			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(wait))
+			stuck.Reset(wait + wait/4)
+		}
+	})
+	address, err := serve.FreeAddress()
+	require.NoError(t, err)
+	cfg := serve.Config{Listen: address}
+	cfg.TLSCert, cfg.TLSKey = writeKeyPair(t, model.TLS.Certificates[0])
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	done := make(chan error, 1)
+	go func() { done <- s.Run(ctx, cfg) }()
+	var conn net.Conn
+	require.Eventually(t, func() bool {
+		conn, err = tls.Dial("tcp", address, model.Client().Transport.(*http.Transport).TLSClientConfig)
+		return err == nil
+	}, patience, poll)
+	defer conn.Close()
+	_, err = io.WriteString(conn, "GET /feed HTTP/1.1\r\nHost: node\r\n\r\n")
+	require.NoError(t, err)
+
+	since := <-full
+	stop()
+	require.NoError(t, <-done)
+	require.Less(t, time.Since(since), goodbye*3/4)
+}

@@ -157,6 +157,7 @@ func (s *Server) Run(ctx context.Context, cfg Config) error {
 	server, strict := newServer(maxStreams), newServer(budget.WastefulStreams)
 	defer strict.Close()
 	defer server.Close()
+	defer open.cut()
 	if err := s.serve(ctx, server, strict, cfg); ctx.Err() == nil || !errors.Is(err, net.ErrClosed) {
 		return fmt.Errorf("client port %s: %w", cfg.Listen, err)
 	}

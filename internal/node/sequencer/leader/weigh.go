@@ -1,0 +1,93 @@
+package leader
+
+import (
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// The session accepts a transaction before the builder has run it, and only then is its work known: an order's can be
+// a thousand times what its bytes show. So the builder tells the session, which lets no more wait to be run than
+// the backlog would have room for if each took the most that it can.
+
+const (
+	// leastUnrun of a block may wait to be run however full the backlog is, so that the stages still overlap.
+	leastUnrun = 0.5
+	// A surplus of leastSurplus or less is not reported. The cap on signatures bounds the sum of those.
+	leastSurplus = 4 * exchange.FillWork
+)
+
+// weighed is what the builder has learned of a batch.
+type weighed struct {
+	lastTicket uint64
+	surpluses  []surplus
+}
+
+// surplus is a transaction's work beyond the fixed.
+type surplus struct {
+	key  uint64
+	work uint32
+}
+
+// weigh is given transactions that have just been run, and the work to declare for each, which it may raise.
+func (b *builder) weigh(txs []frame.Tx, work []uint32) {
+	for i := range txs {
+		tx := &txs[i].Entry
+		fixed := exchange.FixedWork(tx)
+		if tx.CancelAlls > 0 {
+			work[i] = max(work[i], min(frame.TxWork, fixed+exchange.CancelWork*b.postedOrders(&txs[i])))
+		}
+		if work[i] > fixed+leastSurplus {
+			b.surpluses = append(b.surpluses, surplus{tx.Key, work[i] - fixed})
+		}
+	}
+}
+
+// postedOrders returns how many orders a transaction's cancel-alls would find in the posted state, up to what they could remove.
+// It gets the work for those, since a stranger's order that took them in the preview may yet expire.
+func (b *builder) postedOrders(tx *frame.Tx) uint32 {
+	count := 0
+	b.view.Read(func(posted exchange.View) {
+		key, known := posted.Key(tx.Key)
+		for ops, op := tx.OpReader(), (frame.Op{}); known && ops.Next(&op); {
+			if op.Kind == frame.CancelAll {
+				count += len(posted.OrdersFrom(key.Account, op.Market, 0, 0, frame.TxWork/exchange.CancelWork-count))
+			}
+		}
+	})
+	return uint32(count)
+}
+
+// reckon ends a turn of the session's count, and adds what the builder has reported.
+func (s *session) reckon() {
+	s.bursts.begin(s.sequences.tickets.next-1, s.Replica.Log(), s.head.Room.Block)
+	for len(s.weights) > 0 {
+		s.learn(<-s.weights)
+	}
+}
+
+func (s *session) learn(w weighed) {
+	s.weighed = w.lastTicket
+	s.bursts.charge(w)
+}
+
+// mayWait returns how many transactions may wait to be run.
+func (s *session) mayWait() uint64 {
+	return 1 + uint64(max(leastUnrun, burstBlocks-s.bursts.level())*float64(s.head.Room.Block.Work)/frame.TxWork)
+}
+
+// awaitWeights comes before a transaction is accepted. After each frame's worth, it sends on what the turn has so far
+// if that is much, and waits while too much has yet to be run.
+func (s *session) awaitWeights() {
+	last := s.sequences.tickets.next - 1
+	drafted := last - s.dispatched
+	if drafted%frame.MaxSignatures != 0 {
+		return
+	}
+	if most := s.mayWait(); drafted > 0 && (2*drafted >= most || last-s.weighed >= most) {
+		s.dispatch()
+		s.reckon()
+	}
+	for s.weighed < s.dispatched && last-s.weighed >= s.mayWait() {
+		s.learn(<-s.weights)
+	}
+}

@@ -1,0 +1,17 @@
+# SQ113: A stranger's order that expired starved a maker's cancel-all
+
+Status: partly fixed
+
+**Found by** a model tester, on 80eb7e1.
+
+**How it showed.** `order cancel-all` with no verifier sent 65 transactions, which removed 32 of 400 orders in all.
+
+**Cause.** A transaction gets the gas that the preview saw it use. There an order had taken the quotes, and it then expired.
+
+**Fix.** A cancel-all gets at least the gas for the orders that it would find in the posted state. That leaves orders which are not posted
+yet: the leader keeps no count of an account's. Giving each cancel-all the most would let 1,100 of them fill a block.
+
+**Cost.** The leader walks an account's posted orders for each cancel-all, and one that is repeated within a block declares their gas again.
+
+**Test.** `leader.TestAStrangersOrderThatExpiresStarvesNoCancelAll`.
+`TestAStrangersOrderThatExpiresStarvesNoCancelAllOfOrdersThatAreNotPostedYet` is expected to fail.
