@@ -46,6 +46,9 @@ func FindEnded(f *Finder, v View, height uint64) *Ended {
 	return e
 }
 
+// Count returns how many orders have ended.
+func (e *Ended) Count() int { return len(e.names) }
+
 // Of returns an account's ended orders.
 func (e *Ended) Of(account uint64) []EndedOrder { return e.byAccount[account] }
 

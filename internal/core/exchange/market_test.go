@@ -83,7 +83,13 @@ func requireSameBooks(t *testing.T, want, got *venue) {
 	}
 	for _, market := range crowdMarkets {
 		for side := range frame.Side(2) {
-			require.Equal(t, want.Depth(market, side, 1<<30), got.Depth(market, side, 1<<30))
+			all := want.Depth(market, side, 1<<30)
+			require.Equal(t, all, got.Depth(market, side, 1<<30))
+			for i := 1; i < len(all); i++ {
+				justWorse := uint32(all[i-1].Price) - 1 + 2*uint32(side)
+				require.Equal(t, all[i:i+1], want.DepthFrom(market, side, justWorse, 1))
+				require.Equal(t, all[i:i+1], got.DepthFrom(market, side, justWorse, 1))
+			}
 		}
 	}
 }

@@ -27,6 +27,7 @@ type books interface {
 	Order(account uint64, market uint16, id uint32) (Order, bool)
 	OrdersFrom(account uint64, market, fromMarket uint16, fromID uint32, limit int) []Order
 	Depth(market uint16, side frame.Side, limit int) []Level
+	DepthFrom(market uint16, side frame.Side, price uint32, limit int) []Level
 }
 
 func (v View) books() books {
@@ -59,6 +60,11 @@ func (v View) OrdersFrom(account uint64, market, fromMarket uint16, fromID uint3
 // Depth returns up to limit levels of one side of a market, best first.
 func (v View) Depth(market uint16, side frame.Side, limit int) []Level {
 	return v.books().Depth(market, side, limit)
+}
+
+// DepthFrom is [View.Depth] from a price on.
+func (v View) DepthFrom(market uint16, side frame.Side, price uint32, limit int) []Level {
+	return v.books().DepthFrom(market, side, price, limit)
 }
 
 // Room returns how full the key table, the books and the outbox are. If each market has its own room, books is the fullest's.

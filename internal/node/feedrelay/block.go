@@ -128,22 +128,27 @@ func (p *part) lookUp(index []uint64, number uint32) iter.Seq[[]byte] {
 	}
 }
 
-// items returns the block's encoded events on a channel.
-func (b *block) items(c channel) (items [][]byte) {
-	for _, p := range b.parts {
-		if c.kind == trades {
-			items = slices.AppendSeq(items, p.lookUp(p.markets, c.number))
-			continue
-		}
-		for account := range p.lookUp(p.accounts, c.number) {
-			for f := range wireFields(find(account, accountEvents).bytes) {
-				if c.kind.wants(f) {
-					items = append(items, f.bytes)
+// items yields the block's encoded events on a channel.
+func (b *block) items(c channel) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, p := range b.parts {
+			if c.kind == trades {
+				for trade := range p.lookUp(p.markets, c.number) {
+					if !yield(trade) {
+						return
+					}
+				}
+				continue
+			}
+			for account := range p.lookUp(p.accounts, c.number) {
+				for f := range wireFields(find(account, accountEvents).bytes) {
+					if c.kind.wants(f) && !yield(f.bytes) {
+						return
+					}
 				}
 			}
 		}
 	}
-	return items
 }
 
 // wants is asked of each field of an [api.AccountEvents].
@@ -155,19 +160,35 @@ func (k kind) wants(f wireField) bool {
 }
 
 func (b *block) updates(t *topic, at time.Time) (messages [][]byte) {
-	for items := b.items(t.channel); len(items) > 0; {
-		var message []byte
-		message, items = b.update(t.kind, t.name, items, at)
-		messages = append(messages, message)
+	for items := slices.Collect(b.items(t.channel)); len(items) > 0; items = items[min(len(items), itemsPerMessage):] {
+		messages = append(messages, b.update(t.kind, t.name, items, at))
 	}
 	return messages
 }
 
-// update returns the message for the first of a block's items on a channel, and the items that are left.
-func (b *block) update(k kind, name string, items [][]byte, at time.Time) (message []byte, rest [][]byte) {
+// nthUpdate returns one of the block's messages on a channel, or nil if there is none, and whether another follows.
+func (b *block) nthUpdate(c channel, name string, n int) (message []byte, more bool) {
+	var items [][]byte
+	skip := n * itemsPerMessage
+	for item := range b.items(c) {
+		if skip--; skip >= 0 {
+			continue
+		}
+		if items = append(items, item); len(items) > itemsPerMessage {
+			break
+		}
+	}
+	if len(items) == 0 {
+		return nil, false
+	}
+	return b.update(c.kind, name, items, time.Now()), len(items) > itemsPerMessage
+}
+
+// update returns the message for the first of the items that are left on a channel.
+func (b *block) update(k kind, name string, items [][]byte, at time.Time) []byte {
 	const expansion = 8 // from the binary form to JSON, or a little over
 	n := min(len(items), itemsPerMessage)
 	d := newDraft("update", name).stamp(at).long("height", b.height).flag("more", n < len(items))
 	d = slices.Grow(d, n*expansion*len(items[0]))
-	return d.list(lists[k].field, n, func(to []byte, i int) []byte { return lists[k].append(to, items[i]) }).done(), items[n:]
+	return d.list(lists[k].field, n, func(to []byte, i int) []byte { return lists[k].append(to, items[i]) }).done()
 }

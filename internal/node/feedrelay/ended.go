@@ -36,12 +36,15 @@ func (p *posted) endedPosts(n *news) (posts []post) {
 	return posts
 }
 
-// allEnded returns the messages for a topic's new reader.
+// allEnded returns the messages for a topic's new reader. They are made once for each block, since that holds the lock.
 func (p *posted) allEnded(t *topic) [][]byte {
-	if t.kind != orders {
+	if t.kind != orders || p.ended[t.number] == nil {
 		return nil
 	}
-	return p.endedMessages(t, slices.Collect(maps.Values(p.ended[t.number])), time.Now())
+	if p.endedTold[t.number] == nil {
+		p.endedTold[t.number] = p.endedMessages(t, slices.Collect(maps.Values(p.ended[t.number])), time.Now())
+	}
+	return p.endedTold[t.number]
 }
 
 func (p *posted) endedMessages(t *topic, events []*api.OrderEvent, at time.Time) (messages [][]byte) {

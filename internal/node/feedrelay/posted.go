@@ -33,6 +33,8 @@ type posted struct {
 	states  map[channel]proto.Message // tickers and open candles
 	partial bool                      // the verifier could not give those in full
 	ended   endedOrders
+	// endedTold has the messages that tell a new reader of an account's, once one has come.
+	endedTold map[uint32][][]byte
 
 	told   stalls // by the last heartbeat
 	toldAt time.Time
@@ -41,9 +43,14 @@ type posted struct {
 // news is all the messages of one block.
 type news struct {
 	block
-	messages []*api.WatchBlocksResponse
+	messages []*api.WatchBlocksResponse // less their books
+	books    books
+	held     int       // about how much memory all of it takes
 	arrived  time.Time // the last of them
 }
+
+// A level takes levelBytes in a growing book, and any other part of a message about partBytes.
+const levelBytes, partBytes = 20, 256
 
 func (n *news) add(m *api.WatchBlocksResponse) error {
 	if len(n.messages) == 0 {
@@ -51,6 +58,18 @@ func (n *news) add(m *api.WatchBlocksResponse) error {
 	}
 	if m.Height != n.height {
 		return errBadEvents
+	}
+	n.held += len(m.Events) + (1+len(m.Books)+len(m.Ended)+len(m.Tickers)+len(m.Candles))*partBytes
+	for _, market := range m.Books {
+		its := n.books.of(market.Market) // a new market has an entry, even if empty
+		for _, c := range market.Changes {
+			its.Add(c.Side == api.OrderSide_ORDER_SIDE_BUY, ladder.Level{Price: c.Price, Lots: c.Lots})
+		}
+		n.held += len(market.Changes) * levelBytes
+	}
+	m.Books = nil
+	if n.held += proto.Size(m) - len(m.Events); n.held > maxPiledBytes {
+		return errEndless
 	}
 	n.messages = append(n.messages, m)
 	n.arrived = time.Now()
@@ -96,8 +115,9 @@ func (p *posted) await(ctx context.Context, height uint64) bool {
 	return false
 }
 
-// checkMarket denies none that may have been listed in a block which the reader has seen, and the relay's books have not.
-func (p *posted) checkMarket(market uint32, after *uint64) error {
+// checkMarket denies none that may have been listed in a block which the relay's books lack, as far as it and the reader know.
+func (h *hub) checkMarket(market uint32, after *uint64) error {
+	p, stall := &h.posted, h.health.get().posted // first, since a stall ends only after the books have caught up
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
@@ -105,6 +125,8 @@ func (p *posted) checkMarket(market uint32, after *uint64) error {
 		return nil
 	case after != nil && *after > p.books.position:
 		return behind(p.books.position, *after)
+	case stall != "" || p.books.position < p.height:
+		return refusal(unavailable, "this relay knows no market %d as of block %d, and is behind; try another", market, p.books.position)
 	}
 	return refusal(noSuchChannel, "there is no market %d, as of block %d", market, p.books.position)
 }
@@ -119,7 +141,7 @@ func (h *hub) publish(n *news) {
 		p.keep(b)
 		queue(p.eventPosts(b, n.arrived), n.arrived)
 	}
-	p.started, p.height = true, n.height
+	p.started, p.height, p.endedTold = true, n.height, map[uint32][][]byte{}
 	if n.last().CatchingUp {
 		p.ended = nil // the block may have removed them, and the next with a state tells them again
 	} else {
@@ -156,20 +178,12 @@ func (p *posted) eventPosts(b *block, at time.Time) []post {
 
 // bookPosts never resets a reader's book, since every verifier has the same.
 func (p *posted) bookPosts(n *news) (posts []post) {
-	var changes books
+	changes := n.books
 	if n.isSnapshot() {
 		for market := range p.books.markets {
 			changes.of(market)
 		}
 		clear(p.books.markets)
-	}
-	for _, m := range n.messages {
-		for _, market := range m.Books {
-			its := changes.of(market.Market) // a new market has an entry, even if empty
-			for _, c := range market.Changes {
-				its.Add(c.Side == api.OrderSide_ORDER_SIDE_BUY, ladder.Level{Price: c.Price, Lots: c.Lots})
-			}
-		}
 	}
 	p.books.position = n.height
 	for market, changed := range changes.markets {
@@ -249,9 +263,9 @@ func (p *posted) subscribeToState(r *reader, c channel, name string, after *uint
 	}
 	t, now := p.join(r, c, name), time.Now()
 	if c.kind == book {
-		r.add(p.books.greet(t), now)
+		r.send(p.books.greet(t))
 	} else {
-		r.add(p.stateMessage(t, false, p.books.position, now), now)
+		r.send(p.stateMessage(t, false, p.books.position, now))
 	}
 	r.send(newDraft("subscribed", name).long("height", p.books.position).done())
 	return nil

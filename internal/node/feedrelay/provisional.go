@@ -47,6 +47,7 @@ type levelChanges struct {
 	books
 	reset string    // why the books start again with these, if they do
 	since time.Time // when the first arrived
+	count int       // while they are not yet of one moment
 }
 
 func (c *levelChanges) extend(later levelChanges) {
@@ -73,7 +74,13 @@ func (p *provisional) take(m *api.WatchLevelsResponse, first bool) error {
 	case m.StartOver:
 		p.partial = levelChanges{reset: cmp.Or(p.partial.reset, "rebuilt")}
 	}
+	if p.partial.count += len(m.Sides); p.partial.count*levelBytes > maxPiledBytes {
+		return errEndless
+	}
 	for i, side := range m.Sides {
+		if side/2 >= frame.MaxMarkets {
+			return errBadLevels
+		}
 		p.partial.of(side/2).Add(frame.Side(side%2) == frame.Buy, ladder.Level{Price: m.Prices[i], Lots: m.Lots[i]})
 	}
 	if m.More {
@@ -164,9 +171,9 @@ func (p *provisional) subscribe(r *reader, c channel, name string) {
 	p.publish() // the relay says that its books are current as soon as they have arrived
 	t := p.join(r, c, name)
 	if p.books.markets != nil {
-		r.add(p.books.greet(t), time.Now())
+		r.send(p.books.greet(t))
 	} else {
-		r.add(p.stalled(t), time.Now())
+		r.send(p.stalled(t))
 	}
 	r.send(newDraft("subscribed", name).flag("provisional", true).done())
 }

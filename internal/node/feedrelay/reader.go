@@ -39,6 +39,9 @@ type reader struct {
 	mu           sync.Mutex
 	queue        [][]byte
 	queuedBytes  int
+	queuedOwn    int // the memory of the queued messages that no other reader shares
+	writingOwn   int // and of those being written
+	holding      *budget.Holding
 	queuedSince  time.Time
 	writingSince time.Time // when the oldest message that is being written was queued, or zero
 	farewell     *refused
@@ -53,6 +56,10 @@ type reader struct {
 func (r *reader) add(message []byte, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.addLocked(message, now)
+}
+
+func (r *reader) addLocked(message []byte, now time.Time) {
 	switch {
 	case r.farewell != nil:
 	case len(r.queue) == maxQueued:
@@ -70,17 +77,31 @@ func (r *reader) add(message []byte, now time.Time) {
 
 func (r *reader) wake() { r.writers.wake(ordinary, r) }
 
+// send is for a message that was made for this reader alone, and so is charged to its client.
 func (r *reader) send(message []byte) {
-	r.add(message, time.Now())
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.addLocked(message, time.Now()); r.farewell != nil {
+		return
+	}
+	r.queuedOwn += cap(message)
+	if r.charge() != nil {
+		r.dropLocked(errNoMemory)
+	}
 	r.wake()
 }
+
+var errNoMemory = refusal(full, "this relay is short of memory for readers, and your address holds over its share; try another")
+
+// charge needs the lock.
+func (r *reader) charge() error { return r.holding.Set(r.queuedOwn + r.writingOwn) }
 
 // awaitRoom keeps a reader from having the relay make more for it than it takes.
 func (r *reader) awaitRoom() error {
 	for r.life.Err() == nil {
 		drained := r.drained.Next()
 		r.mu.Lock()
-		queued := r.queuedBytes
+		queued := r.queuedBytes + r.writingOwn
 		r.mu.Unlock()
 		if queued <= ownBytes {
 			return nil
@@ -103,7 +124,8 @@ func (r *reader) drop(why *refused) {
 }
 
 func (r *reader) dropLocked(why *refused) {
-	r.farewell, r.queue = why, [][]byte{why.message("")}
+	r.farewell, r.queue, r.queuedOwn = why, [][]byte{why.message("")}, 0
+	_ = r.charge() // it has not grown
 	r.metrics.drops.WithLabelValues(string(why.code)).Inc()
 	r.hangUpIn(farewellTime)
 	r.end()
@@ -125,6 +147,7 @@ func (r *reader) flush(in lane) (replaced bool) {
 	batch, bytes, since, farewell, flowing := r.queue, r.queuedBytes, r.queuedSince, r.farewell, r.flowing
 	r.queue, r.spare, r.queuedBytes, r.queuedSince = r.spare, nil, 0, time.Time{}
 	r.writing, r.writingSince, r.onWriter = true, since, flowing
+	r.writingOwn, r.queuedOwn = r.queuedOwn, 0
 	r.mu.Unlock()
 	r.drained.Notify()
 	if !flowing {
@@ -148,6 +171,11 @@ func (r *reader) write(batch [][]byte, bytes int, since time.Time, farewell *ref
 	onWriter, missed := r.onWriter, r.missed
 	r.writing, r.writingSince, r.spare = err != nil || farewell != nil, time.Time{}, batch[:0]
 	r.onWriter, r.missed = false, [lanes]bool{}
+	if r.writingOwn > 0 {
+		r.writingOwn = 0
+		_ = r.charge() // it has not grown
+		r.drained.Notify()
+	}
 	r.mu.Unlock()
 	for in := range lanes {
 		if missed[in] {

@@ -35,11 +35,13 @@ func (n *node) admit(w http.ResponseWriter, request *http.Request) {
 	if err != nil {
 		return // it has been answered
 	}
+	r.holding = budget.NewHolding(r.life)
 	go n.hub.Load().serve(r) // so that the call's buffers and deep stack are freed
 }
 
 func (n *node) upgrade(w http.ResponseWriter, request *http.Request) (r *reader, err error) {
-	r = &reader{socket: new(corked), client: budget.ClientAt(request.RemoteAddr), metrics: n.metrics, writers: &n.writers, topics: map[channel]*topic{}}
+	r = &reader{socket: new(corked), client: budget.ClientAt(request.RemoteAddr), metrics: n.metrics, writers: &n.writers,
+		topics: map[channel]*topic{}, holding: new(budget.Holding)}
 	r.life, r.end = context.WithCancel(context.WithoutCancel(request.Context()))
 	r.ws, err = upgrader.Upgrade(corking{w, r.socket}, request, w.Header())
 	return r, err

@@ -320,3 +320,13 @@ func TestARelayThatIsBehindACursorDoesNotDenyItsMarket(t *testing.T) {
 	require.Equal(t, "subscribed", r.visit(resumeRequest("trades/2", listed+1, testChain)).next().Type)
 	require.Equal(t, "no_such_channel", r.visit(resumeRequest("trades/3", listed+1, testChain)).next().Code)
 }
+
+func TestAStalledRelayDeniesNoMarket(t *testing.T) { // LV106
+	t.Parallel()
+	s := newSource(t)
+	v := s.startRelay(t, 0).visit()
+	s.change(func() { s.down = true })
+	v.until(func(m *api.RelayMessage) bool { return m.PostedStalled != "" })
+	v.ask(`{"subscribe": ["trades/2", "provisional/best/2/instant", "trade/2"]}`)
+	require.Equal(t, []string{"unavailable", "unavailable", "no_such_channel"}, []string{v.next().Code, v.next().Code, v.next().Code})
+}

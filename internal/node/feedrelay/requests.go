@@ -113,7 +113,7 @@ func (h *hub) serveRequest(r *reader, request *api.RelayRequest) {
 func (h *hub) subscribe(r *reader, name string, after *uint64) error {
 	c, err := r.channel(name)
 	if err == nil && !c.kind.ofAccount() {
-		err = h.posted.checkMarket(c.number, after)
+		err = h.checkMarket(c.number, after)
 	}
 	switch {
 	case err != nil:

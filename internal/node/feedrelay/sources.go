@@ -24,11 +24,14 @@ const (
 	stuckAfter     = 500 * time.Millisecond
 	redialAfter    = 100 * time.Millisecond
 	maxSourceBytes = 32 << 20
+	// maxPiledBytes bounds the messages of one block or moment. It holds books of 50 million levels, six times the default room.
+	maxPiledBytes = 1 << 30
 )
 
 var (
-	errSilent = errors.New("it has fallen silent")
-	errEnded  = errors.New("it ended its feed")
+	errSilent  = errors.New("it has fallen silent")
+	errEnded   = errors.New("it ended its feed")
+	errEndless = fmt.Errorf("it sent over %d MiB for one block or moment", maxPiledBytes>>20)
 )
 
 // receive passes a stream's messages to take, until either fails.
@@ -56,7 +59,7 @@ func receive[Request, T any](ctx context.Context, open func(context.Context, Req
 
 // receiveBlocks passes on only whole blocks, and heartbeats.
 func (h *hub) receiveBlocks(ctx context.Context, address string, request *api.WatchBlocksRequest, take func(*news) error) error {
-	verifier := apiconnect.NewVerifierServiceClient(h.pin.Hold(h.http), call.URL(address), connect.WithReadMaxBytes(maxSourceBytes))
+	verifier := apiconnect.NewVerifierServiceClient(h.pin.Hold(h.http), call.URL(address), call.Bounded(maxSourceBytes))
 	n := new(news)
 	return receive(ctx, verifier.WatchBlocks, request, cmp.Or(h.cfg.patience, sourceSilence), func(m *api.WatchBlocksResponse) error {
 		if err := n.add(m); err != nil || m.More {
@@ -139,7 +142,7 @@ func (h *hub) followSequencers(ctx context.Context) {
 	sequencers := h.cfg.Sequencers
 	for turn := rand.N(len(sequencers)); ; turn++ {
 		address, first := sequencers[turn%len(sequencers)], true
-		source := apiconnect.NewLevelServiceClient(h.sequencersPin.Hold(h.http), call.URL(address), connect.WithReadMaxBytes(maxSourceBytes))
+		source := apiconnect.NewLevelServiceClient(h.sequencersPin.Hold(h.http), call.URL(address), call.Bounded(maxSourceBytes))
 		err := receive(ctx, source.WatchLevels, &api.WatchLevelsRequest{}, cmp.Or(h.cfg.patience, levelsSilence), func(m *api.WatchLevelsResponse) error {
 			err := h.provisional.take(m, first)
 			first = false

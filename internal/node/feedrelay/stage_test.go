@@ -35,7 +35,9 @@ type source struct {
 	apiconnect.UnimplementedVerifierServiceHandler
 	address  string
 	patience time.Duration // that relays have with it
-	changed  clock.Signal
+	// clientMiB is the relays' memory for readers.
+	clientMiB uint32
+	changed   clock.Signal
 
 	mu sync.Mutex
 	script
@@ -212,7 +214,7 @@ func (s *source) startRelay(t *testing.T, maxConnections uint32) *relay {
 	t.Helper()
 	r := &relay{t: t}
 	r.address, r.stop = inBackground(t, func(ctx context.Context, listen string) error {
-		cfg := Config{Listen: listen, MaxConnections: maxConnections, Verifiers: []string{s.address}, Sequencers: []string{s.address}, patience: s.patience}
+		cfg := Config{Listen: listen, MaxConnections: maxConnections, ClientMiB: s.clientMiB, Verifiers: []string{s.address}, Sequencers: []string{s.address}, patience: s.patience}
 		return Serve(ctx, testChain, cfg, slog.New(slog.DiscardHandler))
 	})
 	r.awaitReady()

@@ -3,7 +3,6 @@ package feedrelay
 import (
 	"encoding/json"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -55,8 +54,7 @@ func FuzzAnyEventsGiveJSONOrAnError(f *testing.F) {
 			return
 		}
 		for c := range b.channels(0, 1) {
-			if items := b.items(c); len(items) > 0 {
-				message, _ := b.update(c.kind, "name", items, time.Now())
+			if message, _ := b.nthUpdate(c, "name", 0); message != nil {
 				require.True(t, json.Valid(message), "%s", message)
 			}
 		}

@@ -29,6 +29,7 @@ const (
 type service struct {
 	*node
 	headerLoads, submits *budget.Turns
+	scans                *budget.Turns // of the catalog or the inbox
 	outlines             *outlines
 	allowances           allowances
 	heartbeats           heartbeats
@@ -104,6 +105,11 @@ func (s *service) GetAccount(ctx context.Context, r *api.LedgerGetAccountRequest
 	if err := s.readable(ctx); err != nil {
 		return nil, err
 	}
+	done, err := s.scans.Take(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	s.app.mu.RLock()
 	defer s.app.mu.RUnlock()
 	state, owner := s.app.state, ledger.Address(r.Address)

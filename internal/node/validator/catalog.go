@@ -12,6 +12,11 @@ func (s *service) GetCatalog(ctx context.Context, r *api.LedgerGetCatalogRequest
 	if err := s.readable(ctx); err != nil {
 		return nil, err
 	}
+	done, err := s.scans.Take(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	s.app.mu.RLock()
 	state := s.app.state
 	listed, height, outstanding := state.Catalog(), state.Height(), state.AllOutstanding()

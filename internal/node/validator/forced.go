@@ -11,10 +11,15 @@ import (
 // maxListedBytes keeps a list of forced transactions within what clients read.
 const maxListedBytes = 512 << 10
 
-func (s *service) ListForced(_ context.Context, r *api.LedgerListForcedRequest) (*api.LedgerListForcedResponse, error) {
+func (s *service) ListForced(ctx context.Context, r *api.LedgerListForcedRequest) (*api.LedgerListForcedResponse, error) {
 	if err := s.available(); err != nil {
 		return nil, err
 	}
+	done, err := s.scans.Take(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	s.app.mu.RLock()
 	response, waiting := &api.LedgerListForcedResponse{Height: s.app.state.Height()}, s.app.state.InboxWaiting()
 	s.app.mu.RUnlock()

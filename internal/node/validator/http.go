@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/parallel"
@@ -28,11 +30,18 @@ const (
 )
 
 func (n *node) mount(server *serve.Server) {
-	s := &service{node: n, outlines: newOutlines(), headerLoads: budget.NewTurns(maxHeaderLoads), submits: budget.NewTurns(parallel.Cores() / 2)}
+	s := &service{node: n, outlines: newOutlines(), headerLoads: budget.NewTurns(maxHeaderLoads), submits: budget.NewTurns(parallel.Cores() / 2),
+		scans: budget.NewTurns(parallel.Cores() / 4)}
 	n.files = budget.NewSeats(maxOpenFiles, "downloads")
 	n.archiveReads = budget.NewSeats(maxArchiveReads, "reads of its archive")
 	server.Standing = n.standing
-	server.Service(apiconnect.NewLedgerServiceHandler(s, serve.HandlerOptions(max(maxRequestBytes, 2*n.genesis.Limits.TxBytes))))
+	reads := connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
+		if spec.IdempotencyLevel != connect.IdempotencyNoSideEffects { // its answer must never be refused
+			return nil
+		}
+		return []connect.HandlerOption{connect.WithInterceptors(s.scans.Answers())}
+	})
+	server.Service(apiconnect.NewLedgerServiceHandler(s, serve.HandlerOptions(max(maxRequestBytes, 2*n.genesis.Limits.TxBytes)), reads))
 	server.Mux.HandleFunc("GET /v1/blocks/{height}", n.serveBlock)
 	chunks := &chunkService{node: n, offers: s.submits, uploads: budget.NewSeats(maxUploads, "uploads")}
 	server.Mux.HandleFunc("POST /v1/offers", chunks.serveOffer)

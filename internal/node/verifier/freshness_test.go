@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/node/verifier/replica"
 )
 
@@ -36,4 +37,17 @@ func TestANodeThatRestartsWhileCutOffClaimsNoSafety(t *testing.T) { // GM105
 	w.ledger.StopAll()
 	s := p.launch().until("it has loaded its state", func(s *status) bool { return s.Position != nil })
 	require.LessOrEqual(t, s.SafetyBlocks, int64(0))
+}
+
+func TestAStaleNodeRefusesForGoodOnlyWhatIsMalformed(t *testing.T) { // LV106
+	t.Parallel()
+	w := newWorld(t, setup{})
+	p, ctx := w.watcher().start(), patiently(t)
+	p.reach(w.trade(1))
+	w.ledger.StopAll()
+	p.until("it is stale", func(s *status) bool { return strings.Contains(s.Freshness.Reason, "no new block") })
+	requireCode(t, "unavailable", second(p.QuoteWithdrawal(ctx, &api.QuoteWithdrawalRequest{Asset: 999, Amount: 1})))
+	requireCode(t, "unavailable", second(p.PostTerms(ctx, &api.PostTermsRequest{})))
+	requireCode(t, "invalid_argument", second(p.QuoteWithdrawal(ctx, &api.QuoteWithdrawalRequest{})))
+	requireCode(t, "invalid_argument", second(p.FindKeys(ctx, &api.FindKeysRequest{PublicKey: "x"})))
 }

@@ -85,20 +85,25 @@ func (v SharedBooks) OrdersFrom(account uint64, market, fromMarket uint16, fromI
 
 // Depth returns up to limit levels of one side of a market, best first.
 func (v SharedBooks) Depth(market uint16, side frame.Side, limit int) []Level {
+	return v.DepthFrom(market, side, rank(side&1, 0), limit)
+}
+
+// DepthFrom is [SharedBooks.Depth] from a price on.
+func (v SharedBooks) DepthFrom(market uint16, side frame.Side, price uint32, limit int) []Level {
 	var levels []Level
-	var visit func(at ref, depth int)
-	visit = func(at ref, depth int) {
+	var visit func(at ref, depth int, digits uint32)
+	visit = func(at ref, depth int, digits uint32) {
 		switch {
-		case at == 0 || len(levels) >= limit:
+		case at == 0 || len(levels) >= limit || digits < rank(side&1, price)>>(4*(trieDepth-depth)):
 		case depth == trieDepth:
 			level := read[levelCell](v, at.in(bookRegion))
 			levels = append(levels, Level{Price: uint64(level.price), Lots: level.lots, Orders: int(level.orders)})
 		default:
-			for _, child := range read[table](v, at.in(bookRegion)) {
-				visit(child, depth+1)
+			for i, child := range read[table](v, at.in(bookRegion)) {
+				visit(child, depth+1, digits<<4|uint32(i))
 			}
 		}
 	}
-	visit(read[marketCell](v, marketsStart+uint64(market)).trie[side&1], 0)
+	visit(read[marketCell](v, marketsStart+uint64(market)).trie[side&1], 0, 0)
 	return levels
 }

@@ -113,6 +113,11 @@ func (v View) Depth(market uint16, side frame.Side, limit int) []Level {
 	return v.depthFrom(market, side, 0, limit)
 }
 
+// DepthFrom is [View.Depth] from a price on.
+func (v View) DepthFrom(market uint16, side frame.Side, price uint32, limit int) []Level {
+	return v.depthFrom(market, side, rank(side, price), limit)
+}
+
 func (v View) depthFrom(market uint16, side frame.Side, fromRank uint32, limit int) (levels []Level) {
 	if limit <= 0 || market >= frame.MaxMarkets {
 		return nil

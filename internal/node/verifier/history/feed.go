@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
@@ -139,4 +140,20 @@ func (v View) Levels(from, to uint64, market uint16, visit func(Level, uint64)) 
 		return p.first < to
 	})
 	return Position{Height: height, Transactions: min(next, to)}, err
+}
+
+// LevelsBefore visits each change of any level from a transaction on, with the lots that it found there. It returns how far it got.
+func (v View) LevelsBefore(from uint64, visit func(market uint16, at Level, lots uint64)) (next uint64, err error) {
+	next, _, err = v.step(pages(v.Scan(from)), from, compactStepBytes, func(p *page) bool {
+		events := p.eventsFrom(from)
+		for i := range events {
+			if e := &events[i]; e.Kind == exchange.Rested {
+				visit(e.Market, Level{e.Side, e.Price}, e.After-e.Amount)
+			} else if e.changesBook() {
+				visit(e.Market, Level{e.Side, e.Price}, e.After+e.Amount)
+			}
+		}
+		return true
+	})
+	return next, err
 }

@@ -10,10 +10,11 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
+	"github.com/tidewell/quayside/internal/sys/net/budget"
 )
 
 const (
-	// maxBlockFeeds of everything may be open. Each can hold a copy of every book.
+	// maxBlockFeeds of everything may be open.
 	maxBlockFeeds = 64
 	// nearBlocks from the head, a feed of blocks sets out for the state there.
 	nearBlocks = 30
@@ -26,7 +27,7 @@ func (s *Service) WatchBlocks(ctx context.Context, r *api.WatchBlocksRequest, st
 	filter := history.Filter{Market: r.Market, Account: r.Account}
 	switch {
 	case r.Market != nil && r.Account != nil:
-		return refuse(connect.CodeInvalidArgument, "give an account or a market, and not both")
+		return malformed("give an account or a market, and not both")
 	case r.Market != nil:
 		if err := s.checkMarket(*r.Market, nil); err != nil {
 			return err
@@ -39,7 +40,8 @@ func (s *Service) WatchBlocks(ctx context.Context, r *api.WatchBlocksRequest, st
 		defer leave()
 	}
 	return seated(ctx, s, stream, start{}, func(stream sender[api.WatchBlocksResponse], _ uint64) error {
-		f := &blockFeed{service: s, stream: stream, until: cmp.Or(r.UntilHeight, math.MaxUint64), due: time.Now().Add(heartbeat)}
+		f := &blockFeed{service: s, stream: stream, until: cmp.Or(r.UntilHeight, math.MaxUint64), due: time.Now().Add(heartbeat), holding: budget.NewHolding(ctx)}
+		defer f.holding.Release()
 		var err error
 		step := f.sendNext
 		if filter != (history.Filter{}) {
@@ -62,6 +64,7 @@ type blockFeed struct {
 	service *Service
 	stream  sender[api.WatchBlocksResponse]
 	until   uint64
+	holding *budget.Holding
 
 	at     history.Position // after the last block that the reader has whole
 	timeMs int64
@@ -134,7 +137,7 @@ func (f *blockFeed) startAtHead(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return f.sendState(block, goal)
+	return f.sendState(ctx, block, goal)
 }
 
 // sendNext sends the blocks up to the head, or some of them.
@@ -181,27 +184,19 @@ func (f *blockFeed) sendBlock(ctx context.Context, state *outlook) error {
 		if err != nil {
 			return err
 		}
-		out := &api.WatchBlocksResponse{Events: run.Encoded, More: true, CatchingUp: state == nil, Snapshot: state != nil && state.books != nil}
+		out := &api.WatchBlocksResponse{Events: run.Encoded, More: true, CatchingUp: state == nil, Snapshot: state != nil && f.state.books == nil}
 		if err := f.send(out, block); err != nil {
 			return err
 		}
 		next = run.Covered.Transactions
 	}
-	if err := f.state.gather(ctx, f.service, f.at.Transactions, endOf(block)); err != nil {
+	err = f.state.gather(ctx, f.service, f.at.Transactions, endOf(block))
+	if err := cmp.Or(err, f.holding.Set(f.state.bytes())); err != nil {
 		return err
 	} else if state == nil {
 		return f.send(&api.WatchBlocksResponse{CatchingUp: true}, block)
 	}
-	return f.sendState(block, state)
-}
-
-func (f *blockFeed) sendState(block *api.BlockSummary, state *outlook) error {
-	for _, out := range f.state.arrive(state) {
-		if err := f.send(out, block); err != nil {
-			return err
-		}
-	}
-	return nil
+	return f.sendState(ctx, block, state)
 }
 
 // sendMatching sends the next block that may have a match, or else moves on to the last that there is.

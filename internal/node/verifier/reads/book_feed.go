@@ -15,6 +15,9 @@ import (
 // maxLevels, of up to 20 bytes each, keep a message under the 4 MiB that gRPC clients accept.
 const maxLevels = 2 * maxListed
 
+// levelBytes is about the memory of a level in a map, or in a message.
+const levelBytes = 80
+
 var sides = [...]frame.Side{frame.Buy, frame.Sell}
 
 // bookChanges is how a reader's copy of one book differs from the book.
@@ -27,6 +30,8 @@ type bookChanges struct {
 func newBookChanges(market uint16) *bookChanges {
 	return &bookChanges{market: market, held: map[history.Level]uint64{}, told: map[history.Level]uint64{}}
 }
+
+func (b *bookChanges) bytes() int { return itemBytes + (len(b.held)+len(b.told))*levelBytes }
 
 // set notes the lots that a level stores, which may be those of ended orders.
 func (b *bookChanges) set(at history.Level, lots uint64) {
@@ -105,6 +110,8 @@ func (f *bookFeed) gather(v history.View, from, to uint64) (history.Position, er
 
 func (f *bookFeed) isFull() bool { return false }
 
+func (f *bookFeed) bytes() int { return f.changes.bytes() }
+
 func (f *bookFeed) interim(history.Position) error { return f.send(new(api.WatchBookResponse)) }
 
 func (f *bookFeed) arrive(ctx context.Context, goal sighting) (history.Position, error) {
@@ -120,7 +127,7 @@ func (f *bookFeed) arrive(ctx context.Context, goal sighting) (history.Position,
 		}
 	}
 	if f.overflows() {
-		return f.sent, refuse(connect.CodeFailedPrecondition,
+		return f.sent, refuseForGood(connect.CodeFailedPrecondition,
 			"the feed's next message would have over %d price levels; call GetBook again, and watch from its position", f.service.FeedLevels)
 	}
 	f.sent, f.arrived = goal.Position, goal.Height

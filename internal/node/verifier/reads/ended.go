@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
+	"github.com/tidewell/quayside/internal/node/verifier/replica"
 )
 
 // An order that has ended stays in the state until somebody removes it. The sequencer does so at once, but it may
@@ -34,6 +35,14 @@ type sighting struct {
 	history.Position
 	ended   *exchange.Ended
 	markets int
+}
+
+// pinnedBytes is the memory that a feed keeps from being freed by holding a sighting. Those of the last few heads are shared.
+func (s *Service) pinnedBytes(seen sighting) int {
+	if seen.Height+replica.StaleBlocks >= s.Head.Get().Height {
+		return 0
+	}
+	return seen.ended.Count() * itemBytes
 }
 
 // sight also calls read with that head's state, unless it is nil.

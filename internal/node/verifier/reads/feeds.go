@@ -58,7 +58,7 @@ type start struct {
 func (from start) check(chain, current frame.ChainID) error {
 	named := chain
 	if from.signingID != "" && (named.UnmarshalText([]byte(from.signingID)) != nil || !named.Of(chain)) {
-		return refuse(connect.CodeInvalidArgument, "signing_id %.48q is no signing id of chain %s", from.signingID, chain)
+		return malformed("signing_id %.48q is no signing id of chain %s", from.signingID, chain)
 	}
 	switch {
 	case named == current, from.number == nil, *from.number == 0:
@@ -66,7 +66,7 @@ func (from start) check(chain, current frame.ChainID) error {
 	case named.Follows(current, chain):
 		return shortOfRestore()
 	}
-	return refuse(connect.CodeFailedPrecondition, "the place to go on from may be older than a restore of the ledger, which lost transactions and gave "+
+	return refuseForGood(connect.CodeFailedPrecondition, "the place to go on from may be older than a restore of the ledger, which lost transactions and gave "+
 		"their numbers to others. Check what you have kept against a statement. For a place from since then, name the signing id %s", current)
 }
 

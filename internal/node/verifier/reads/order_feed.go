@@ -39,6 +39,8 @@ func (f *orderFeed) gather(v history.View, from, to uint64) (history.Position, e
 
 func (f *orderFeed) isFull() bool { return len(f.held) >= HeldEvents || f.beforeGap }
 
+func (f *orderFeed) bytes() int { return (len(f.held) + len(f.told)) * itemBytes }
+
 func (f *orderFeed) interim(gathered history.Position) error {
 	if gathered.Transactions > f.sent.Transactions {
 		f.sent, f.exact = history.Position{Height: max(f.sent.Height, gathered.Height), Transactions: gathered.Transactions}, false

@@ -1,11 +1,13 @@
 package reads
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 	"github.com/tidewell/quayside/internal/node/verifier/replica"
+	"github.com/tidewell/quayside/internal/sys/net/budget"
 )
 
 // History has what transactions did, but only a state tells which orders have ended. So a feed of
@@ -17,6 +19,8 @@ type gatherer interface {
 	gather(v history.View, from, to uint64) (history.Position, error)
 	// isFull reports whether it must send an interim message before it gathers more.
 	isFull() bool
+	// bytes is about how much memory it holds.
+	bytes() int
 	// interim sends a message that shows the feed to be alive.
 	interim(gathered history.Position) error
 	// arrive sends all that was gathered, and returns the reader's new position.
@@ -30,6 +34,8 @@ func (s *Service) pursue(ctx context.Context, at history.Position, g gatherer) e
 		floor = s.Up.Tip().Height
 	}
 	var goal *sighting
+	holding := budget.NewHolding(ctx)
+	defer holding.Release()
 	for due := time.Now().Add(heartbeat); ctx.Err() == nil; {
 		var err error
 		switch {
@@ -54,7 +60,11 @@ func (s *Service) pursue(ctx context.Context, at history.Position, g gatherer) e
 				})
 			}
 		}
-		if err != nil {
+		bytes := g.bytes()
+		if goal != nil {
+			bytes += s.pinnedBytes(*goal)
+		}
+		if err := cmp.Or(err, holding.Set(bytes)); err != nil {
 			return err
 		}
 	}

@@ -3,8 +3,6 @@ package reads
 import (
 	"context"
 
-	"connectrpc.com/connect"
-
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/node/keyindex"
@@ -88,7 +86,7 @@ func (s *Service) GetAccount(ctx context.Context, r *api.GetAccountRequest) (*ap
 // GetAccounts implements the API. Its turns are its own, so that it never waits for a read of history.
 func (s *Service) GetAccounts(ctx context.Context, r *api.GetAccountsRequest) (*api.GetAccountsResponse, error) {
 	if len(r.Accounts) > maxAccounts {
-		return nil, refuse(connect.CodeInvalidArgument, "%d accounts are past the limit of %d", len(r.Accounts), maxAccounts)
+		return nil, malformed("%d accounts are past the limit of %d", len(r.Accounts), maxAccounts)
 	} else if _, err := s.awaitHead(ctx, r.AtLeast); err != nil {
 		return nil, err
 	}

@@ -5,8 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 )
@@ -15,7 +13,7 @@ import (
 func (s *Service) ListCandles(ctx context.Context, r *api.ListCandlesRequest) (out *api.ListCandlesResponse, _ error) {
 	interval := slices.IndexFunc(history.Intervals[:], func(i history.Interval) bool { return i.Name == r.Interval })
 	if interval < 0 {
-		return nil, refuse(connect.CodeInvalidArgument, "the interval is %.20q; give 1m, 5m, 15m, 30m, 1h, 4h or 1d", r.Interval)
+		return nil, malformed("the interval is %.20q; give 1m, 5m, 15m, 30m, 1h, 4h or 1d", r.Interval)
 	}
 	limit, err := limitOf(r.Limit, 300, 1000)
 	if err := cmp.Or(err, checkTimes(r.GetFromTimeMs(), r.ToTimeMs), s.checkMarket(r.Market, r.AtLeast)); err != nil {

@@ -27,15 +27,20 @@ func describeChain(g *genesis.Genesis) (*api.GetChainResponse, error) {
 }
 
 // GetChain implements the API.
-func (s *Service) GetChain(context.Context, *api.GetChainRequest) (*api.GetChainResponse, error) {
+func (s *Service) GetChain(ctx context.Context, _ *api.GetChainRequest) (*api.GetChainResponse, error) {
 	fixed, err := s.chain()
 	if err != nil {
 		return nil, err
 	}
-	out := proto.CloneOf(fixed)
 	if s.Head.Get() == nil {
 		return nil, refuse(connect.CodeUnavailable, "this node is loading its state; retry, or ask another verifier")
 	}
+	done, err := s.accountReaders.Take(ctx) // the catalog may be long, and no read of a disk holds these turns
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	out := proto.CloneOf(fixed)
 	h := s.ReadHead(func(v exchange.View) {
 		fees := v.Setup().Fees
 		out.RulesEdition, out.AddKeyFee, out.OpenAccountFee, out.WithdrawalFee = v.Edition(), v.KeyFee(), fees.OpenAccount, fees.Withdrawal

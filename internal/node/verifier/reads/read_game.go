@@ -118,16 +118,28 @@ func (s *Service) GetDispute(ctx context.Context, r *api.GetDisputeRequest) (out
 }
 
 func (s *Service) dispute(ctx context.Context, batch uint64, stake *uint64) (out *api.GetDisputeResponse, err error) {
-	story, judge, view := s.Story(batch)
-	if story != nil && stake != nil {
-		out = judge.DisputeOf(story, game.StakeID(*stake))
-	} else if story != nil {
-		out = judge.Dispute(story)
-	} else if batch == 0 || batch > view.Sealed {
-		return nil, s.notFound(view.Height, "there is no batch %d: as of block %d, batches 1 to %d are sealed", batch, view.Height, view.Sealed)
-	} else if batch > view.Final.Batch {
-		return nil, connect.NewError(connect.CodeOutOfRange, replica.ErrEarly)
-	} else if out, err = s.storedDispute(ctx, batch); err != nil {
+	var view *replica.LedgerView
+	err = s.heavy(ctx, func() error {
+		story, judge, seen := s.Story(batch)
+		if view = seen; story != nil && stake != nil {
+			out = judge.DisputeOf(story, game.StakeID(*stake))
+		} else if story != nil {
+			out = judge.Dispute(story)
+		}
+		return nil
+	})
+	switch {
+	case err != nil || out != nil:
+	case view.Sealed == 0:
+		err = s.notFound(view.Height, "there is no batch %d: as of block %d, none is sealed", batch, view.Height)
+	case batch == 0 || batch > view.Sealed:
+		err = s.notFound(view.Height, "there is no batch %d: as of block %d, batches 1 to %d are sealed", batch, view.Height, view.Sealed)
+	case batch > view.Final.Batch:
+		err = connect.NewError(connect.CodeOutOfRange, replica.ErrEarly)
+	default:
+		out, err = s.storedDispute(ctx, batch)
+	}
+	if err != nil {
 		return nil, err
 	}
 	s.Retract(out.Batch)

@@ -44,7 +44,7 @@ func (s *Service) GetTransaction(ctx context.Context, r *api.GetTransactionReque
 	case *api.GetTransactionRequest_Id:
 		var id merkle.Hash
 		if err := id.UnmarshalText([]byte(by.Id)); err != nil {
-			return nil, refuse(connect.CodeInvalidArgument, "a transaction's id is 64 hex digits")
+			return nil, malformed("a transaction's id is 64 hex digits")
 		}
 		find = func(v history.View) (*api.Transaction, error) { return s.byID(v, id, r.AfterHeight) }
 	case *api.GetTransactionRequest_KeySequence:
@@ -53,11 +53,11 @@ func (s *Service) GetTransaction(ctx context.Context, r *api.GetTransactionReque
 		find = func(v history.View) (*api.Transaction, error) { return v.ByNumber(by.Number) }
 	case *api.GetTransactionRequest_Deposit:
 		if by.Deposit == 0 {
-			return nil, refuse(connect.CodeInvalidArgument, "the inbox's items are numbered from 1")
+			return nil, malformed("the inbox's items are numbered from 1")
 		}
 		find = func(v history.View) (*api.Transaction, error) { return deposit(v, by.Deposit, h) }
 	default:
-		return nil, refuse(connect.CodeInvalidArgument, "give one of id, key_sequence, number and deposit")
+		return nil, malformed("give one of id, key_sequence, number and deposit")
 	}
 	h, err := s.awaitHead(ctx, r.AtLeast)
 	if err != nil {
@@ -246,7 +246,7 @@ func (s *Service) GetStatement(ctx context.Context, r *api.GetStatementRequest) 
 	limit, err := limitOf(r.Limit, 1000, 50_000)
 	err = cmp.Or(err, checkTimes(r.FromTimeMs, r.ToTimeMs))
 	if r.Latest && (r.FromTimeMs != 0 || r.ToTimeMs != 0) {
-		err = refuse(connect.CodeInvalidArgument, "give `latest` or times, and not both")
+		err = malformed("give `latest` or times, and not both")
 	}
 	if err == nil {
 		_, err = s.awaitHead(ctx, r.AtLeast)

@@ -58,7 +58,7 @@ func (s *Service) GetOrder(ctx context.Context, r *api.GetOrderRequest) (out *ap
 		if errors.Is(err, history.ErrNotFound) {
 			return s.notFound(h.Height, "account %d has had no order %d in market %d, as of block %d", r.Account, r.Id, r.Market, h.Height)
 		} else if errors.Is(err, history.ErrTooLong) {
-			return refuse(connect.CodeFailedPrecondition, "%w; WatchOrders has them all", err)
+			return refuseForGood(connect.CodeFailedPrecondition, "%w; WatchOrders has them all", err)
 		}
 		return err
 	})

@@ -5,8 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -24,7 +22,7 @@ const (
 // FindReferences implements the API.
 func (s *Service) FindReferences(ctx context.Context, r *api.FindReferencesRequest) (*api.FindReferencesResponse, error) {
 	if len(r.References) > maxReferences {
-		return nil, refuse(connect.CodeInvalidArgument, "%d references are past the limit of %d", len(r.References), maxReferences)
+		return nil, malformed("%d references are past the limit of %d", len(r.References), maxReferences)
 	}
 	if _, err := s.awaitHead(ctx, r.AtLeast); err != nil {
 		return nil, err
@@ -71,7 +69,7 @@ func usedReferences(v exchange.View, r *api.FindReferencesRequest) (used []*api.
 // ListReferences implements the API.
 func (s *Service) ListReferences(ctx context.Context, r *api.ListReferencesRequest) (*api.ListReferencesResponse, error) {
 	if len(r.Payees) > maxPayees {
-		return nil, refuse(connect.CodeInvalidArgument, "%d payees are past the limit of %d", len(r.Payees), maxPayees)
+		return nil, malformed("%d payees are past the limit of %d", len(r.Payees), maxPayees)
 	}
 	if _, err := s.awaitHead(ctx, r.AtLeast); err != nil {
 		return nil, err

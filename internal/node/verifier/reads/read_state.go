@@ -56,7 +56,7 @@ func (s *Service) FindKeys(ctx context.Context, r *api.FindKeysRequest) (*api.Fi
 	}
 	publics, err := keyindex.ParseAll(asked)
 	if err != nil {
-		return nil, err
+		return nil, forGood(err)
 	}
 	if _, err := s.awaitHead(ctx, r.AtLeast); err != nil {
 		return nil, err

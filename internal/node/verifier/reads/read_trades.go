@@ -6,8 +6,6 @@ import (
 	"math"
 	"strings"
 
-	"connectrpc.com/connect"
-
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
@@ -86,7 +84,7 @@ func (s *Service) tradeQuery(r *api.ListTradesRequest) (q history.TradeQuery, er
 		if ok {
 			*id = parsed
 		} else if text != "" {
-			return q, refuse(connect.CodeInvalidArgument, "%.40q is no trade's id, which is two numbers, as in 8214-2", text)
+			return q, malformed("%.40q is no trade's id, which is two numbers, as in 8214-2", text)
 		}
 	}
 	if r.After != "" {
@@ -96,7 +94,7 @@ func (s *Service) tradeQuery(r *api.ListTradesRequest) (q history.TradeQuery, er
 	case !r.AllMarkets:
 		q.Market, err = &r.Market, s.checkMarket(r.Market, r.AtLeast)
 	case r.Account == nil:
-		err = refuse(connect.CodeInvalidArgument, "all_markets needs an account")
+		err = malformed("all_markets needs an account")
 	}
 	if err == nil {
 		q.Limit, err = limitOf(r.Limit, 50, 1000)

@@ -77,10 +77,10 @@ func (s *Service) QuoteWithdrawal(ctx context.Context, r *api.QuoteWithdrawalReq
 	if err != nil {
 		return nil, err
 	}
-	if count := len(h.Escrows); int(r.Asset) >= count {
-		return nil, refuse(connect.CodeInvalidArgument, "there is no asset %d: this chain has %d, numbered from 0", r.Asset, count)
+	if err := s.checkAsset(r.Asset, r.AtLeast); err != nil {
+		return nil, err
 	} else if r.Amount == 0 {
-		return nil, refuse(connect.CodeInvalidArgument, "the amount is 0")
+		return nil, malformed("the amount is 0")
 	}
 	quotes, providers := s.board.Quotes(s.Ledger.Get().Height, uint16(r.Asset), r.Amount)
 	out := &api.QuoteWithdrawalResponse{Partial: len(quotes) == 0}
@@ -104,7 +104,7 @@ func (s *Service) QuoteWithdrawal(ctx context.Context, r *api.QuoteWithdrawalReq
 func (s *Service) OfferSale(ctx context.Context, r *api.OfferSaleRequest) (*api.OfferSaleResponse, error) {
 	sale, err := wallet.ParseSale(r.Sale)
 	if err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+		return nil, malformed("%w", err)
 	}
 	if _, err := s.awaitHead(ctx, r.AtLeast); err != nil {
 		return nil, err
@@ -212,7 +212,7 @@ func (s *Service) post(provider ledger.Address, terms saleboard.Terms) (waiting 
 // CheckPurchase implements the API. Money is spent on its word, so it gives none while the node has any doubt.
 func (s *Service) CheckPurchase(ctx context.Context, r *api.CheckPurchaseRequest) (*api.CheckPurchaseResponse, error) {
 	if len(r.Buyer) != len(ledger.Address{}) || len(r.Numbers) > ledger.MaxSales || len(r.Assets) > saleboard.MaxAssets+1 {
-		return nil, refuse(connect.CodeInvalidArgument, "give a buyer of 32 bytes, at most %d numbers and at most %d assets", ledger.MaxSales, saleboard.MaxAssets+1)
+		return nil, malformed("give a buyer of 32 bytes, at most %d numbers and at most %d assets", ledger.MaxSales, saleboard.MaxAssets+1)
 	}
 	if err := s.Ready(); err != nil {
 		return nil, refuse(connect.CodeUnavailable, "this node cannot vouch for withdrawals: %w", err)

@@ -3,7 +3,6 @@ package reads
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -57,6 +56,7 @@ type Service struct {
 	OpenFeeds      atomic.Int64
 	droppedReaders prometheus.Counter
 	FeedLevels     int // the most in a book feed's message
+	StateItems     int // the most in a message of a feed of blocks
 }
 
 // NewService returns the API of a node, which has that status. Any player must be attached already.
@@ -66,7 +66,7 @@ func NewService(h *Historian, status func() *api.GetVerifierStatusResponse) *Ser
 		board: saleboard.New(h.Genesis.BlockTime()), readers: budget.NewTurns(readerTurns(h.Player != nil)),
 		archiveWarnings: rate.Sometimes{Interval: time.Minute}, oldReaders: budget.NewTurns(max(leastOldReaders, parallel.Cores()/coresPerOldReader)),
 		feeds: budget.NewSeats(maxFeeds, "feeds"), snapshots: budget.NewSeats(MaxSnapshotReaders, "downloads of a snapshot"),
-		exports: newExportLimiter(h.Genesis.BlockTime()), FeedLevels: maxLevels,
+		exports: newExportLimiter(h.Genesis.BlockTime()), FeedLevels: maxLevels, StateItems: stateItems,
 		accountReaders: budget.NewTurns(readerTurns(h.Player != nil)),
 		droppedReaders: h.Metrics.Counter("feed_readers_dropped_total", "Feeds ended because their readers stopped reading."),
 		blockFeeds:     budget.NewSeats(maxBlockFeeds, "feeds of whole blocks"), tickers: replica.NewLatest[tickers](), tickersWanted: make(chan struct{}, 1),
@@ -86,7 +86,8 @@ func readerTurns(staked bool) int {
 
 // Handler returns the API's path and handler.
 func (s *Service) Handler() (string, http.Handler) {
-	path, handler := apiconnect.NewVerifierServiceHandler(s, serve.HandlerOptions(maxRequestBytes), connect.WithConditionalHandlerOptions(roomForLists))
+	path, handler := apiconnect.NewVerifierServiceHandler(s, serve.HandlerOptions(maxRequestBytes), connect.WithConditionalHandlerOptions(roomForLists),
+		connect.WithInterceptors(qualifier{s}, s.readers.Answers()))
 	return path, s.callsAfterMoves(compressingCatalog(handler))
 }
 
@@ -101,23 +102,6 @@ func StatusOnly(status func() *api.GetVerifierStatusResponse) (string, http.Hand
 		}
 		_ = refusals.Write(w, r, refuse(connect.CodeUnavailable, "this node only challenges; ask a verifier that serves reads")) // the caller has gone
 	})
-}
-
-func refuse(code connect.Code, format string, args ...any) error {
-	return connect.NewError(code, fmt.Errorf(format, args...))
-}
-
-// notFound is an answer too, so it also says if it is stale.
-func (s *Service) notFound(height uint64, format string, args ...any) error {
-	fresh, text := s.Contact.Freshness(height), fmt.Sprintf(format, args...)
-	if fresh.Stale {
-		text += "; this answer is stale: " + fresh.Reason
-	}
-	refusal := connect.NewError(connect.CodeNotFound, errors.New(text))
-	if detail, err := connect.NewErrorDetail(fresh); err == nil {
-		refusal.AddDetail(detail)
-	}
-	return refusal
 }
 
 func shortOfRestore() error {
@@ -214,7 +198,7 @@ func limitOf(asked uint32, usual, most int) (int, error) {
 	if asked == 0 {
 		return usual, nil
 	} else if int(asked) > most {
-		return 0, refuse(connect.CodeInvalidArgument, "%d is past the limit of %d", asked, most)
+		return 0, malformed("%d is past the limit of %d", asked, most)
 	}
 	return int(asked), nil
 }

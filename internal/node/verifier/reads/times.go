@@ -3,8 +3,6 @@ package reads
 import (
 	"cmp"
 
-	"connectrpc.com/connect"
-
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 )
 
@@ -15,11 +13,11 @@ const earliestMs, latestMs = 1e11, 1e14
 func checkTimes(from, to int64) error {
 	for _, ms := range [...]int64{from, to} {
 		if ms != 0 && (ms < earliestMs || ms > latestMs) {
-			return refuse(connect.CodeInvalidArgument, "%d is no time from 1974 on: times count milliseconds since 1970", ms)
+			return malformed("%d is no time from 1974 on: times count milliseconds since 1970", ms)
 		}
 	}
 	if to != 0 && to < from {
-		return refuse(connect.CodeInvalidArgument, "to_time_ms is before from_time_ms")
+		return malformed("to_time_ms is before from_time_ms")
 	}
 	return nil
 }

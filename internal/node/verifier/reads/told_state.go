@@ -3,14 +3,12 @@ package reads
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 )
 
@@ -27,8 +25,7 @@ type toldState struct {
 // outlook is the state at a head that a feed has set out for.
 type outlook struct {
 	sighting
-	tickers *tickers       // nil if they were not ready
-	books   []*bookChanges // whole, for a snapshot
+	tickers *tickers // nil if they were not ready
 }
 
 func (t *toldState) look(ctx context.Context, s *Service) (*outlook, error) {
@@ -39,32 +36,25 @@ func (t *toldState) look(ctx context.Context, s *Service) (*outlook, error) {
 	if o.tickers != nil && t.tickers != nil && o.tickers.timeMs-t.tickers.timeMs > time.Minute.Milliseconds() {
 		*t = toldState{} // a candle may have closed untold
 	}
-	if o.tickers != nil && t.books != nil {
+	if o.tickers != nil {
 		o.sighting = o.tickers.sighting
 		return o, nil
 	}
 	err := s.heavy(ctx, func() error {
-		o.sighting = s.sight(func(v exchange.View, ended *exchange.Ended) {
-			if t.books == nil {
-				o.books = wholeBooks(v, ended)
-			}
-		})
+		o.sighting = s.sight(nil)
 		return nil
 	})
-	if o.tickers != nil && o.tickers.Position != o.Position {
-		o.tickers = nil
-	}
 	return o, err
 }
 
-func wholeBooks(v exchange.View, ended *exchange.Ended) []*bookChanges {
-	_, markets := v.Counts()
-	books := make([]*bookChanges, markets)
-	for market := range books {
-		books[market] = newBookChanges(uint16(market))
-		books[market].reset(v, ended, math.MaxInt32)
+func (t *toldState) bytes() (bytes int) {
+	for _, book := range t.books {
+		bytes += book.bytes()
 	}
-	return books
+	if t.tickers != nil { // it keeps them, however old
+		bytes += (2*len(t.tickers.list) + len(t.tickers.candles)) * itemBytes
+	}
+	return bytes
 }
 
 func (t *toldState) book(market uint16) *bookChanges {
@@ -89,41 +79,97 @@ func (t *toldState) gather(ctx context.Context, s *Service, from, to uint64) (er
 	return err
 }
 
-// arrive returns the messages that end the block of a head.
-func (t *toldState) arrive(o *outlook) (messages []*api.WatchBlocksResponse) {
-	if o.books != nil {
-		*t = toldState{books: o.books}
+// stateWriter sends each of the messages that end a block as it fills. After a failure it sends no more.
+type stateWriter struct {
+	*blockFeed
+	block             *api.BlockSummary
+	snapshot, partial bool
+
+	out   *api.WatchBlocksResponse
+	items int
+	err   error
+}
+
+func (w *stateWriter) flush(more bool) {
+	if w.err == nil {
+		w.out.More, w.out.Snapshot, w.out.Partial = more, w.snapshot, w.partial
+		w.err = w.send(w.out, w.block)
 	}
-	room, partial := 0, o.tickers == nil || o.tickers.lacksHistoryFor(o.tickers.list)
-	// roomFor returns the message in which so many items go.
-	roomFor := func(items int) *api.WatchBlocksResponse {
-		if room < items {
-			room = stateItems
-			messages = append(messages, &api.WatchBlocksResponse{More: true, Snapshot: o.books != nil, Partial: partial})
+	w.out, w.items = new(api.WatchBlocksResponse), 0
+}
+
+// roomFor returns the message in which so many items go.
+func (w *stateWriter) roomFor(items int) *api.WatchBlocksResponse {
+	if w.items+items > w.service.StateItems {
+		w.flush(true)
+	}
+	w.items += items
+	return w.out
+}
+
+func (w *stateWriter) tellBook(market uint16, changes []*api.LevelChange) {
+	for some := range slices.Chunk(changes, w.service.StateItems-1) {
+		out := w.roomFor(len(some) + 1)
+		out.Books = append(out.Books, &api.BookChanges{Market: uint32(market), Changes: some})
+	}
+}
+
+// tellWholeBooks keeps up the heartbeat, with messages that may be empty.
+func (w *stateWriter) tellWholeBooks(ctx context.Context, at sighting) {
+	for books := w.service.booksAt(at); !books.done() && w.err == nil; {
+		var page bookPage
+		for page, w.err = books.page(ctx); w.err == nil; {
+			if !time.Now().Before(w.due) {
+				w.flush(true)
+			}
+			w.err = cmp.Or(w.err, ctx.Err(), w.holding.Set((len(books.were)+len(page.lots)+w.items)*levelBytes+w.service.pinnedBytes(at)))
+			if books.read >= page.transactions || w.err != nil {
+				break
+			}
+			if w.service.Recorded.AwaitUntil(ctx, w.due, func(v *history.View) bool { return v.End().Transactions > books.read }) != nil {
+				w.err = w.service.withHistory(ctx, nil, books.readHistory)
+			}
 		}
-		room -= items
-		return messages[len(messages)-1]
+		for market, levels := range books.undo(page) {
+			w.tellBook(market, levels)
+		}
 	}
-	for market := range o.markets {
-		book := t.book(uint16(market))
-		book.leaveOut(o.ended)
-		changes := book.take()
-		for isNew := market >= t.markets; isNew || len(changes) > 0; isNew = false {
-			some := changes[:min(len(changes), stateItems-1)]
-			out := roomFor(len(some) + 1)
-			out.Books, changes = append(out.Books, &api.BookChanges{Market: uint32(market), Changes: some}), changes[len(some):]
+}
+
+// sendState sends the messages that end the block of a head.
+func (f *blockFeed) sendState(ctx context.Context, block *api.BlockSummary, o *outlook) error {
+	t := &f.state
+	w := &stateWriter{blockFeed: f, block: block, out: new(api.WatchBlocksResponse),
+		snapshot: t.books == nil, partial: o.tickers == nil || o.tickers.lacksHistoryFor(o.tickers.list)}
+	if w.snapshot {
+		*t = toldState{books: []*bookChanges{}}
+		w.tellWholeBooks(ctx, o.sighting)
+	}
+	for market := range uint16(o.markets) {
+		t.book(market).leaveOut(o.ended)
+	}
+	w.err = cmp.Or(w.err, f.holding.Set(t.bytes()+f.service.pinnedBytes(o.sighting)))
+	for market := range uint16(o.markets) {
+		if changes := t.book(market).take(); len(changes) > 0 && !w.snapshot {
+			w.tellBook(market, changes)
+		} else if int(market) >= t.markets {
+			out := w.roomFor(1)
+			out.Books = append(out.Books, &api.BookChanges{Market: uint32(market)})
 		}
 	}
 	t.markets = o.markets
 	for order := range o.ended.All() {
-		out := roomFor(1)
+		if w.err != nil {
+			break
+		}
+		out := w.roomFor(1)
 		out.Ended = append(out.Ended, endedEvent(order, o.Height))
 	}
 	if o.tickers != nil {
-		t.tellTickers(o.tickers, roomFor)
+		t.tellTickers(o.tickers, w.roomFor)
 	}
-	roomFor(1).More = false
-	return messages
+	w.flush(false)
+	return cmp.Or(w.err, f.holding.Set(t.bytes()))
 }
 
 func (t *toldState) tellTickers(now *tickers, roomFor func(int) *api.WatchBlocksResponse) {

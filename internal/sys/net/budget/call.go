@@ -20,7 +20,7 @@ const (
 	callBytes = 32 << 10
 	// A message is held as its bytes, in a buffer that has grown by doubling, and decoded.
 	expansion = 3
-	// A modest call has a request of at most modestBytes, on a connection with at most modestCalls.
+	// A modest call holds no more than a request of modestBytes, on a connection with at most modestCalls.
 	modestBytes, modestCalls = 128 << 10, 64
 	// ReaderPatience is how long a client may take over one message that is sent to it, or each pieceBytes of a long one.
 	ReaderPatience = 10 * time.Second
@@ -44,10 +44,13 @@ type call struct {
 	refusalCounted bool
 
 	http.ResponseWriter
-	rejected bool // its answer blames the request
+	turn     func() // gives back the one in which its next message is encoded, if any
+	rejected bool   // its answer blames the request
 	timer    *time.Timer
 	expired  chan struct{}
 }
+
+type callKey struct{}
 
 // Meter charges each call of next to its client, and refuses those that the budget does not allow.
 func Meter(next http.Handler) http.Handler {
@@ -61,9 +64,9 @@ func Meter(next http.Handler) http.Handler {
 		if refusal != nil {
 			_ = errorWriter.Write(k, r, refusal) // it fails only if the client has gone
 		} else {
-			metered := *r
+			metered := r.WithContext(context.WithValue(r.Context(), callKey{}, k))
 			metered.Body = &body{Closer: r.Body, from: bufio.NewReaderSize(&source{Reader: r.Body, call: k, emptied: true}, lookahead), ctx: r.Context(), call: k, enveloped: enveloped(r)}
-			next.ServeHTTP(k, &metered)
+			next.ServeHTTP(k, metered)
 		}
 		if r.ProtoMajor > 1 {
 			k.Flush() // or a client that never reads would keep the stream, with nothing charged for it
@@ -81,16 +84,20 @@ func (k *call) charge(bytes int64) error {
 	k.bytes += bytes
 	k.conn.charge(bytes)
 	pool := k.conn.client.pool
-	if bytes <= 0 || pool.allows(k.conn, k.received <= modestBytes*expansion && len(k.conn.calls) <= modestCalls) {
+	if bytes <= 0 || pool.allows(k.conn, k.bytes <= callBytes+modestBytes*expansion && len(k.conn.calls) <= modestCalls) {
 		return nil
 	}
 	if !k.refusalCounted {
 		k.refusalCounted = true
 		pool.usage.Refused++
 	}
+	return k.conn.shortage()
+}
+
+func (c *conn) shortage() error {
 	return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf(
 		"this node is short of memory for clients, and yours holds %d KiB of %d; make fewer calls at once, and try again shortly",
-		k.conn.client.bytes>>10, pool.limits.Bytes>>10))
+		c.client.bytes>>10, c.client.pool.limits.Bytes>>10))
 }
 
 func (k *call) begin(hasBody bool) (refusal error) {
@@ -110,6 +117,7 @@ func (k *call) begin(hasBody bool) (refusal error) {
 }
 
 func (k *call) end() {
+	k.endTurn()
 	k.locked(func() {
 		if wasted := k.excess(); wasted > 0 && (k.rejected || !k.reading.IsZero()) {
 			k.conn.budget.waste.add(k.conn.client.name, wasted, time.Now())
@@ -118,6 +126,13 @@ func (k *call) end() {
 		k.conn.charge(-k.bytes)
 		delete(k.conn.calls, k)
 	})
+}
+
+func (k *call) endTurn() {
+	if k.turn != nil {
+		k.turn()
+		k.turn = nil
+	}
 }
 
 func (k *call) closeBody() {
@@ -176,6 +191,7 @@ func (k *call) Unwrap() http.ResponseWriter { return k.ResponseWriter }
 // spent already, but it counts against the next request. The deadline is set only once a write is
 // late: setting one on every write would cost each a message to the connection's goroutine.
 func (k *call) send(bytes int, write func()) {
+	k.endTurn()
 	cost, now := int64(bytes)*expansion, time.Now()
 	k.locked(func() {
 		k.writing = now
