@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -178,4 +179,18 @@ func TestLeavingBeatsALieAboutALaterBatch(t *testing.T) { // GM100
 	}
 	w.run(t, 0, "leave --key 3.key --from friend.key", "Defending every root", "is back", "nothing is left")
 	require.NoError(t, liar.Wait(), "it fails if its root is final")
+}
+
+// Runs that start together both look at the inbox before either has a transaction in a block.
+func TestLeavingTwiceWithinABlockPaysOneFee(t *testing.T) { // GM115
+	t.Parallel()
+	w := chainWith(t, len(machine.Editions())-1, 10, func(o *devnet.Options) { o.Genesis.BlockMillis = 2000 })
+	payer := client.AddressOf(keyOf(house))
+	w.run(t, 0, "send --key .quayside/faucet.key 1 USD --to "+payer.Checksummed())
+	var runs sync.WaitGroup
+	for _, dir := range []string{"first", "second"} {
+		runs.Go(func() { w.interrupt(t, 4, "leave --key 3.key --dir "+dir, " root") })
+	}
+	runs.Wait()
+	require.EqualValues(t, 1, must(w.LedgerAccount(w.ctx, payer))(t).NextSequence)
 }

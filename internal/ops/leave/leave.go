@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -170,60 +169,6 @@ func (r *run) cursors(ctx context.Context) (cursors *api.LedgerGetCursorsRespons
 	return cursors, err
 }
 
-// drainInbox waits for what an earlier command may have sent, so that it is not paid for again.
-func (r *run) drainInbox(ctx context.Context) error {
-	first, err := r.cursors(ctx)
-	if err != nil || first.InboxPlaced == first.InboxAdded {
-		return err
-	}
-	r.Tell("Waiting for what is already in the ledger's inbox, %s.", r.inboxWait())
-	return r.each(ctx, func() (bool, error) {
-		now, err := r.cursors(ctx)
-		return now.GetInboxPlaced() >= first.InboxAdded, err
-	})
-}
-
-// withdraw forces transactions until one has done all that it set out to. One is enough,
-// unless the account has over a thousand orders, or has traded meanwhile.
-func (r *run) withdraw(ctx context.Context, entry *api.Key) error {
-	rules, err := r.client.References(ctx, entry.Account, nil)
-	if err != nil {
-		return err
-	}
-	var failed error
-	var last plan
-	for waived, done := rules.RulesEdition > 0, false; ; {
-		account, err := r.client.Account(ctx, entry.Account)
-		if err != nil {
-			return err
-		}
-		fees, err := r.client.Fees(ctx)
-		if err != nil {
-			return err
-		}
-		p := emptying(account.Balances, r.To, fees.Withdrawal, waived)
-		if done || len(p.ops) == 0 {
-			return nil
-		}
-		if !client.Unfinished(failed) && p.topUp == last.topUp && slices.Equal(p.ops, last.ops) {
-			return failed // another try would only cost another fee
-		}
-		tx, err := r.force(ctx, entry, p, fees)
-		if err != nil {
-			return err
-		}
-		for _, op := range tx.Operations {
-			waived = waived && op.Outcome != "insufficient_fee" // each asset is let off only once
-			if payout := op.Withdrawal; payout != nil {
-				r.result.Withdrawn = append(r.result.Withdrawn, payout)
-				r.Tell("Withdrawal %d, of %s, is posted in block %d.", payout.Number, r.client.FormatAmount(uint16(payout.Asset), payout.Amount), tx.Height)
-			}
-		}
-		failed, last = client.Failure(tx), p
-		done = failed == nil && !p.partial
-	}
-}
-
 // noteLeft reads the balances last of all, since anybody may have paid the account during the wait.
 // It does not withdraw them, or a stranger could keep the command paying fees for ever.
 func (r *run) noteLeft(ctx context.Context, number uint64) error {
@@ -237,39 +182,6 @@ func (r *run) noteLeft(ctx context.Context, number uint64) error {
 		}
 	}
 	return err
-}
-
-func (r *run) force(ctx context.Context, entry *api.Key, p plan, fees client.Fees) (tx *api.Transaction, err error) {
-	fee := fees.Ledger + fees.InboxItem + r.Tip
-	cost, purpose := fee, "the ledger's fee for forcing the withdrawal"
-	if p.topUp > 0 {
-		cost, purpose = 2*fee+p.topUp, fmt.Sprintf("the exchange's withdrawal fee, of which the account lacks %s, and two ledger fees", r.money(p.topUp))
-	}
-	if err := r.afford(ctx, cost, purpose); err != nil {
-		return nil, err
-	}
-	if err := r.awaitOpenInbox(ctx); err != nil {
-		return nil, err
-	}
-	err = r.Moving(func() error {
-		if p.topUp == 0 {
-			return nil
-		}
-		r.Tell("Depositing %s for the withdrawal fee; it takes %s.", r.money(p.topUp), r.inboxWait())
-		return r.client.Deposit(ctx, r.Payer, entry.Account, genesis.BondAsset, p.topUp)
-	})
-	if err != nil {
-		return nil, err
-	}
-	r.Tell("Forcing the withdrawal through the ledger's inbox; it takes %s.", r.inboxWait())
-	err = r.Moving(func() error {
-		sent, err := r.client.Force(ctx, r.Payer, r.Key, entry, p.ops...)
-		if err == nil {
-			tx, err = sent.Outcome(ctx)
-		}
-		return err
-	})
-	return tx, err
 }
 
 // afford says what the payer lacks of an amount, and how to mend that.
