@@ -610,8 +610,10 @@ type Freshness struct {
 	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The answer names no asset or market that GetChain lacks at this catalog_revision.
 	CatalogRevision uint64 `protobuf:"varint,4,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a feed: the node is current, and the message is stale only because its reader is behind. Stay with this node.
+	ReaderBehind  bool `protobuf:"varint,5,opt,name=reader_behind,json=readerBehind,proto3" json:"reader_behind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Freshness) Reset() {
@@ -670,6 +672,13 @@ func (x *Freshness) GetCatalogRevision() uint64 {
 		return x.CatalogRevision
 	}
 	return 0
+}
+
+func (x *Freshness) GetReaderBehind() bool {
+	if x != nil {
+		return x.ReaderBehind
+	}
+	return false
 }
 
 type GetVerifierStatusRequest struct {
@@ -11039,12 +11048,13 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\fHistoryRange\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\x04from\x12%\n" +
 	"\x02to\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\x02to\x12\x1c\n" +
-	"\trefilling\x18\x03 \x01(\bR\trefilling\"\x89\x01\n" +
+	"\trefilling\x18\x03 \x01(\bR\trefilling\"\xae\x01\n" +
 	"\tFreshness\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12#\n" +
 	"\rblocks_behind\x18\x02 \x01(\x04R\fblocksBehind\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12)\n" +
-	"\x10catalog_revision\x18\x04 \x01(\x04R\x0fcatalogRevision\"\x1a\n" +
+	"\x10catalog_revision\x18\x04 \x01(\x04R\x0fcatalogRevision\x12#\n" +
+	"\rreader_behind\x18\x05 \x01(\bR\freaderBehind\"\x1a\n" +
 	"\x18GetVerifierStatusRequest\"\xe9\a\n" +
 	"\x19GetVerifierStatusResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +

@@ -111,7 +111,10 @@ type feedMessage[T any] interface {
 	GetFreshness() *api.Freshness
 }
 
-var errStuck = errors.New("its feed is stale and has stopped moving")
+// staleFeed is how long a feed stays with a stale node that still has news for it.
+const staleFeed = 3 * time.Second
+
+var errStale = errors.New("its feed is stale")
 
 func posted[Request, T any, Message feedMessage[T]](ctx context.Context, f Feeds, from, fromHeight uint64,
 	open func(verifier, context.Context, Request) (*connect.ServerStreamForClient[T], error), request func(from *uint64, height uint64, signingID string) Request,
@@ -119,7 +122,7 @@ func posted[Request, T any, Message feedMessage[T]](ctx context.Context, f Feeds
 	return func(yield func(*T, error) bool) {
 		c, next, height, signingID := f.client, from, fromHeight, cmp.Or(f.signingID, f.client.chain.String())
 		err := c.verifiers.try(ctx, func(node verifier) error {
-			moved := time.Now()
+			moved, current := time.Now(), time.Now()
 			return receive(ctx, node, open, request(new(next), height, signingID), func(received *T) (bool, error) {
 				m := Message(received)
 				advanced := m.GetNext() > next || m.GetHeight() > height
@@ -134,10 +137,13 @@ func posted[Request, T any, Message feedMessage[T]](ctx context.Context, f Feeds
 						return false, nil
 					}
 				}
-				if advanced || !m.GetFreshness().GetStale() {
+				if fresh := m.GetFreshness(); !fresh.GetStale() || fresh.ReaderBehind {
+					moved, current = time.Now(), time.Now()
+				} else if advanced {
 					moved = time.Now()
-				} else if time.Since(moved) > hedgeAfter {
-					return false, errStuck
+				}
+				if len(c.verifiers.nodes) > 1 && (time.Since(moved) > hedgeAfter || time.Since(current) > staleFeed) {
+					return false, errStale
 				}
 				return true, nil
 			})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"testing"
 	"time"
 
@@ -139,11 +140,36 @@ func (a *actor) do(step cases.Step) error {
 		return nil
 	case "statement":
 		return errors.Join(a.statement(a.payer, step.References), a.statement(a.payee, step.References))
+	case "book":
+		return until(a.FollowBook(a.ctx, laxUSD), func(book *client.Book) bool { return len(book.Asks) > 0 })
+	case "trades":
+		return until(a.WatchTrades(a.ctx, 0, client.Filter{}), func(m *api.WatchTradesResponse) bool { return len(m.Trades) > 0 })
+	case "hurry":
+		return a.hurry()
 	case "find":
 		_, err := a.Transaction(a.ctx, cmp.Or(step.ID, a.lastID))
 		return err
 	}
 	return errors.New("no such step")
+}
+
+func until[T any](feed iter.Seq2[T, error], enough func(T) bool) error {
+	for message, err := range feed {
+		if err != nil || enough(message) {
+			return err
+		}
+	}
+	return errors.New("the feed ended")
+}
+
+func (a *actor) hurry() error {
+	for {
+		ctx, cancel := context.WithTimeout(a.ctx, 400*time.Millisecond)
+		_, err := a.Account(ctx, a.payer)
+		if cancel(); err == nil || a.ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
 func (a *actor) send(op client.Op) (*api.Transaction, error) {

@@ -38,7 +38,9 @@ func TestTheCommandLinePassesTheSharedCases(t *testing.T) {
 		w.run(t, 2, "init chain --ledger a,b,c,d --sequencers e --verifiers f --balances balances.csv", "devnet")
 	}
 	for i, story := range table.Stories {
-		t.Run(story.Name, func(t *testing.T) { w.tell(t, story, 100+2*i) })
+		if !story.Libraries {
+			t.Run(story.Name, func(t *testing.T) { w.tell(t, story, 100+2*i) })
+		}
 	}
 }
 

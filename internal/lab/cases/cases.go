@@ -52,6 +52,7 @@ type Story struct {
 	Steps                 []Step
 	Paid                  uint64 // cents that the payee has gained at the end
 	Resting               bool   // the payer starts with the order of an "order" step, and must end with none
+	Libraries             bool   // no command has its steps
 }
 
 // Step is one call, with the word for how it must end.
@@ -65,6 +66,9 @@ type Story struct {
 //	cancel_all cancels the payer's orders, in the way that needs no verifier, and waits until that is posted
 //	statement  reads the payer's and the payee's; the references on each must be References
 //	find       looks up the transaction with ID, or else the last transfer's
+//	book       follows market 0's book until it has an ask
+//	trades     follows the trades from the first transaction until there is one
+//	hurry      reads the payer's account, with a limit of 400 ms, until that succeeds
 //
 // Want is "ok", an operation's outcome, "unknown", "other_chain", "not_found" or "short_history".
 type Step struct {

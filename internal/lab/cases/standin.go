@@ -37,6 +37,9 @@ var otherChain = strings.Repeat("07", len(frame.ChainID{}))
 //	unnamed       says that nothing exists, and names no chain
 //	huge          gives answers that are well formed, empty and far too long
 //	short         is a verifier that has lost its history
+//	gathers       is a current verifier that takes a while, at each call, to bring a reader's book up to date
+//	backlog       is a verifier of an earlier release, which marks a long history of trades as stale
+//	freezes       is a verifier that falls silent once a client has connected
 //	loses_answer  is a sequencer whose answer to the first Submit is lost
 //	late          is a sequencer that takes a transaction only after its last block
 //	late_ahead    is late, and says that the ledger is a million blocks further on
@@ -65,6 +68,7 @@ func StandIn(ctx context.Context, kind, chain, node string) (string, error) {
 	handler, known := map[string]http.Handler{
 		"honest": s.honest, "down": http.HandlerFunc(down), "other_chain": stray(), "turns": s.turns(), "unnamed": http.HandlerFunc(notFound),
 		"huge": stamped(chain, http.HandlerFunc(huge)), "short": s.short(), "loses_answer": s.submits(s.loseFirst), "late": s.submits(s.late),
+		"gathers": s.gathers(), "backlog": s.backlog(), "freezes": s.freezes(),
 		"late_ahead": s.misstates(func(r *api.NextSequenceResponse) { r.LedgerHeight += 1_000_000 }),
 		"late_old":   s.misstates(func(r *api.NextSequenceResponse) { r.RulesEdition = 0 }),
 		"boasts":     s.submits(s.deny(&api.Receipt{Status: api.Receipt_POSTED, Height: 1_000_000}, nil)),

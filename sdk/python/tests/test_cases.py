@@ -2,7 +2,7 @@
 
 import asyncio
 from asyncio.subprocess import PIPE
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 
 import pytest
 from devnet import balance, load, running
@@ -111,6 +111,12 @@ class Telling(AsyncExitStack):
                 self.last_id = (await self.execute(payment)).id
             case "switch":
                 await self.execute(q.cancel_after(step.get("block", "never")))
+            case "book":
+                await asyncio.wait_for(anext(m async for m in self.client.watch_book(0) if m.book.asks), 60)
+            case "trades":
+                await asyncio.wait_for(anext(m async for m in self.client.watch_trades(start=0) if m.trades), 60)
+            case "hurry":
+                await asyncio.wait_for(self.hurry(), 60)
             case "find":
                 await self.client.transaction(step.get("id", self.last_id))
             case "statement":
@@ -129,6 +135,11 @@ class Telling(AsyncExitStack):
                     "expiring": {"last_block": step.get("block")},
                 }
                 assert (await self.execute(q.place_order(**BID, **terms[kind]))).last_block
+
+    async def hurry(self):
+        while True:
+            with suppress(q.DeadlineError):
+                return await self.client.account(self.payer.account, timeout=0.4)
 
     async def execute(self, operation):
         return await (await self.client.signer(self.key)).execute(operation)

@@ -118,3 +118,18 @@ async def test_a_stalled_relay_is_left(stage, monkeypatch):
     news = (update async for update in updates if update.message.type != "heartbeat")
     assert "stalled: no verifier" in (await anext(news)).message.reason
     assert describe(await anext(news)) == "update 8 a"
+
+
+@pytest.mark.parametrize("anew", [False, True])
+async def test_an_update_that_comes_after_its_wait_was_cancelled_is_not_lost(stage, anew):
+    node, _ = await relay(stage, [{"asked": "trades/0"}, trade(7, "a")])
+    client = await stage.client(node)
+    live = client.live("trades/0")
+    updates = live.updates()
+    wait = asyncio.ensure_future(anext(updates))
+    await asyncio.sleep(0)
+    wait.cancel()
+    async with asyncio.timeout(60):
+        while client.height < 7:
+            await asyncio.sleep(0.01)
+    assert describe(await anext(live.updates() if anew else updates)) == "update 7 a"

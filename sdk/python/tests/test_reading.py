@@ -177,3 +177,40 @@ async def test_too_many_references_are_refused_at_once(stage):
     client = await stage.client(await stage.node())
     with pytest.raises(q.InputError, match="at most 1024 references at a time, not 20000"):
         await client.references(3, ["INV-1"] * 20_000)
+
+
+async def test_a_feed_goes_on_after_a_wait_for_it_was_cancelled(stage):
+    thawed = asyncio.Event()
+
+    async def late(_):
+        await thawed.wait()
+        return [v.WatchPaymentsResponse(next=8)]
+
+    node = await stage.node(WatchPayments=late)
+    feed = (await stage.client(node)).watch_payments(3, start=0)
+    wait = asyncio.ensure_future(anext(feed))
+    await node.asked("WatchPayments")
+    wait.cancel()
+    await asyncio.wait([wait])
+    thawed.set()
+    assert (await anext(feed)).next == 8
+    await feed.aclose()
+    assert await anext(feed, None) is None
+
+
+@pytest.mark.parametrize(
+    "watch", [lambda c: c.watch_trades("SHA-USD"), lambda c: c.watch_provisional(markets=["SHA-USD"])]
+)
+async def test_a_feed_finds_a_market_that_was_listed_since_the_last_read(stage, watch):
+    node = await stage.node(
+        FindReferences=lambda _: v.FindReferencesResponse(freshness={"catalog_revision": 1}),
+        WatchTrades=lambda _: [v.WatchTradesResponse()],
+        WatchProvisional=lambda _: [v.WatchTradesResponse()],
+    )
+    client = await stage.client(node)
+    node.chain.catalog_revision = 1
+    node.chain.markets.add(id=1, name="SHA-USD")
+    await anext(watch(client))
+    assert [r.market for r in node.requests["WatchTrades"]] + [
+        r.markets[0] for r in node.requests["WatchProvisional"]
+    ] == [1]

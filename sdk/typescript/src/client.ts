@@ -117,8 +117,7 @@ export class Client extends Reader {
   ): AsyncGenerator<ProvisionalUpdate, void> {
     checkFeed(options, "accounts", "markets");
     const accounts = options.accounts?.map((account) => whole("account", account));
-    const markets = options.markets?.map((market) => this.catalog.market(market).id);
-    return this.until(options.signal, (signal) =>
+    return this.inMarkets(options.markets ?? [], options.signal, (markets, signal) =>
       this.#sequencers.ring.follow(signal, (node, call) => node.watchProvisional({ accounts, markets }, call)),
     );
   }

@@ -21,7 +21,7 @@ import type { SigningKey } from "./keys.js";
 import { type Cursor, Live, type LiveParts } from "./live.js";
 import { checkCall, checkFeed, checkNames } from "./names.js";
 import type { Whole } from "./operations.js";
-import { type Attempt, isFinal, type Link, Ring } from "./ring.js";
+import { type Attempt, type Health, isFinal, type Link, Ring } from "./ring.js";
 import { feeLimit, saleOfSettled, sell, type SellOptions } from "./sales.js";
 import { SigningPin } from "./signing.js";
 import type { OpenSocket } from "./socket.js";
@@ -589,8 +589,10 @@ export class Reader {
   /** Follows posted trades, with no gap or repeat. */
   watchTrades(options: FeedOptions & { market?: string | number; account?: Whole } = {}) {
     checkFeed(options, "from", "signingId", "market", "account");
-    const request = { market: this.#marketId(options.market), account: optional("account", options.account) };
-    return this.#feed(options, (node, start, call) => node.watchTrades({ ...request, ...start }, call));
+    const account = optional("account", options.account);
+    return this.inMarkets(options.market === undefined ? [] : [options.market], options.signal, ([market]) =>
+      this.#feed(options, (node, start, call) => node.watchTrades({ market, account, ...start }, call)),
+    );
   }
 
   /** Follows an account's transfers, deposits, withdrawals and fees, with no gap or repeat. */
@@ -636,10 +638,13 @@ export class Reader {
   }
 
   /** Runs a feed until its caller or the client ends it, which is no error. */
-  protected async *until<T>(stop: AbortSignal | undefined, feed: (signal: AbortSignal) => AsyncIterable<T>) {
+  protected async *until<T>(
+    stop: AbortSignal | undefined,
+    feed: (signal: AbortSignal) => AsyncIterable<T> | Promise<AsyncIterable<T>>,
+  ) {
     const { signal, release } = this.life.begin({ signal: stop, timeoutMs: Infinity });
     try {
-      yield* feed(signal);
+      yield* await feed(signal);
     } catch (error) {
       if (!signal.aborted) {
         throw error;
@@ -647,6 +652,21 @@ export class Reader {
     } finally {
       release();
     }
+  }
+
+  /** Is {@link until} for a feed of some markets, which may have been listed since the last read. */
+  protected inMarkets<T>(
+    names: readonly (string | number)[],
+    stop: AbortSignal | undefined,
+    feed: (markets: number[], signal: AbortSignal) => AsyncIterable<T>,
+  ) {
+    return this.until(stop, async (signal) => {
+      for (const name of names) {
+        await this.#findMarket(name, { signal, timeoutMs: Infinity });
+      }
+      const markets = names.map((name) => this.catalog.market(name).id);
+      return feed(markets, signal);
+    });
   }
 
   /** Refreshes the catalog for a market that it lacks. */
@@ -742,11 +762,14 @@ export class Reader {
     const first = start.from ?? (await this.escrow({ signal, timeoutMs: Infinity })).position?.transactions ?? 0n;
     let next = first;
     let signingId = start.from === undefined ? this.signingId : start.signingId;
-    const stale = (message: T) => message.freshness?.stale === true;
+    const healthOf = (message: T): Health => {
+      const moving = message.next > next || message.height > height;
+      return !message.freshness?.stale || message.freshness.readerBehind ? "current" : moving ? "moving" : "stuck";
+    };
     const messages = this.#verifiers.follow(
       signal,
       (node, call) => open(node, { from: next, signingId }, call, height),
-      stale,
+      healthOf,
     );
     try {
       for await (const message of messages) {

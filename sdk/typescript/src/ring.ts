@@ -11,10 +11,17 @@ import type { SigningPin } from "./signing.js";
 
 /** How long one node may be silent, in a call or on a feed, before the next is asked. */
 export const ATTEMPT_MS = 5000;
+/** Callers that give up on a node leave it, once they have waited this long in all since its last answer. */
+const UNANSWERED_MS = 250;
+/** How long a feed stays with a stale node that still has news for it. */
+const STALE_FEED_MS = 3000;
 /** Keeps one node from silencing a client for good. */
 const LONGEST_ADVICE_MS = 10_000;
 /** A client is back within 7 s of an overload's end, since sequencers then advise up to 6. */
 const MOST_JITTER_MS = 1000;
+
+/** What a feed's message shows of its node: it is current, or stale with news, or stale with none. */
+export type Health = "current" | "moving" | "stuck";
 
 /** What one call to one node is given. */
 export interface Attempt {
@@ -105,6 +112,7 @@ export interface Link {
 export class Ring<Service extends DescService> {
   readonly #nodes: { address: string; baseUrl: string }[];
   #turn: number;
+  #unansweredMs = 0;
 
   constructor(
     private readonly role: string,
@@ -136,9 +144,15 @@ export class Ring<Service extends DescService> {
     for (let turn = this.#turn; ;) {
       const node = this.#node(turn);
       const patience = new Patience(signal);
+      const began = performance.now();
       try {
-        return await ask(this.#dial(node, patience), { signal: patience.attempt.signal }, turn);
+        const answer = await ask(this.#dial(node, patience), { signal: patience.attempt.signal }, turn);
+        this.#unansweredMs = 0;
+        return answer;
       } catch (error) {
+        if (signal.aborted) {
+          this.#gaveUp(turn, performance.now() - began);
+        }
         await this.#moveOn(turn, error, failures, signal);
         turn = isCrowded(error) ? this.#turn : turn + 1;
       } finally {
@@ -160,29 +174,40 @@ export class Ring<Service extends DescService> {
     this.#turn = Math.max(this.#turn, turn + 1);
   }
 
+  #gaveUp(turn: number, afterMs: number): void {
+    this.#unansweredMs += turn < this.#turn ? 0 : afterMs;
+    if (this.#unansweredMs >= UNANSWERED_MS) {
+      this.#unansweredMs = 0;
+      this.leave(turn);
+    }
+  }
+
   /**
    * Yields a stream's messages, opening it on the next node whenever it ends or falls silent.
-   * It also moves on after a message for which `unwell` is true.
+   * It also moves on from a stale node.
    */
   async *follow<T>(
     signal: AbortSignal,
     open: (node: Client<Service>, attempt: Attempt) => AsyncIterable<T>,
-    unwell: (message: T) => boolean = () => false,
+    healthOf: (message: T) => Health = () => "current",
   ): AsyncGenerator<T, never> {
     for (let failures = new Failures(); ;) {
       const turn = this.#turn;
       const node = this.#node(turn);
       const patience = new Patience(signal);
       let failure: unknown = new Error("the feed ended");
+      let current = performance.now();
       try {
         for await (const message of open(this.#dial(node, patience), { signal: patience.attempt.signal })) {
           patience.stop(); // a slow reader is not a silent node
+          const health = healthOf(message);
           yield message;
           signal.throwIfAborted();
-          if (this.size > 1 && unwell(message)) {
+          failures = health === "stuck" ? failures : new Failures();
+          current = health === "current" ? performance.now() : current;
+          if (this.size > 1 && (health === "stuck" || performance.now() - current > STALE_FEED_MS)) {
             break;
           }
-          failures = new Failures();
           patience.start();
         }
       } catch (error) {

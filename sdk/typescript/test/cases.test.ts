@@ -92,6 +92,15 @@ function wordFor(error: unknown): string {
   return quayside.isNotFound(error) ? "not_found" : quayside.isDropped(error) ? "short_history" : String(error);
 }
 
+async function until<T>(feed: AsyncIterable<T>, enough: (message: T) => boolean): Promise<string> {
+  for await (const message of feed) {
+    if (enough(message)) {
+      return "ok";
+    }
+  }
+  return "the feed ended";
+}
+
 async function tell(t: TestContext, story: Story): Promise<void> {
   const [payer, payee] = await Promise.all([newAccount(), newAccount()]);
   await bank.execute(quayside.transfer(payer.account, amount("100 USD")));
@@ -130,6 +139,15 @@ async function tell(t: TestContext, story: Story): Promise<void> {
       await (await client.signer(payer.key)).execute(quayside.cancelAfter(step.block ?? "never"));
     } else if (order) {
       assert.notEqual((await (await client.signer(payer.key)).execute(order)).lastBlock, 0n);
+    } else if (step.do === "book") {
+      return until(client.watchBook(0, { signal: AbortSignal.timeout(60_000) }), ({ asks }) => asks.length > 0);
+    } else if (step.do === "trades") {
+      return until(
+        client.watchTrades({ from: 0, signal: AbortSignal.timeout(60_000) }),
+        ({ trades }) => trades.length > 0,
+      );
+    } else if (step.do === "hurry") {
+      await eventually(async () => client?.account(payer.account, { timeoutMs: 400 }).catch(() => undefined));
     } else if (step.do === "find") {
       await client.transaction(step.id ?? lastId);
     } else {

@@ -1,7 +1,20 @@
 import { readFileSync } from "node:fs";
 
 export interface Step {
-  do: "transfer" | "order" | "replace" | "fok" | "market" | "expiring" | "switch" | "cancel_all" | "statement" | "find";
+  do:
+    | "transfer"
+    | "order"
+    | "replace"
+    | "fok"
+    | "market"
+    | "expiring"
+    | "switch"
+    | "cancel_all"
+    | "statement"
+    | "find"
+    | "book"
+    | "trades"
+    | "hurry";
   amount?: string;
   reference?: string;
   references?: string[];

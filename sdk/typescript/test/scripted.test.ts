@@ -611,3 +611,25 @@ for (const [what, receipt] of Object.entries({ took: posted, refused: refused(Re
     assert.deepEqual(new Set(later), new Set([first === "g0" ? "g1" : "g0"]));
   });
 }
+
+test("a feed finds a market that was listed since the last read", async (t) => {
+  const chain = {
+    chainId: vectors.chain,
+    blockTimeMs: 10n,
+    catalogRevision: 0n,
+    markets: [{ id: 0, name: "LAX-USD" }],
+  };
+  const { client } = await scripted(t, {
+    verifier: {
+      getChain: () => chain,
+      getKey: () => ({ freshness: { catalogRevision: chain.catalogRevision } }),
+      async *watchTrades({ market }) {
+        yield await Promise.resolve({ trades: [{ market }] });
+      },
+    },
+  });
+  chain.catalogRevision++;
+  chain.markets.push({ id: 1, name: "SHA-USD" });
+  const { value } = await client.watchTrades({ market: "SHA-USD", from: 0 }).next();
+  assert.equal(value?.trades[0]?.market, 1);
+});

@@ -110,7 +110,7 @@ func feed[T any, M interface {
 			if err != nil {
 				return err
 			}
-			finish(message, s.Contact.Freshness(message.GetHeight()))
+			finish(message, s.feedFreshness(message.GetHeight()))
 			if err := stream.Send(message); err != nil {
 				return err
 			}
@@ -190,7 +190,10 @@ func (s *Service) WatchPayments(ctx context.Context, r *api.WatchPaymentsRequest
 
 // feedFreshness goes by the node's own block if the reader is ahead of that.
 func (s *Service) feedFreshness(height uint64) *api.Freshness {
-	return s.Contact.Freshness(min(height, s.Head.Get().Height))
+	head := s.Head.Get().Height
+	fresh := s.Contact.Freshness(min(height, head))
+	fresh.ReaderBehind = fresh.Stale && !s.Contact.Freshness(min(head, s.Recorded.Get().End().Height)).Stale
+	return fresh
 }
 
 // WatchOrders implements the API.

@@ -4,10 +4,12 @@ import json
 import os
 from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing, suppress
+from math import inf
 from typing import Self
 from weakref import WeakSet
 
 from ._addresses import plain_hex
+from ._feed import lasting
 from ._history import History
 from ._keys import SigningKey, development_keys
 from ._live import Cursor, Live
@@ -139,6 +141,7 @@ class Client(Reader):
         """The place after a block that one of this client's answers has named, from which a live feed can go on."""
         return Cursor(whole("height", height), self.signing_id)
 
+    @lasting
     async def watch_provisional(
         self, *, accounts: Sequence[int] = (), markets: Sequence[str | int] = ()
     ) -> AsyncGenerator[s.ProvisionalUpdate, None]:
@@ -146,12 +149,10 @@ class Client(Reader):
 
         An update that `HasField("reset")`, as the first does, withdraws all that came before.
         """
-        request = s.WatchProvisionalRequest(
-            accounts=[whole("account", account) for account in accounts],
-            markets=[self.catalog.market(market).id for market in markets],
-        )
+        request = s.WatchProvisionalRequest(accounts=[whole("account", account) for account in accounts])
         feed = self._sequencers.ring.follow(lambda node: node.stream("WatchProvisional", request, s.ProvisionalUpdate))
         with suppress(ClosedError):
+            request.markets.extend([await self._find_market(market, inf) for market in markets])
             async with aclosing(feed):
                 async for update in feed:
                     yield update

@@ -8,6 +8,7 @@ from time import monotonic
 from typing import NamedTuple
 
 from ._book import Book
+from ._feed import Feed
 from ._history import History
 from ._numbers import whole
 from ._ring import backoff, shuffled
@@ -93,6 +94,7 @@ class Live:
         self._channels: dict[str, _Channel] = {}
         self._socket: Socket | None = None
         self._readings = 0
+        self._undelivered: LiveUpdate | None = None  # it came after its wait was cancelled
         self._stalls = 0
 
     def subscribe(self, *channels: str, after: Cursor | None = None) -> None:
@@ -116,18 +118,31 @@ class Live:
                 self._socket.leaving[name] += 1
                 self._socket.send(unsubscribe=[name])
 
-    async def updates(self) -> AsyncGenerator[LiveUpdate, None]:
+    def updates(self) -> AsyncGenerator[LiveUpdate, None]:
         """Reads the feed, and ends any earlier reading of it.
 
         It moves to another relay when one fails, stalls or sends a book that does not check. Events then go on with no
         gap and no repeat, and each book starts with a snapshot.
         """
-        self._readings += 1
-        reading = self._readings
-        with suppress(ClosedError):
-            async with aclosing(self._follow(reading)) as updates:
-                async for update in updates:
-                    yield update
+        reading = 0
+
+        async def read() -> AsyncGenerator[LiveUpdate, None]:
+            nonlocal reading
+            reading = self._readings = self._readings + 1
+            if self._undelivered:
+                yield self._undelivered
+            with suppress(ClosedError):
+                async with aclosing(self._follow(reading)) as updates:
+                    async for update in updates:
+                        self._undelivered = update
+                        yield update
+
+        def delivering() -> None:
+            if reading != self._readings:
+                raise StopAsyncIteration
+            self._undelivered = None
+
+        return Feed(read(), delivering)
 
     async def _follow(self, reading: int) -> AsyncGenerator[LiveUpdate, None]:
         failures = strangers = 0

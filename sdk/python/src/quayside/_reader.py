@@ -8,6 +8,7 @@ from typing import Any, Literal
 from ._addresses import plain_hex
 from ._book import Book, BookUpdate
 from ._catalog import Amount
+from ._feed import lasting
 from ._keys import SigningKey
 from ._node import Node
 from ._numbers import Time, milliseconds, optional, whole
@@ -323,6 +324,7 @@ class Reader:
         request = v.GetDisputeRequest(batch=whole("batch", batch), stake=optional("stake", stake), limit=_limit(limit))
         return await self._verifiers.read_game("GetDispute", request, v.GetDisputeResponse, timeout)
 
+    @lasting
     def watch_transactions(
         self, *, account: int | None = None, start: int | None = None, signing_id: str = ""
     ) -> AsyncGenerator[v.WatchTransactionsResponse, None]:
@@ -334,6 +336,7 @@ class Reader:
         request = v.WatchTransactionsRequest(account=optional("account", account))
         return self._verifiers.feed("WatchTransactions", request, v.WatchTransactionsResponse, start, signing_id)
 
+    @lasting
     def watch_outcomes(
         self, *, ids: bool = False, start: int | None = None, signing_id: str = ""
     ) -> AsyncGenerator[v.WatchOutcomesResponse, None]:
@@ -342,7 +345,8 @@ class Reader:
             "WatchOutcomes", v.WatchOutcomesRequest(ids=ids), v.WatchOutcomesResponse, start, signing_id
         )
 
-    def watch_trades(
+    @lasting
+    async def watch_trades(
         self,
         market: str | int | None = None,
         *,
@@ -351,10 +355,17 @@ class Reader:
         signing_id: str = "",
     ) -> AsyncGenerator[v.WatchTradesResponse, None]:
         """Follows posted trades."""
-        number = None if market is None else self.catalog.market(market).id
+        try:
+            number = None if market is None else await self._find_market(market, inf)
+        except ClosedError:
+            return
         request = v.WatchTradesRequest(market=number, account=optional("account", account))
-        return self._verifiers.feed("WatchTrades", request, v.WatchTradesResponse, start, signing_id)
+        feed = self._verifiers.feed("WatchTrades", request, v.WatchTradesResponse, start, signing_id)
+        async with aclosing(feed):
+            async for message in feed:
+                yield message
 
+    @lasting
     def watch_payments(
         self, account: int, *, start: int | None = None, signing_id: str = ""
     ) -> AsyncGenerator[v.WatchPaymentsResponse, None]:
@@ -362,6 +373,7 @@ class Reader:
         request = v.WatchPaymentsRequest(account=whole("account", account))
         return self._verifiers.feed("WatchPayments", request, v.WatchPaymentsResponse, start, signing_id)
 
+    @lasting
     def watch_orders(
         self, account: int, *, start: int | None = None, signing_id: str = ""
     ) -> AsyncGenerator[v.WatchOrdersResponse, None]:
@@ -369,6 +381,7 @@ class Reader:
         request = v.WatchOrdersRequest(account=whole("account", account))
         return self._verifiers.feed("WatchOrders", request, v.WatchOrdersResponse, start, signing_id)
 
+    @lasting
     async def watch_book(self, market: str | int) -> AsyncGenerator[BookUpdate, None]:
         """Yields a market's whole book: now, after each change, and at least once a second."""
         with suppress(ClosedError):
@@ -393,12 +406,14 @@ class Reader:
     ) -> M:
         deadline = self._verifiers.deadline(timeout)
         if market is not None:
-            try:
-                self.catalog.market(market)
-            except InputError:
-                await self.position(timeout=timeout)  # it may have been listed since the last read
-            request.market = self.catalog.market(market).id
+            request.market = await self._find_market(market, timeout)
         return await self._read(method, request, kind, left(deadline))
+
+    async def _find_market(self, market: str | int, timeout: float | None) -> int:
+        with suppress(InputError):
+            return self.catalog.market(market).id
+        await self.position(timeout=timeout)  # it may have been listed since the last read
+        return self.catalog.market(market).id
 
 
 def _limit(limit: int) -> int:

@@ -6,7 +6,7 @@ from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass, field
 from time import monotonic
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 from ._history import History
 from ._node import Link, Node
@@ -15,7 +15,11 @@ from .v1.sequencer_pb2 import Refusal
 
 _MAX_OPEN_CALLS = 128  # each has a connection, so further ones wait
 _LONGEST_ADVICE_S = 10  # one node must not silence a client for good
+_UNANSWERED_S = 0.25  # callers that give up on a node leave it, once they have waited this long in all
+_STALE_FEED_S = 3  # how long a feed stays with a stale node that still has news for it
 
+Health = Literal["current", "moving", "stuck"]
+"""What a feed's message shows of its node: it is current, or stale with news, or stale with none."""
 T = TypeVar("T")
 
 
@@ -72,6 +76,7 @@ class Ring:
         self.link = link
         self.history = history
         self._role = role
+        self._unanswered = 0.0
         self._nodes = [Node(link, history, url, f"{role.title()}Service") for url in urls]
         self._room = asyncio.Semaphore(_MAX_OPEN_CALLS)
 
@@ -94,7 +99,7 @@ class Ring:
                     async with self._room:
                         turn = self.turn if turn is None else turn
                         try:
-                            return await ask(self.node(turn), turn)
+                            return await self._attempt(turn, ask)
                         except (NodeError, OtherChainError) as error:
                             failure = error
                     await self._move_on(turn, failure, failures)
@@ -102,20 +107,35 @@ class Ring:
         except TimeoutError:
             raise DeadlineError(f"no {self._role} answered in time{failures.last}") from None
 
+    async def _attempt(self, turn: int, ask: Callable[[Node, int], Awaitable[T]]) -> T:
+        began = monotonic()
+        try:
+            answer = await ask(self.node(turn), turn)
+        except asyncio.CancelledError:
+            self._unanswered += 0 if turn < self.turn else monotonic() - began
+            if self._unanswered >= _UNANSWERED_S:
+                self._unanswered = 0
+                self.leave(turn)
+            raise
+        self._unanswered = 0
+        return answer
+
     async def follow(
-        self, start: Callable[[Node], AsyncGenerator[T, None]], unwell: Callable[[T], bool] = lambda _: False
+        self, start: Callable[[Node], AsyncGenerator[T, None]], health_of: Callable[[T], Health] = lambda _: "current"
     ) -> AsyncGenerator[T, None]:
-        """Yields a stream's messages, and starts it on the next node when it ends, falls silent or is unwell."""
+        """Yields a stream's messages, and starts it on the next node when it ends, falls silent or is stale."""
         failures = _Failures()
         while True:
-            turn = self.turn
+            turn, current = self.turn, monotonic()
             try:
                 async with aclosing(start(self.node(turn))) as messages:
                     async for message in messages:
+                        health = health_of(message)
                         yield message
-                        if self.size > 1 and unwell(message):
+                        failures = failures if health == "stuck" else _Failures()
+                        current = monotonic() if health == "current" else current
+                        if self.size > 1 and (health == "stuck" or monotonic() - current > _STALE_FEED_S):
                             raise NodeError("its feed is stale")
-                        failures = _Failures()
             except (NodeError, OtherChainError) as error:
                 await self._move_on(turn, error, failures)
 

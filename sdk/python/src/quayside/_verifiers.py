@@ -9,7 +9,7 @@ from ._catalog import Catalog
 from ._node import Node
 from ._numbers import whole
 from ._parts import M
-from ._ring import Ring, deadline_of, is_final
+from ._ring import Health, Ring, deadline_of, is_final
 from .errors import ClosedError, DroppedError, NodeError, OtherChainError, RestoredError
 from .v1 import verifier_pb2 as v
 
@@ -116,12 +116,17 @@ class Verifiers:
                 request.height = height
             return node.stream(method, request, kind)
 
+        def health_of(message: Any) -> Health:
+            if not message.freshness.stale or message.freshness.reader_behind:
+                return "current"
+            return "moving" if message.next > reached or message.height > height else "stuck"
+
         with suppress(ClosedError):
             # The start is fixed first, so that a node that fails before its first message leaves no gap.
             first = (await self.news(inf)).position.transactions if start is None else whole("start", start)
             reached = first
             request.signing_id = self.signing_id if start is None else signing_id or self.chain.chain_id
-            async with aclosing(self._follow(resume, request)) as messages:
+            async with aclosing(self._unless_restored(self.ring.follow(resume, health_of), request)) as messages:
                 async for message in messages:
                     request.signing_id = message.signing_id = message.signing_id or request.signing_id
                     reached = message.next = max(reached, message.next)
@@ -130,11 +135,9 @@ class Verifiers:
                     await self._keep_up(height, reached if reached > first else 0, message.freshness, inf)
                     yield message
 
-    async def _follow(
-        self, resume: Callable[[Node], AsyncGenerator[Any, None]], request: Any
-    ) -> AsyncGenerator[Any, None]:
+    async def _unless_restored(self, messages: AsyncGenerator[Any, None], request: Any) -> AsyncGenerator[Any, None]:
         try:
-            async with aclosing(self.ring.follow(resume, lambda message: message.freshness.stale)) as messages:
+            async with aclosing(messages):
                 async for message in messages:
                     yield message
         except NodeError as error:

@@ -10,6 +10,7 @@ import asyncio
 import os
 import threading
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator
+from concurrent.futures import Future
 from functools import wraps
 from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar
 
@@ -30,14 +31,18 @@ _loops: dict[int, asyncio.AbstractEventLoop] = {}  # by process, since a fork ha
 _starting = threading.Lock()
 
 
-def _run(work: Coroutine[Any, Any, R]) -> R:
+def _start(work: Coroutine[Any, Any, R]) -> Future[R]:
     process = os.getpid()
     if process not in _loops:
         with _starting:
             if process not in _loops:
                 _loops[process] = asyncio.new_event_loop()
                 threading.Thread(target=_loops[process].run_forever, name="quayside", daemon=True).start()
-    future = asyncio.run_coroutine_threadsafe(work, _loops[process])
+    return asyncio.run_coroutine_threadsafe(work, _loops[process])
+
+
+def _run(work: Coroutine[Any, Any, R]) -> R:
+    future = _start(work)
     try:
         return future.result()
     finally:
@@ -72,16 +77,45 @@ def _calls(method: Callable[Concatenate[A, P], R]) -> Callable[Concatenate[_Wrap
     return _waits(on_loop)
 
 
+class _Feed(Generator[R, None, None]):
+    """Unlike a bare generator, it can be read on after a signal's handler has raised in a wait."""
+
+    def __init__(self, feed: AsyncGenerator[R, None]) -> None:
+        self._feed = feed  # the loop closes it once it is dropped
+        self._step: Future[R | None] | None = None
+
+    def send(self, _: None) -> R:
+        step = self._step = self._step or _start(_next_of(self._feed))
+        step.exception()  # which waits
+        self._step = None
+        message = step.result()
+        if message is None:
+            raise StopIteration
+        return message
+
+    def throw(self, *error: Any) -> R:
+        async def close() -> None:
+            await self._feed.aclose()
+
+        self._step = None
+        _run(close())
+        raise error[0]
+
+    def __del__(self) -> None:
+        if self._step:
+            self._step.cancel()
+
+
+async def _next_of(feed: AsyncGenerator[R, None]) -> R | None:
+    return await anext(feed, None)
+
+
 def _yields(
     method: Callable[Concatenate[A, P], AsyncGenerator[R, None]],
 ) -> Callable[Concatenate[_Wrapper[Any], P], Generator[R, None, None]]:
-    async def step(feed: AsyncGenerator[R, None]) -> R | None:
-        return await anext(feed, None)
-
     @wraps(method)
     def follow(self: _Wrapper[A], /, *args: P.args, **kwargs: P.kwargs) -> Generator[R, None, None]:
-        feed = method(self._inner, *args, **kwargs)  # the loop closes it once it is dropped
-        yield from iter(lambda: _run(step(feed)), None)
+        return _Feed(_calls(method)(self, *args, **kwargs))
 
     return follow
 

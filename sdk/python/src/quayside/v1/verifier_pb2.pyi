@@ -119,16 +119,18 @@ class HistoryRange(_message.Message):
     def __init__(self, to: _Optional[_Union[Position, _Mapping]] = ..., refilling: _Optional[bool] = ..., **kwargs) -> None: ...
 
 class Freshness(_message.Message):
-    __slots__ = ("stale", "blocks_behind", "reason", "catalog_revision")
+    __slots__ = ("stale", "blocks_behind", "reason", "catalog_revision", "reader_behind")
     STALE_FIELD_NUMBER: _ClassVar[int]
     BLOCKS_BEHIND_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
     CATALOG_REVISION_FIELD_NUMBER: _ClassVar[int]
+    READER_BEHIND_FIELD_NUMBER: _ClassVar[int]
     stale: bool
     blocks_behind: int
     reason: str
     catalog_revision: int
-    def __init__(self, stale: _Optional[bool] = ..., blocks_behind: _Optional[int] = ..., reason: _Optional[str] = ..., catalog_revision: _Optional[int] = ...) -> None: ...
+    reader_behind: bool
+    def __init__(self, stale: _Optional[bool] = ..., blocks_behind: _Optional[int] = ..., reason: _Optional[str] = ..., catalog_revision: _Optional[int] = ..., reader_behind: _Optional[bool] = ...) -> None: ...
 
 class GetVerifierStatusRequest(_message.Message):
     __slots__ = ()
