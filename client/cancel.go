@@ -46,7 +46,7 @@ func (c *Client) removedBetween(ctx context.Context, first, next *api.Transactio
 }
 
 func (d *Cancelled) add(ctx context.Context, c *Client, tx *api.Transaction) {
-	if last := d.Transaction; last != nil && tx.Number > last.Number+1 && tx.Operations[0].Kind == "sweep" && Unfinished(Failure(last)) {
+	if last := d.Transaction; last != nil && tx.Number > last.Number+1 && tx.Operations[0].Kind != "cancel_all" && Unfinished(Failure(last)) {
 		d.Events = append(d.Events, c.removedBetween(ctx, last, tx)...)
 	}
 	d.Transaction, d.AsOf = tx, tx.Height
@@ -57,7 +57,11 @@ func (d *Cancelled) add(ctx context.Context, c *Client, tx *api.Transaction) {
 
 // reduces reports whether operations can only lower an account's risk. Those wait for no verifier.
 func reduces(ops []Op) bool {
-	return !slices.ContainsFunc(ops, func(op Op) bool { return !isCancel(op) && op.Kind != frame.RevokeKey && op.Kind != frame.Sweep })
+	return !slices.ContainsFunc(ops, func(op Op) bool { return !isCancel(op) && !revokes(op) })
+}
+
+func revokes(op Op) bool {
+	return op.Kind == frame.RevokeKey || op.Kind == frame.RevokePublicKey || op.Kind == frame.RevokeGrants || op.Kind == frame.Sweep
 }
 
 func isCancel(op Op) bool { return op.Kind == frame.Cancel || op.Kind == frame.CancelAll }
@@ -66,10 +70,12 @@ func isCancel(op Op) bool { return op.Kind == frame.Cancel || op.Kind == frame.C
 // Older rules do not know which key placed an order, so there a revocation takes all of the account's with it.
 func steps(op Op, edition uint32) (first, more []Op, _ error) {
 	switch {
-	case isCancel(op), op.Kind == frame.Sweep:
+	case isCancel(op), op.Kind == frame.Sweep, op.Kind == frame.RevokePublicKey && edition >= frame.EndStateEdition:
 		return []Op{op}, []Op{op}, nil
+	case op.Kind == frame.RevokePublicKey:
+		return nil, nil, oldRules(frame.EndStateEdition, edition)
 	case op.Kind != frame.RevokeKey:
-		return nil, nil, fmt.Errorf("a %s is not a cancel, a cancel_all, a revoke_key or a sweep", op.Kind)
+		return nil, nil, fmt.Errorf("a %s is not a cancel, a cancel_all, a revocation of a key or a sweep", op.Kind)
 	case edition < grantsEdition:
 		return []Op{op, CancelAll(AllMarkets)}, []Op{CancelAll(AllMarkets)}, nil
 	}
@@ -169,7 +175,7 @@ func (s *Signer) CancelEverything(ctx context.Context, market uint16) (*api.Tran
 	return done.Transaction, err
 }
 
-// Cancel sends a [Cancel], a [CancelAll], a [RevokeKey] or a [Sweep], and sees it through, however many orders there are.
+// Cancel sends a [Cancel], a [CancelAll], a [RevokeKey], a [RevokePublicKey] or a [Sweep], and sees it through, however many orders there are.
 // It needs verifiers only to confirm that: see [ErrUnconfirmed]. An outcome other than "ok" is an [*OutcomeError].
 //
 // Until a chain has edition 2 of the rules, a revocation cancels all of the account's orders.
@@ -205,7 +211,7 @@ func (s *Signer) sendEnough(ctx context.Context, ops, more []Op) ([]*Sent, error
 		return []*Sent{first}, err
 	}
 	open, each := uint64(maxOpenOrders), uint64(ordersPerCancelAll)
-	if more[0].Kind == frame.Sweep {
+	if revokes(more[0]) {
 		each = ordersPerSweep
 	}
 	_ = s.client.Briefly(ctx, func(ctx context.Context) error {

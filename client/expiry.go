@@ -34,12 +34,13 @@ type standing struct {
 }
 
 // Rules says what the rules in force can do. An upgrade only adds to that.
-type Rules struct{ References, Expiry, Grants bool }
+type Rules struct{ References, Expiry, Grants, EndStates bool }
 
 // Rules returns what the chain's rules can do now.
 func (c *Client) Rules(ctx context.Context) (Rules, error) {
 	found, err := c.References(ctx, 0, nil)
-	return Rules{References: found.GetRulesEdition() > 0, Expiry: found.GetRulesEdition() > 0, Grants: found.GetRulesEdition() >= grantsEdition}, err
+	edition := found.GetRulesEdition()
+	return Rules{References: edition > 0, Expiry: edition > 0, Grants: edition >= grantsEdition, EndStates: edition >= frame.EndStateEdition}, err
 }
 
 // References returns those of up to 1,024 references that an account has paid under. It needs no history.
@@ -59,7 +60,11 @@ func (c *Client) expires(ops []Op, asked uint64) bool {
 }
 
 // news is what each edition of the rules adds to a transaction.
-var news = [...]string{1: "references, expiry and spare keys", 2: "the newer kinds of order, replacements, grants and aliases"}
+var news = [...]string{1: "references, expiry and spare keys", 2: "the newer kinds of order, replacements, grants and aliases", 3: "the newer operations on keys"}
+
+func oldRules(needed, has uint32) error {
+	return fmt.Errorf("%w: %s need edition %d, and it has edition %d", ErrOldRules, news[needed], needed, has)
+}
 
 // editionFor returns the first edition of the rules that can read a transaction, which has been checked.
 func editionFor(ops []Op, asked uint64) uint32 {
@@ -76,7 +81,7 @@ func editionFor(ops []Op, asked uint64) uint32 {
 func (c *Client) lastBlock(at *standing, ops []Op, asked uint64) (uint64, error) {
 	switch needed := editionFor(ops, asked); {
 	case at.edition < needed:
-		return 0, fmt.Errorf("%w: %s need edition %d, and it has edition %d", ErrOldRules, news[needed], needed, at.edition)
+		return 0, oldRules(needed, at.edition)
 	case at.edition > 0 && c.expires(ops, asked):
 		from := max(at.height, c.height.Load())
 		return from + min(c.orderBlocks(), Forever-from), nil

@@ -142,6 +142,31 @@ func Sweep(index uint64) Op { return Op{Kind: frame.Sweep, Key: index} }
 // it is revoked and none of them can trade, but some still hold funds. [Signer.Cancel] sees to those, and to older rules.
 func RevokeKey(index uint64) Op { return Op{Kind: frame.RevokeKey, Key: index} }
 
+// RevokePublicKey is [RevokeKey] for every number that a public key has in the account when it runs. It is "ok" if there is none.
+// In an account of over 2,000 keys it may answer "cut_short", having looked only at the newest. It needs edition 3 of the rules, as do those below.
+func RevokePublicKey(public Address) Op { return Op{Kind: frame.RevokePublicKey, PublicKey: public} }
+
+// RevokeGrants ends all of a trading key's grants and orders. It can then trade only under the grants that follow.
+func RevokeGrants(index uint64) Op { return Op{Kind: frame.RevokeGrants, Key: index} }
+
+// KeepKey names a key that a [RevokeOtherKeys] later in the transaction is to spare. It answers "no_such_key" unless
+// that is the signer, the key at index, or one of the account's 16 newest.
+func KeepKey(public Address, index uint64) Op {
+	return Op{Kind: frame.KeepKey, PublicKey: public, Key: index}
+}
+
+// KeepOrAddKey is [KeepKey] for a key with full rights, which is added as by [AddKeyFor] if it is not found.
+// An account that cannot pay the usual fee gets one such key for nothing.
+func KeepOrAddKey(public Address, index, maxFee uint64) Op {
+	op := KeepKey(public, index)
+	op.OrAdd, op.MaxFee = true, maxFee
+	return op
+}
+
+// RevokeOtherKeys revokes all of the account's keys that its transaction has not kept. If it names none, the signer stays.
+// So it does if one could not be kept, or none has full rights: the outcome is then "own_key", and the others are still revoked.
+func RevokeOtherKeys() Op { return Op{Kind: frame.RevokeOtherKeys} }
+
 // checkOps refuses what is not a transaction, or would put money where anyone or no one can take it.
 func (c *Client) checkOps(ops []Op) error {
 	if len(ops) < 1 || len(ops) > MaxOps {
@@ -151,7 +176,7 @@ func (c *Client) checkOps(ops []Op) error {
 		if ops[i].Aliases.Count == unknownAliases {
 			return errUnknownLetter
 		}
-		if kind := ops[i].Kind; kind == frame.Withdraw || kind == frame.OpenAccount || kind == frame.AddKey {
+		if kind := ops[i].Kind; kind == frame.Withdraw || kind == frame.OpenAccount || kind == frame.AddKey || ops[i].OrAdd {
 			if err := c.checkOwner(ops[i].PublicKey); err != nil {
 				return err
 			}

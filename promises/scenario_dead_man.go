@@ -41,21 +41,23 @@ func playDeadMan(r *Run) {
 	sell(lasting, "3.00")
 	sell(switched, "1.00")
 	together(func() { r.need(r.as(switched, "order", "cancel-after", life)...) }, func() { sell(dated, "2.00", "--expires", life) })
+	r.need(r.as(taker, "order", "place", "buy", "4", name, "--price", "1.00", "--type", "ioc")...)
 	each(r.sequencers(), (*Node).kill)
 	killed, gone := r.rec.now(), r.ledger("GetCursors", "").Height
-	take := func(lots string) *Command {
-		return r.command(r.as(taker, "order", "place", "buy", lots, name, "--price", "3.00", "--type", "ioc", "--force")...)
+	take := func() *Command {
+		return r.command(r.as(taker, "order", "place", "buy", "5", name, "--price", "3.00", "--type", "ioc", "--force")...)
 	}
 	sold := func(maker Num) Num { return opening[2] - r.account(maker).total()[2] }
 
-	done := take("4")
-	r.check("ORDER-6", "an order trades until its switch trips", sold(switched) == 4, done)
+	done := take()
+	r.check("ORDER-9", "with no sequencer, a forced order takes no quote", done.Exit == 5 && sold(switched) == 4, done)
+	r.check("ORDER-6", "an order is open until its switch trips", r.account(switched).OpenOrders == 1, lazy{r.account(switched)})
 	r.strike("empty disk", 0, r.verifiers()[0])
 	r.reach(gone + max(3*inboxBlocks, holdBlocks(r.chain)) + 10)
 	r.check("ORDER-6", "with no sequencer, a tripped account shows no open order", r.account(switched).OpenOrders == 0, lazy{r.account(switched)})
-	done = take("5")
-	r.check("ORDER-6", "with no sequencer, a forced order passes over a tripped account's", sold(switched) == 4 && sold(lasting) == 5, done)
-	r.check("ORDER-5", "with no sequencer, a forced order passes over one that has ended", sold(dated) == 0 && sold(lasting) == 5, done)
+	done = take()
+	r.check("ORDER-6", "with no sequencer, a forced order takes none of a tripped account's", done.Exit == 5 && sold(switched) == 4, done)
+	r.check("ORDER-5", "with no sequencer, a forced order takes none that has ended, or is behind one", sold(dated) == 0 && sold(lasting) == 0, done)
 
 	r.rec.add(Event{At: killed, Unattended: r.ledger("GetCursors", "").Height})
 	each(r.sequencers(), (*Node).start)
@@ -67,6 +69,12 @@ func playDeadMan(r *Run) {
 	done = r.command(r.as(switched, "order", "place", "sell", "1", name, "--price", "9.00")...)
 	r.check("ORDER-6", "no order rests while the switch is tripped", done.Exit == 5, done)
 	time.Sleep(r.blocks(holdBlocks(r.chain)))
+	r.within(4*inboxBlocks, func() bool {
+		done = r.command(r.as(taker, "order", "place", "buy", "5", name, "--price", "3.00", "--type", "ioc")...)
+		return done.Exit != 5 // which is while cancels go first
+	})
+	r.check("ORDER-6", "an order passes over a tripped account's", sold(switched) == 4 && sold(lasting) == 5, done)
+	r.check("ORDER-5", "an order passes over one that has ended", sold(dated) == 0 && sold(lasting) == 5, done)
 	r.drain()
 	r.audit()
 }

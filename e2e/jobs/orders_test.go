@@ -244,12 +244,12 @@ func (w *world) each(role deploy.Role, do func(*devnet.Node)) {
 	}
 }
 
-// together runs commands at once. Each must succeed with no verifier's word.
+// together runs commands at once. Each must be posted with no verifier's word.
 func (w *world) together(t *testing.T, lines ...string) {
 	done := make(chan struct{})
 	for _, line := range lines {
 		go func() {
-			w.run(t, 0, line, "not confirmed")
+			w.run(t, 4, line, "not confirmed")
 			done <- struct{}{}
 		}()
 	}
@@ -300,32 +300,39 @@ func TestForcedCancelsAndRevocationsNeedOnlyTheLedger(t *testing.T) {
 	w.together(t, "order cancel --force --key 1.key LAX-USD 0", "order cancel --force --key 1.key LAX-USD 1",
 		"order cancel-all --force --key 2.key --key-number 2")
 	for range 2 {
-		w.run(t, 4, "key revoke --force --key 3.key "+bot, "`quayside key list`", "it may still work")
+		w.run(t, 4, "key revoke --force --key 3.key "+bot, "`quayside key list`", "not confirmed")
 	}
 	w.each(deploy.Verifier, (*devnet.Node).Resume)
 	w.each(deploy.Sequencer, (*devnet.Node).Resume)
 	require.Equal(t, [][]uint32{{9}, nil, nil}, [][]uint32{w.openIDs(t, maker), w.openIDs(t, taker), w.openIDs(t, house)})
 }
 
-func TestAForcedRevocationFindsAKeyThatWasAddedAgain(t *testing.T) {
+func TestAForcedRevocationFindsAKeyThatWasAddedAgain(t *testing.T) { // RU82
 	t.Parallel()
-	const symptom = "the key still works"
-	knownbug.Expect(t, knownbug.Bug{ID: "RU82", Symptom: symptom}, func(t *testing.T) {
-		w := smallChain(t, len(machine.Editions())-1)
-		bot := w.run(t, 0, "key new bot.key")
-		w.run(t, 0, "key add --no-limit --key 3.key "+bot)
-		w.run(t, 0, "send --key .quayside/faucet.key 10 USD --to "+client.AddressOf(keyOf(house)).Checksummed())
-		w.sync(t)
-		public := must(client.AddressFromAPI(bot))(t)
-		noted := must(w.KeyIn(w.ctx, public, house))(t)
-		again := must(w.signer(t, house).Do(w.ctx, client.RevokeKey(noted.Index), client.AddUnlimitedKey(public)))(t)
+	revokeAKeyThatWasAddedAgain(t, smallChain(t, len(machine.Editions())-1))
+}
 
-		w.each(deploy.Verifier, (*devnet.Node).Pause)
-		w.each(deploy.Sequencer, (*devnet.Node).Pause)
-		w.run(t, 4, "key revoke --force --key 3.key "+bot)
-		w.each(deploy.Verifier, (*devnet.Node).Resume)
-		w.each(deploy.Sequencer, (*devnet.Node).Resume)
-		w.sync(t)
-		require.True(t, must(w.Key(w.ctx, again.Operations[1].GetNewKey()))(t).Key.Revoked, symptom)
-	})
+const keyStillWorks = "the key still works"
+
+func TestUnderEdition2AForcedRevocationFindsAKeyThatWasAddedAgain(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, knownbug.Bug{ID: "RU82", Symptom: keyStillWorks}, func(t *testing.T) { revokeAKeyThatWasAddedAgain(t, smallChain(t, 2)) })
+}
+
+func revokeAKeyThatWasAddedAgain(t *testing.T, w *world) {
+	bot := w.run(t, 0, "key new bot.key")
+	w.run(t, 0, "key add --no-limit --key 3.key "+bot)
+	w.run(t, 0, "send --key .quayside/faucet.key 10 USD --to "+client.AddressOf(keyOf(house)).Checksummed())
+	w.sync(t)
+	public := must(client.AddressFromAPI(bot))(t)
+	noted := must(w.KeyIn(w.ctx, public, house))(t)
+	again := must(w.signer(t, house).Do(w.ctx, client.RevokeKey(noted.Index), client.AddUnlimitedKey(public)))(t)
+
+	w.each(deploy.Verifier, (*devnet.Node).Pause)
+	w.each(deploy.Sequencer, (*devnet.Node).Pause)
+	w.run(t, 4, "key revoke --force --key 3.key "+bot)
+	w.each(deploy.Verifier, (*devnet.Node).Resume)
+	w.each(deploy.Sequencer, (*devnet.Node).Resume)
+	w.sync(t)
+	require.True(t, must(w.Key(w.ctx, again.Operations[1].GetNewKey()))(t).Key.Revoked, keyStillWorks)
 }

@@ -147,7 +147,7 @@ func (f cancelFlags) checkSigner(ctx context.Context, c *client.Client, index ui
 
 func forceCancel(ctx context.Context, out *Output, c *client.Client, key *heldKey, op client.Op) (client.Cancelled, error) {
 	wait, then := c.Genesis().Limits.InboxBlocks, " This waits twice as long, to cancel any order that lands behind it meanwhile."
-	if op.Kind == frame.RevokeKey || op.Kind == frame.Sweep {
+	if op.Kind != frame.Cancel && op.Kind != frame.CancelAll {
 		then = ""
 	}
 	return c.ForceCancel(ctx, key.private, key.private, key.entry, op, func(sent *client.Sent) {
@@ -189,22 +189,21 @@ func (f cancelFlags) cancel(ctx context.Context, out *Output, c *client.Client, 
 	defer key.release()
 	done, err := f.seeThrough(ctx, out, c, key, op)
 	if err != nil {
-		return f.unconfirmed(out, err, "check with `quayside order list` once one does.")
+		return f.unconfirmed(err, "order list")
 	}
 	return out.Result(done.Transaction, "%s", withEvents(c, say(done), done.Events))
 }
 
-// unconfirmed reports a cancel that is posted, and that no verifier can confirm, as a success. It returns any other error.
-func (f cancelFlags) unconfirmed(out *Output, err error, advice string) error {
+// unconfirmed explains a cancel that is posted, and that no verifier can confirm. It may have done nothing, so it is no success.
+func (f cancelFlags) unconfirmed(err error, check string) error {
 	if !errors.Is(err, client.ErrUnconfirmed) {
 		return err
 	}
-	text := "The sequencers say that it is posted."
+	text := "the sequencers say that it is posted."
 	if f.Force {
-		text = "The ledger has posted it. One forced transaction removes at most 1,023 orders."
+		text = "the ledger has posted it. One forced transaction removes at most 1,023 orders."
 	}
-	return out.Result(map[string]bool{"posted": true, "confirmed": false},
-		"%s No verifier answers, so its outcome is not confirmed: %s", text, advice)
+	return fmt.Errorf("%w: %s No verifier answers, so its outcome is not confirmed: check with `quayside %s` once one does", client.ErrUnknown, text, check)
 }
 
 type orderCancelCmd struct {

@@ -162,7 +162,7 @@ func (k keyAddCmd) addLimited(ctx context.Context, out *Output, c *client.Client
 	} else if len(entries) == 0 {
 		return none, fmt.Errorf("key %s was revoked as soon as it was added", public.Short())
 	}
-	return k.setLimits(ctx, out, c, entries, limits)
+	return k.setLimits(ctx, out, c, public, entries[0], limits)
 }
 
 // agreeFee refuses a spare key that costs more than the usual fee, unless the user has agreed to that.

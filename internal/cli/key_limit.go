@@ -12,13 +12,12 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/user/payrun"
 )
 
 const (
 	// positionPerLoss makes a move of 10% in the price cost at most as much again as the loss that was allowed.
 	positionPerLoss = 10
-	// grantsAtOnce leave half of a transaction's work for the orders that they end.
-	grantsAtOnce = 64
 
 	limitExample = `--max-loss "500 USD" --at LAX-USD=25.00`
 )
@@ -105,7 +104,7 @@ func parseAt(c *client.Client, text string, quote uint16) (limit client.Limit, e
 	return limit, err
 }
 
-// checkLimits refuses a chain that cannot keep them, and warns of a price that the book shows to hide more than the loss allowed.
+// checkLimits refuses a chain or a market that cannot keep them, and warns of a price that the book shows to hide more than the loss allowed.
 func checkLimits(ctx context.Context, out *Output, c *client.Client, limits []client.Limit) error {
 	rules, err := c.Rules(ctx)
 	if err != nil {
@@ -117,6 +116,9 @@ func checkLimits(ctx context.Context, out *Output, c *client.Client, limits []cl
 		book, err := c.Book(ctx, l.Market, 1)
 		if err != nil {
 			return fmt.Errorf("%w: %w", client.ErrNotTaken, err)
+		}
+		if book.Status == api.MarketStatus_MARKET_STATUS_CLOSED {
+			return usage(fmt.Errorf("--at: %s is closed", c.MarketName(l.Market)))
 		}
 		fair := l.Price
 		for _, bid := range book.Bids {
@@ -143,51 +145,6 @@ func workingEntries(ctx context.Context, c *client.Client, public client.Address
 		return false
 	})
 	return entries, err
-}
-
-// setLimits makes them all that a trading key may lose of their asset. So it closes the key's
-// other markets in that asset, and revokes any second entry, which would have limits of its own.
-func (f signerFlags) setLimits(ctx context.Context, out *Output, c *client.Client, entries []*api.Key, limits []client.Limit) (done client.Cancelled, _ error) {
-	index := entries[0].Index
-	first, _ := c.MarketInfo(limits[0].Market)
-	current, err := c.Key(ctx, index)
-	if err != nil {
-		return done, err
-	}
-	var ops []client.Op
-	for _, entry := range entries[1:] {
-		ops = append(ops, client.RevokeKey(entry.Index))
-	}
-	for _, g := range current.Grants {
-		named := slices.ContainsFunc(limits, func(l client.Limit) bool { return uint32(l.Market) == g.Market })
-		m, known := c.MarketInfo(uint16(g.Market))
-		if !known {
-			return done, fmt.Errorf("%w: the key has a grant in market %d, and the ledger does not say what that trades", client.ErrNotTaken, g.Market)
-		}
-		if !named && m.Quote == first.Quote {
-			ops = append(ops, client.Grant(index, client.Limit{Market: uint16(g.Market), Price: g.Price}))
-		}
-	}
-	for _, l := range limits {
-		ops = append(ops, client.Grant(index, l))
-	}
-	for len(ops) > 0 {
-		some := ops[:min(len(ops), grantsAtOnce)]
-		tx, err := f.do(ctx, out, c, some...)
-		if err != nil && !client.Unfinished(err) {
-			return done, err
-		}
-		done.Transaction, ops = tx, ops[len(some):]
-		for i, op := range tx.Operations {
-			done.Events = append(done.Events, op.OrderEvents...)
-			if op.Outcome == "more" {
-				ops = append(ops, client.Sweep(some[i].Key))
-			} else if op.Outcome != "ok" { // sent again, it runs or fails by itself
-				ops = slices.Insert(ops, 0, some[i])
-			}
-		}
-	}
-	return done, nil
 }
 
 func describeLimits(c *client.Client, limits []client.Limit) (text string) {
@@ -239,15 +196,20 @@ func (k keyLimitCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 		entries, err := workingEntries(ctx, c, public, account)
+		if err == nil && len(entries) == 0 {
+			if err = payrun.AwaitPending(ctx, c, account, addsKey(public)); err == nil {
+				entries, err = workingEntries(ctx, c, public, account)
+			}
+		}
 		switch {
 		case err != nil:
 			return err
 		case len(entries) == 0:
-			return fmt.Errorf("%w numbered %d has key %s, or the key was revoked", client.ErrNoAccount, account, public.Short())
+			return errNoSuchKey(account, public)
 		case slices.ContainsFunc(entries, func(entry *api.Key) bool { return !entry.TradeOnly }):
 			return usage(fmt.Errorf("key %s has full rights, which no limit can bound; end them with `quayside key revoke`, and then add it", public.Short()))
 		}
-		done, err := k.setLimits(ctx, out, c, entries, limits)
+		done, err := k.setLimits(ctx, out, c, public, entries[0], limits)
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/user/payrun"
 )
 
 type keyRevokeCmd struct {
@@ -39,22 +41,33 @@ func (k keyRevokeCmd) Run(ctx context.Context, out *Output) error {
 		}
 		defer key.release()
 		var done client.Cancelled
-		name := strings.TrimSpace(k.PublicKey)
+		name, already := strings.TrimSpace(k.PublicKey), false
 		if byNumber {
 			done, err = k.revoke(ctx, out, c, key, number)
 		} else {
 			name = public.Short()
-			done, err = k.revokeEach(ctx, out, c, key, public)
+			_ = c.Briefly(ctx, func(ctx context.Context) error { // this only chooses the words
+				had, works, err := keyStanding(ctx, c, public, key.entry.Account)
+				already = err == nil && had && !works
+				return err
+			})
+			err = out.moving(func() (err error) { // revoking a key that the account never had changes nothing
+				done, err = k.revokePublic(ctx, out, c, key, public)
+				return err
+			})
 		}
-		heading := "Key %s is revoked, in block %d."
 		if errors.Is(err, client.ErrNoAccount) || isNoSuchKey(err) {
 			if entry := revokedEntry(ctx, c, key.entry.Account, public, number); entry != nil {
-				heading = "Key %s was already revoked. The orders that ended with it are all removed, as of block %d."
+				already = true
 				done, err = k.seeThrough(ctx, out, c, key, client.Sweep(entry.Index))
 			}
 		}
 		if err != nil {
-			return k.unconfirmed(out, err, "check with `quayside key list` once one does.")
+			return k.unconfirmed(err, "key list")
+		}
+		heading := "Key %s is revoked, in block %d."
+		if already {
+			heading = "Key %s was already revoked. The orders that ended with it are all removed, as of block %d."
 		}
 		return out.Result(done.Transaction, "%s", withEvents(c, fmt.Sprintf(heading, name, done.Transaction.Height), done.Events))
 	})
@@ -89,7 +102,53 @@ func (k keyRevokeCmd) revoke(ctx context.Context, out *Output, c *client.Client,
 	return k.seeThrough(ctx, out, c, key, client.RevokeKey(number))
 }
 
-// revokeEach revokes a public key's entries. It can be added twice, and is not revoked while any of them works.
+// addsKey picks the operations that can give a public key an entry.
+func addsKey(public client.Address) func(client.Op) bool {
+	return func(op client.Op) bool { return (op.Kind == frame.AddKey || op.OrAdd) && op.PublicKey == public }
+}
+
+// revokePublic succeeds only once the key has no working entry, and none is on its way.
+func (k keyRevokeCmd) revokePublic(ctx context.Context, out *Output, c *client.Client, key *heldKey, public client.Address) (client.Cancelled, error) {
+	account := key.entry.Account
+	all, err := k.seeThrough(ctx, out, c, key, client.RevokePublicKey(public))
+	if errors.Is(err, client.ErrOldRules) {
+		all, err = k.revokeEach(ctx, out, c, key, public)
+	}
+	if err != nil && !errors.Is(err, client.ErrNoAccount) {
+		return all, err
+	}
+	var had, works bool
+	unread := payrun.AwaitPending(ctx, c, account, addsKey(public))
+	if unread == nil {
+		had, works, unread = keyStanding(ctx, c, public, account)
+	}
+	switch {
+	case unread != nil:
+		return all, fmt.Errorf("%w: key %s may be about to be added: %s; give the command again", client.ErrUnknown, public.Short(), unread.Error())
+	case !had:
+		return all, errNoSuchKey(account, public)
+	case !works:
+		return all, err
+	}
+	rest, err := k.revokeEach(ctx, out, c, key, public)
+	rest.Events = append(all.Events, rest.Events...)
+	return rest, err
+}
+
+// keyStanding reports whether an account has ever had a public key, and whether it works there now.
+func keyStanding(ctx context.Context, c *client.Client, public client.Address, account uint64) (had, works bool, err error) {
+	_, err = c.FindKey(ctx, public, func(entry *api.Key) bool {
+		had, works = had || entry.Account == account, client.Signs(&account)(entry)
+		return works
+	})
+	return had, works, err
+}
+
+func errNoSuchKey(account uint64, public client.Address) error {
+	return fmt.Errorf("%w numbered %d has key %s, or the key was revoked", client.ErrNoAccount, account, public.Short())
+}
+
+// revokeEach revokes a public key's entries by their numbers. It can be added twice, and is not revoked while any of them works.
 func (k keyRevokeCmd) revokeEach(ctx context.Context, out *Output, c *client.Client, key *heldKey, public client.Address) (all client.Cancelled, _ error) {
 	account := key.entry.Account
 	entry, err := k.findToCancel(ctx, c, public, &account, k.notedTarget(ctx, c, public, account))

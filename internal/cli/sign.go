@@ -177,7 +177,7 @@ var remedies = map[string]string{
 	"similar_reference":  "it came after this command's check; give the command again to see it",
 	"no_such_order":      "it has been filled or cancelled, or was never placed",
 	"duplicate_order":    "an open order has that --id",
-	"would_cross":        "a post-only order may not trade at once",
+	"would_cross":        "a post-only or forced order may not trade at once",
 	"unfilled":           "no other account had enough on offer at that price",
 	"switch_tripped":     "the account's dead man's switch has tripped; set it again, or to never, with `quayside order cancel-after`",
 	"not_allowed":        "this key can only trade",

@@ -113,6 +113,8 @@ func describeOperation(c *client.Client, tx *api.Transaction, op *api.Operation)
 		return fmt.Sprintf("cancel order %d in %s", op.OrderId, m.Name)
 	case op.Kind == "cancel_all" && known:
 		return "cancel all in " + m.Name
+	case op.Kind == "revoke_grants":
+		return fmt.Sprintf("revoke the grants of key %d", op.Key)
 	case op.Kind == "revoke_key":
 		return fmt.Sprintf("revoke key %d", op.Key)
 	}

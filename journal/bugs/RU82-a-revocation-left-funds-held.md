@@ -1,6 +1,6 @@
 # RU82: a revocation left its orders' funds held, and could not be finished
 
-Status: partly fixed
+Status: fixed in edition 3
 
 - **How it showed.** With the verifiers down, `key revoke` of a key with 1,200 orders exited with 0 and left 689. They could not trade, but held their funds and showed in the book. An interrupted command did the same.
   Run again, it said that there was no such key, so only `cancel-all` helped, which takes the account's other orders too.
@@ -32,3 +32,6 @@ On the test's chain it found the second number, forced that revocation too, and 
 - It would hold the whole exchange's state on the owner's machine, and put off the advice to revoke by number, while a thief may be using the key.
 
 Looking through the frames for a later `add_key` of that public key reads as many bytes, and gives no number.
+
+**Fixed in edition 3** by [`revoke_public_key`](../end-states.md), after a model tester showed it on 80eb7e1. That test now passes, as does `exchange.TestAPublicKeyIsRevokedUnderAllItsNumbers`.
+Under edition 2 it stays, and the test's run there is expected to fail.

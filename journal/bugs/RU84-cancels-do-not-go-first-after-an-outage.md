@@ -1,6 +1,6 @@
 # RU84: cancels do not go first after the sequencers were down, or the ledger halted
 
-Status: partly fixed
+Status: fixed in edition 3
 
 **How it shows.** Every sequencer is down, or the ledger halts and goes on with no act. Quotes go stale meanwhile, and the first orders afterwards can take them ahead of their cancels.
 
@@ -25,3 +25,7 @@ Status: partly fixed
 
 **Why the rest stays.** With every sequencer down, the ledger sees what it would if the operator had left or were censoring, and then a forced order must trade. A longer delay for orders than for cancels would
 help only a maker who forces a cancel, and that one is served in turn already. In the failing test the maker sends nothing until the sequencers are back, so only a hold with no end would pass it.
+
+**Fixed in edition 3.** That argument assumed that a forced order must be able to take, and leaving needs only cancels and withdrawals. A model tester showed the bug on 80eb7e1, and also with an order that was forced just before a backlog.
+Now no forced order takes. Sparing those that a sequencer has marked lost: a marked order can still wait in the inbox when the outage begins, and the rules would need a new field in every frame to tell.
+The cost is that a user whom the operator censors can offer, cancel and leave, but cannot take. The test now passes, as does `exchange.TestAForcedOrderRestsButNeverTakes`. Under edition 2 the bug stays, and the test's run there is expected to fail.

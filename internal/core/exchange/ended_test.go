@@ -88,11 +88,12 @@ func TestADeadMansSwitchNeedsNoOperator(t *testing.T) {
 	x.height = 5
 	x.expect(exchange.OK, 1, cancelAfter(8))
 	x.height = 8
-	require.Equal(t, []exchange.Outcome{exchange.OK}, x.forceOps(2, ioc(buy(1, 100, 1))))
+	x.expect(exchange.OK, 2, ioc(buy(1, 100, 1)))
 
 	x.height = 9
-	require.Equal(t, []exchange.Outcome{exchange.Unfilled, exchange.OK}, x.forceOps(2, ioc(buy(1, 100, 1)), in(1, removeEnded(1, 1))))
-	require.Equal(t, exchange.BySwitch, x.events(exchange.Cancelled)[1].Reason)
+	x.expect(exchange.Unfilled, 2, ioc(buy(1, 100, 1)))
+	require.Equal(t, []exchange.Outcome{exchange.OK}, x.forceOps(2, in(1, removeEnded(1, 1))))
+	require.Equal(t, exchange.BySwitch, x.events(exchange.Cancelled)[0].Reason)
 	x.expect(exchange.SwitchTripped, 1, sell(1, 100, 5))
 	x.expect(exchange.OK, 2, buy(1, 90, 1))
 	x.expect(exchange.OK, 1, ioc(sell(1, 90, 1)), cancelAfter(0), sell(1, 100, 5))
@@ -111,7 +112,7 @@ func TestSettingATrippedSwitchRevivesNoOrder(t *testing.T) {
 	require.EqualValues(t, 50, x.CancelAfter(1))
 }
 
-func TestTheOperatorHoldsOnlySequencedOrders(t *testing.T) { // RU84
+func TestTheOperatorAloneHoldsTrading(t *testing.T) { // RU84
 	x := open(t)
 	x.expect(exchange.OK, 1, sell(1, 100, 5), sell(2, 100, 5))
 	x.expect(exchange.NotAllowed, 2, frame.Op{Kind: frame.HoldTrading})
@@ -119,7 +120,7 @@ func TestTheOperatorHoldsOnlySequencedOrders(t *testing.T) { // RU84
 	x.expect(exchange.NotAllowed, 2, frame.Op{Kind: frame.ResumeTrading})
 	x.expect(exchange.Reopening, 2, buy(1, 100, 1), with(frame.FillOrKill, buy(1, 100, 1)))
 	x.expect(exchange.OK, 1, cancel(2))
-	require.Equal(t, []exchange.Outcome{exchange.OK}, x.forceOps(2, ioc(buy(1, 100, 1))))
+	require.Equal(t, []exchange.Outcome{exchange.Reopening}, x.forceOps(2, ioc(buy(1, 100, 1))))
 	x.operate(frame.Op{Kind: frame.ResumeTrading})
 	x.expect(exchange.OK, 2, ioc(buy(1, 100, 1)))
 }

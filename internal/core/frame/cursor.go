@@ -133,9 +133,9 @@ func (c *cursor) body(tx *Entry) {
 			tx.Removals++
 		case Replace, Sweep, CollectFees:
 			tx.Replacements++
-		case Grant:
+		case Grant, RevokePublicKey, RevokeOtherKeys, RevokeGrants:
 			tx.Grants++
-		case Withdraw, OpenAccount, AddKey:
+		case Withdraw, OpenAccount, AddKey, KeepKey:
 			tx.PublicKeys++
 		case RevokeKey:
 			tx.Revocations++

@@ -110,7 +110,7 @@ func TestMalformedTransactionsNameTheirFlaw(t *testing.T) {
 		"0702620001010113":             "options are not valid",
 		"07026b0001010103":             "undefined flags",
 		"07020e8080808010":             "passes 32 bits",
-		"07024f":                       "undefined flags",
+		"07021e00":                     "undefined flags",
 		"070289000400":                 "last block is 0",
 		"07028901":                     "middle of a field",
 		"0702890189010400":             "unknown kind",
@@ -205,7 +205,7 @@ func TestBridgeEncodings(t *testing.T) {
 // agree with replay on what is a transaction.
 func FuzzDecode(f *testing.F) { // fault V4
 	f.Add(append([]byte("\x07\x02\x89\x01\x8athe salt\x04\x00"), noSignature...))
-	for _, v := range slices.Concat(buildVectors().Transactions, buildVectors().Edition1, buildVectors().Edition2) {
+	for _, v := range slices.Concat(buildVectors().Transactions, buildVectors().Edition1, buildVectors().Edition2, buildVectors().Edition3) {
 		f.Add([]byte(v.Transaction))
 		f.Add(frame.AppendFrame(nil, [][]byte{v.Transaction, v.Transaction}, new([32]byte), 1))
 		f.Add(frame.AppendDeclared(nil, frame.AppendFrame(nil, [][]byte{v.Transaction}, new([32]byte), 0), 1, []uint32{200}))

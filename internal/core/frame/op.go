@@ -29,6 +29,13 @@ const (
 	CollectFees   OpKind = 0x1f // Market
 	HoldTrading   OpKind = 0x2f // only for the operator
 	ResumeTrading OpKind = 0x3f // likewise
+
+	// From edition 3. Each says an end state, and so holds whatever has happened since it was signed.
+
+	RevokePublicKey OpKind = 0x4f // PublicKey
+	KeepKey         OpKind = 0x5f // PublicKey, Key (where to look for it), OrAdd, and with that MaxFee
+	RevokeOtherKeys OpKind = 0x6f
+	RevokeGrants    OpKind = 0x7f // Key
 )
 
 // Side says whether an order buys or sells its market's base asset.
@@ -65,6 +72,7 @@ type Op struct {
 	TradeOnly   bool   // the added key may place and cancel orders, and nothing else
 	NoLimit     bool   // and needs no grant for that
 	Once        bool   // no account is opened if the key has opened one
+	OrAdd       bool   // the key to keep has full rights, and is added if the account lacks it
 	Asset       uint16
 	Market      uint16
 	Reference   Reference // the rules refuse a second transfer from one account with the same
@@ -114,7 +122,7 @@ const (
 func (op *Op) tag(more bool) byte {
 	var flags byte
 	switch {
-	case op.Kind > RevokeKey && op.Kind < Replace || op.Kind > RemoveEnded && op.Kind&tagKind != RemoveEnded || op.Kind > ResumeTrading:
+	case op.Kind > RevokeKey && op.Kind < Replace || op.Kind > RemoveEnded && op.Kind&tagKind != RemoveEnded || op.Kind > RevokeGrants:
 		return 0
 	case op.Kind == Transfer:
 		flags = op.Reference.form
@@ -168,7 +176,11 @@ func appendOp(dst []byte, op *Op, more bool) []byte {
 		if op.Kind == AddKey && op.MaxFee != 0 {
 			dst = binary.AppendUvarint(dst, op.MaxFee)
 		}
-	case RevokeKey, Sweep:
+	case RevokePublicKey:
+		dst = append(dst, op.PublicKey[:]...)
+	case KeepKey:
+		dst = appendKept(dst, op)
+	case RevokeKey, Sweep, RevokeGrants:
 		dst = binary.AppendUvarint(dst, op.Key)
 	case Grant:
 		dst = binary.AppendUvarint(append(dst, byte(op.Market)), op.Key)
@@ -233,7 +245,10 @@ func (c *cursor) op(op *Op) (more bool) {
 	case CancelAfter:
 		op.LastBlock = c.block()
 	case RemoveEnded:
-		maxFlags, op.Kind = byte(ResumeTrading>>tagFlagsShift), OpKind(tag&^tagMore)
+		maxFlags, op.Kind = tagFlags, OpKind(tag&^tagMore)
+		if op.Kind >= RevokePublicKey {
+			c.endState(op)
+		}
 		if op.Kind <= CollectFees {
 			op.Market = c.number()
 		}

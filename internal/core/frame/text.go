@@ -14,8 +14,9 @@ func name[T ~uint8](value T, names ...string) string {
 }
 
 func (k OpKind) String() string {
-	if k&tagKind == RemoveEnded && k <= ResumeTrading {
-		return name(k>>tagFlagsShift, "remove_ended", "collect_fees", "hold_trading", "resume_trading")
+	if k&tagKind == RemoveEnded && k <= RevokeGrants {
+		return name(k>>tagFlagsShift, "remove_ended", "collect_fees", "hold_trading", "resume_trading",
+			"revoke_public_key", "keep_key", "revoke_other_keys", "revoke_grants")
 	}
 	return name(k, "", "transfer", "place_order", "cancel", "cancel_all", "withdraw", "open_account", "add_key", "revoke_key",
 		"", "", "replace", "grant", "sweep", "cancel_after")

@@ -37,6 +37,7 @@ type vectors struct {
 	// Edition1 has what only that edition and later ones can read.
 	Edition1 []txVector    `json:"edition1"`
 	Edition2 []txVector    `json:"edition2"`
+	Edition3 []txVector    `json:"edition3"`
 	Aliases  []aliasVector `json:"aliases"`
 	// Frame holds the first three transactions, and declares 100 units of work.
 	Frame hexBytes `json:"frame"`
@@ -85,19 +86,23 @@ func describe(op frame.Op) map[string]any {
 		"timeInForce": op.TimeInForce.String(), "price": decimal(op.Price), "lots": decimal(op.Lots),
 	}
 	fields := map[frame.OpKind]map[string]any{
-		frame.Transfer:    {"asset": op.Asset, "account": decimal(op.Account), "amount": decimal(op.Amount)},
-		frame.PlaceOrder:  order,
-		frame.Replace:     order,
-		frame.Cancel:      {"market": op.Market, "orderId": op.OrderID},
-		frame.CancelAll:   {"market": op.Market},
-		frame.Withdraw:    {"asset": op.Asset, "address": key, "amount": decimal(op.Amount)},
-		frame.OpenAccount: {"publicKey": key},
-		frame.AddKey:      {"publicKey": key, "tradeOnly": op.TradeOnly},
-		frame.RevokeKey:   {"key": decimal(op.Key)},
-		frame.Sweep:       {"key": decimal(op.Key)},
-		frame.CancelAfter: {"lastBlock": decimal(op.LastBlock)},
-		frame.RemoveEnded: {"account": decimal(op.Account), "market": op.Market, "orderId": op.OrderID},
-		frame.CollectFees: {"market": op.Market},
+		frame.Transfer:        {"asset": op.Asset, "account": decimal(op.Account), "amount": decimal(op.Amount)},
+		frame.PlaceOrder:      order,
+		frame.Replace:         order,
+		frame.Cancel:          {"market": op.Market, "orderId": op.OrderID},
+		frame.CancelAll:       {"market": op.Market},
+		frame.Withdraw:        {"asset": op.Asset, "address": key, "amount": decimal(op.Amount)},
+		frame.OpenAccount:     {"publicKey": key},
+		frame.AddKey:          {"publicKey": key, "tradeOnly": op.TradeOnly},
+		frame.RevokeKey:       {"key": decimal(op.Key)},
+		frame.RevokePublicKey: {"publicKey": key},
+		frame.KeepKey:         {"publicKey": key, "key": decimal(op.Key), "add": op.OrAdd},
+		frame.RevokeOtherKeys: {},
+		frame.RevokeGrants:    {"key": decimal(op.Key)},
+		frame.Sweep:           {"key": decimal(op.Key)},
+		frame.CancelAfter:     {"lastBlock": decimal(op.LastBlock)},
+		frame.RemoveEnded:     {"account": decimal(op.Account), "market": op.Market, "orderId": op.OrderID},
+		frame.CollectFees:     {"market": op.Market},
 		frame.Grant: {
 			"market": op.Market, "key": decimal(op.Key), "price": decimal(op.Price),
 			"maxLots": decimal(op.Lots), "maxLoss": decimal(op.Amount), "maxFees": decimal(op.MaxFee),
@@ -118,7 +123,7 @@ func describe(op frame.Op) map[string]any {
 	if op.Aliases.Count > 0 {
 		fields["aliases"], fields["after"] = listAliases(op.Aliases), decimal(op.Aliases.After)
 	}
-	if op.Kind == frame.AddKey && op.MaxFee != 0 {
+	if op.Kind != frame.Grant && op.MaxFee != 0 {
 		fields["maxFee"] = decimal(op.MaxFee)
 	}
 	fields["kind"] = op.Kind.String()
@@ -204,6 +209,13 @@ func buildVectors() vectors {
 		sign("a forced cancel with a dated number", frame.DomainForced, 7, frame.Dated+500, 560, frame.Op{Kind: frame.CancelAll, Market: frame.AllMarkets}),
 	}
 
+	v.Edition3 = []txVector{
+		sign("these keys and no others", sequenced, 7, 8, 0, frame.Op{Kind: frame.KeepKey, PublicKey: public, Key: 300},
+			frame.Op{Kind: frame.KeepKey, PublicKey: public, OrAdd: true, MaxFee: 200}, frame.Op{Kind: frame.RevokeOtherKeys}),
+		sign("revocations of a public key and of grants", sequenced, 7, 9, 0,
+			frame.Op{Kind: frame.RevokePublicKey, PublicKey: public}, frame.Op{Kind: frame.RevokeGrants, Key: 300}),
+	}
+
 	aliased := transfer
 	aliased.Reference, aliased.Aliases = frame.NewReference("Inv 2027/07"), aliasesOf("INV2027-7", "INV202707")
 	aliased.Aliases.After = 300
@@ -246,7 +258,7 @@ func TestPublishedVectorsAreCurrent(t *testing.T) {
 
 func TestATransactionNamesTheFirstEditionThatReadsIt(t *testing.T) {
 	v := buildVectors()
-	for edition, vectors := range [][]txVector{v.Transactions, v.Edition1, v.Edition2} {
+	for edition, vectors := range [][]txVector{v.Transactions, v.Edition1, v.Edition2, v.Edition3} {
 		for _, vector := range vectors {
 			tx, err := frame.ParseTx(vector.Transaction)
 			require.NoError(t, err)

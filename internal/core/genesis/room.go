@@ -26,6 +26,12 @@ const (
 // WorstCells returns the most cells that the exchange's state can have with that room, whatever anyone posts,
 // apart from refunds and forced withdrawals that pass a full outbox.
 func (g *Genesis) WorstCells(room exchange.Room) uint64 {
+	keyrings, notes := g.Opening.Accounts+uint64(room.NewKeys), exchange.MostKeys(g.Opening.Accounts, room)
+	return g.decreeCells(room) + (keyrings+notes)/2
+}
+
+// decreeCells is the worst state of edition 2. The ledger judges decrees by it, so it must not change.
+func (g *Genesis) decreeCells(room exchange.Room) uint64 {
 	const (
 		orderCells  = 4      // with its price level and its owner's index
 		marketCells = 16_385 // its head, and the top of its books
@@ -41,12 +47,17 @@ func (g *Genesis) WorstCells(room exchange.Room) uint64 {
 
 // WorstMemoryGB returns the memory in which a verifier can defend the worst state of that room.
 func (g *Genesis) WorstMemoryGB(room exchange.Room) uint64 {
-	return (g.WorstCells(room)*cellBytes + gigabyte - 1) / gigabyte
+	return memoryGB(g.WorstCells(room))
 }
+
+// DecreeMemoryGB returns the least that the ledger lets a decree of that room state.
+func (g *Genesis) DecreeMemoryGB(room exchange.Room) uint64 { return memoryGB(g.decreeCells(room)) }
+
+func memoryGB(cells uint64) uint64 { return (cells*cellBytes + gigabyte - 1) / gigabyte }
 
 // MemoryUnder returns the memory that verifiers are told to have while t is in force, in GB.
 func (g *Genesis) MemoryUnder(t Terms) uint64 {
-	return cmp.Or(t.MemoryGB, max(LeastMemoryGB, g.WorstMemoryGB(g.RoomUnder(Terms{}))))
+	return cmp.Or(t.MemoryGB, max(LeastMemoryGB, g.DecreeMemoryGB(g.RoomUnder(Terms{}))))
 }
 
 // ChangesExchange reports whether the terms have parts that came with edition 2.
@@ -73,6 +84,6 @@ func (g *Genesis) checkFeesAndRoom(p *problems, from, to Terms) {
 	setup := g.Setup()
 	setup.Room = room
 	p.add(setup.Validate())
-	stated, worst := g.MemoryUnder(to), g.WorstMemoryGB(room)
+	stated, worst := g.MemoryUnder(to), g.DecreeMemoryGB(room)
 	p.need(worst <= stated, "with all that room in use a verifier needs %d GB, and memory_gb is %d; raise that once every verifier has so much", worst, stated)
 }

@@ -73,7 +73,7 @@ func (l Limits) Size() (size Size) {
 
 // MemoryNeeded returns the GB that a verifier needs under t: that of the largest state, and what larger caps add to it.
 func (g *Genesis) MemoryNeeded(t Terms) uint64 {
-	return g.MemoryUnder(t) + uint64(t.Limits.Size().MemoryGB-Sizes()[0].MemoryGB)
+	return max(g.MemoryUnder(t), g.WorstMemoryGB(g.RoomUnder(t))) + uint64(t.Limits.Size().MemoryGB-Sizes()[0].MemoryGB)
 }
 
 // CoresNeeded estimates the Zen 5 cores that a verifier needs for l's floor, from the sizes on either side of it.

@@ -41,7 +41,7 @@ func (w *world) roomier() Amendment {
 	a := Amendment{Height: w.height + 700, Terms: w.Terms()}
 	a.Fees, a.Room = genesis.Fees{Ledger: 21, InboxItem: 22, OpenAccount: 230, AddKey: 240, Withdrawal: 25}, w.Room()
 	a.Room.NewKeys, a.Room.Outbox, a.Room.CrowdFee = 2*a.Room.NewKeys, 2*a.Room.Outbox, 260
-	a.MemoryGB = w.genesis.WorstMemoryGB(a.Room)
+	a.MemoryGB = w.genesis.DecreeMemoryGB(a.Room)
 	return a
 }
 

@@ -110,6 +110,7 @@ func TestHeaviestOrdersThatJoinAQueueFitTheStepLimit(t *testing.T) {
 				}
 				if granted {
 					x.deepGrants(first(uint64(len(txs)))...)
+					x.keepAll(uint64(len(txs)))
 					x.host.NewBlock()
 				}
 				return txs

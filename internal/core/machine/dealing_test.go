@@ -287,6 +287,7 @@ func TestHeaviestDealingFitsTheStepLimit(t *testing.T) {
 			x := withOneKey(heavyAccounts)
 			x.chargeFees()
 			txs := prepare(x)
+			x.keepAll(heavyAccounts)
 			x.host.NewBlock() // no key is young
 			full, idle, did := x.weigh(t, txs, 0)
 			require.Subset(t, []exchange.Outcome{exchange.OK, exchange.CutShort, exchange.More}, did.Outcomes)

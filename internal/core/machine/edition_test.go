@@ -211,8 +211,10 @@ func TestGuestNativeAndModelAgreeOnRareRules(t *testing.T) {
 	for _, ops := range fill(frame.MaxOps, func(n int) frame.Op { return sell(uint32(n), 9) })[:4] {
 		send(0, ops...)
 	}
-	send(1, sweep, frame.Op{Kind: frame.Cancel})
-	send(1, sweep, frame.Op{Kind: frame.CancelAll})
+	for sequence, kind := range []frame.OpKind{frame.Cancel, frame.CancelAll} {
+		tx := frame.Sign(seeded.PrivateKey(1, 0), testChain, frame.DomainSequenced, 1, uint64(sequence), []frame.Op{sweep, {Kind: kind}})
+		x.add(frame.Placed{First: true, Height: 1, Bytes: aggregate([][]byte{tx}, [][32]byte{publicKey(0)}, frame.TxWork)}, true)
+	}
 
 	_, did := x.replay(t)
 	requireModelAgrees(t, setupOf(exchange.Edition), x)

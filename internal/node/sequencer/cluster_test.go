@@ -82,9 +82,9 @@ func startCluster(t *testing.T, adjust ...func(*genesis.Genesis)) *cluster {
 }
 
 // startSteadyCluster is for a test that an election would spoil. A pause of a busy machine causes none.
-func startSteadyCluster(t *testing.T) *cluster {
+func startSteadyCluster(t *testing.T, adjust ...func(*genesis.Genesis)) *cluster {
 	t.Helper()
-	return startClusterWith(t, 3*time.Second)
+	return startClusterWith(t, 3*time.Second, adjust...)
 }
 
 // atBothTimeouts runs a fault test on a steady cluster, and with the product's timeouts, where an election may come at any time.

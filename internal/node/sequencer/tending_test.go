@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 	"github.com/tidewell/quayside/internal/sys/knownbug"
@@ -82,15 +83,14 @@ func TestCancelsGoFirstAfterAnOutage(t *testing.T) { // RU84
 			t.Parallel()
 			var c *cluster
 			if story.holds {
-				c = startSteadyCluster(t) // since each new leader holds afresh
+				c = startSteadyCluster(t, forcedOrdersTake) // since each new leader holds afresh
 			} else {
-				c = startCluster(t) // whose election is too quick to be an outage
+				c = startCluster(t, forcedOrdersTake) // whose election is too quick to be an outage
 			}
 			c.post(0, c.sign(maker, 0, ask(1, 100), ask(2, 150), ask(3, 200)))
 			story.happen(c)
 			c.awaitReady(0, 1, 2)
 
-			// With no hold the two takers race, so there is a quote for each.
 			stale, cancel := c.sign(taker, 0, take(150)), c.sign(maker, 1, frame.Op{Kind: frame.Cancel, OrderID: 1})
 			forced := frame.Sign(c.population.PrivateKey(taker), c.record.chain, frame.DomainForced, taker, 0, []frame.Op{take(150)})
 			c.sendToLedger("rich", &ledger.Inbox{Forced: [][]byte{forced}})
@@ -188,23 +188,33 @@ func TestATakerGetsPastAnyWallOfEndedOrders(t *testing.T) { // RU85
 	requirePasses("a dead man's switch")
 }
 
-func TestAForcedOrderThatFallsDueInAnOutageWaitsForCancels(t *testing.T) {
+func TestAForcedOrderThatFallsDueInAnOutageWaitsForCancels(t *testing.T) { // RU84
 	t.Parallel()
-	const symptom = "the stale quote has traded"
-	knownbug.Expect(t, knownbug.Bug{ID: "RU84", Symptom: symptom}, func(t *testing.T) {
-		c := startCluster(t)
-		c.post(0, c.sign(maker, 0, ask(1, 100)))
-		c.stop(0, 1, 2)
-		forced := frame.Sign(c.population.PrivateKey(taker), c.record.chain, frame.DomainForced, taker, 0, []frame.Op{take(100)})
-		c.sendToLedger("rich", &ledger.Inbox{Forced: [][]byte{forced}})
-		due := c.height() + 2*c.genesis.Limits.InboxBlocks
-		c.await("the forced order is overdue", func() bool { return c.height() > due })
-		c.start(0, 1, 2)
-		cancel := c.sign(maker, 1, frame.Op{Kind: frame.Cancel, OrderID: 1})
-		c.post(0, cancel)
-		require.Equal(t, []exchange.Outcome{exchange.OK}, c.outcomesOf(cancel), symptom)
-	})
+	forceAnOrderInAnOutage(t, startCluster(t))
 }
+
+const staleQuoteTraded = "the stale quote has traded"
+
+func TestUnderEdition2AForcedOrderThatFallsDueInAnOutageWaitsForCancels(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, knownbug.Bug{ID: "RU84", Symptom: staleQuoteTraded}, func(t *testing.T) { forceAnOrderInAnOutage(t, startCluster(t, forcedOrdersTake)) })
+}
+
+func forceAnOrderInAnOutage(t *testing.T, c *cluster) {
+	c.post(0, c.sign(maker, 0, ask(1, 100)))
+	c.stop(0, 1, 2)
+	forced := frame.Sign(c.population.PrivateKey(taker), c.record.chain, frame.DomainForced, taker, 0, []frame.Op{take(100)})
+	c.sendToLedger("rich", &ledger.Inbox{Forced: [][]byte{forced}})
+	due := c.height() + 2*c.genesis.Limits.InboxBlocks
+	c.await("the forced order is overdue", func() bool { return c.height() > due })
+	c.start(0, 1, 2)
+	cancel := c.sign(maker, 1, frame.Op{Kind: frame.Cancel, OrderID: 1})
+	c.post(0, cancel)
+	require.Equal(t, []exchange.Outcome{exchange.OK}, c.outcomesOf(cancel), staleQuoteTraded)
+}
+
+// forcedOrdersTake is a chain of edition 2, where only the leader keeps them from stale quotes.
+func forcedOrdersTake(g *genesis.Genesis) { g.Image = retired.Images()[2].Hash }
 
 const wallStops = "the wall stopped the taker"
 

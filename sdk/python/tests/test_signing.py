@@ -31,7 +31,9 @@ def sign(*operations):
 
 
 @pytest.mark.parametrize(
-    "vector", VECTORS["transactions"] + VECTORS["edition1"] + VECTORS["edition2"], ids=lambda vector: vector["name"]
+    "vector",
+    VECTORS["transactions"] + VECTORS["edition1"] + VECTORS["edition2"] + VECTORS["edition3"],
+    ids=lambda vector: vector["name"],
 )
 def test_a_vector_is_reproduced(vector):
     id, data = q.sign_transaction(

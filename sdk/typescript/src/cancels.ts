@@ -4,10 +4,12 @@ import { ALL_MARKETS, type Operation } from "./operations.js";
 /** The longest that a cancel waits behind an order for which no verifier has answered. */
 export const READ_PATIENCE_MS = 1000;
 
+const REVOCATIONS = ["revoke_key", "revoke_public_key", "revoke_grants", "sweep"];
+
 const isCancel = ({ kind }: Operation) => kind === "cancel" || kind === "cancel_all";
 
 export function onlyReduces(operations: readonly Operation[]): boolean {
-  return operations.every((op) => isCancel(op) || op.kind === "revoke_key" || op.kind === "sweep");
+  return operations.every((op) => isCancel(op) || REVOCATIONS.includes(op.kind));
 }
 
 export function leadingCancels(operations: readonly Operation[]): readonly Operation[] {

@@ -67,6 +67,10 @@ const NO_LIMIT_FLAGS = new Map([
   [false, 0],
   [true, 0x40],
 ]);
+const ADD_FLAGS = new Map([
+  [false, 0],
+  [true, 1],
+]);
 const TRADE_ONLY_FLAGS = new Map([
   [false, 0],
   [true, 0x10],
@@ -182,6 +186,7 @@ const FIELDS: Partial<Record<Operation["kind"], string[]>> = {
   replace: ORDER_FIELDS,
   open_account: ["kind", "publicKey", "once"],
   add_key: ["kind", "publicKey", "tradeOnly", "noLimit", "maxFee"],
+  keep_key: ["kind", "publicKey", "key", "add", "maxFee"],
   grant: ["kind", "key", "market", "price", "maxLoss", "maxLots", "maxFees"],
 };
 
@@ -254,6 +259,20 @@ function encodeOperation(op: Operation, follows: number): number[] {
     }
     case "revoke_key":
       return [follows | 8, ...varint("key", op.key)];
+    case "revoke_public_key":
+      return [follows | 0x4f, ...parseOwner(op.publicKey, "publicKey")];
+    case "keep_key":
+      return [
+        follows | 0x5f,
+        ...parseOwner(op.publicKey, "publicKey"),
+        ...varint("key", op.key ?? 0),
+        flag("add", ADD_FLAGS, op.add ?? false),
+        ...(op.add ? varint("maxFee", op.maxFee ?? 0) : []),
+      ];
+    case "revoke_other_keys":
+      return [follows | 0x6f];
+    case "revoke_grants":
+      return [follows | 0x7f, ...varint("key", op.key)];
     case "grant":
       return [
         follows | 12,

@@ -15,6 +15,11 @@ const hasOrder = (operations: readonly Operation[]) =>
 /** No sequencer takes a transaction under an earlier edition of the rules. */
 const OLDEST_EDITION = 1;
 
+const NEWS: Record<number, string> = {
+  2: "the newer kinds of order, replacements, grants and aliases",
+  3: "the newer operations on keys",
+};
+
 const needsEdition2 = (op: Operation) =>
   ["replace", "grant", "sweep", "cancel_after", "remove_ended", "collect_fees"].includes(op.kind) ||
   (op.kind === "place_order" && (op.timeInForce === "fok" || (op.lastBlock ?? op.slippageBps) !== undefined)) ||
@@ -22,8 +27,12 @@ const needsEdition2 = (op: Operation) =>
   (op.kind === "add_key" && op.noLimit === true) ||
   (op.kind === "transfer" && op.aliases);
 
+const needsEdition3 = (op: Operation) =>
+  ["revoke_public_key", "keep_key", "revoke_other_keys", "revoke_grants"].includes(op.kind);
+
 /** Returns the first edition of the rules that can read a transaction. */
-const editionFor = (operations: readonly Operation[]) => (operations.some(needsEdition2) ? 2 : OLDEST_EDITION);
+const editionFor = (operations: readonly Operation[]) =>
+  operations.some(needsEdition3) ? 3 : operations.some(needsEdition2) ? 2 : OLDEST_EDITION;
 
 /**
  * Chooses a transaction's last block. An order lives for `inbox_blocks` from a height that the ledger has reached,
@@ -63,7 +72,7 @@ export class Expiry {
     const [edition, needed] = [this.#edition(operations), editionFor(operations)];
     if (edition < needed) {
       throw new OldRulesError(
-        `the newer kinds of order, replacements, grants and aliases need edition ${needed} of the rules, and this chain has edition ${edition}`,
+        `${NEWS[needed]} need edition ${needed} of the rules, and this chain has edition ${edition}`,
       );
     }
     if (asked === undefined && hasOrder(operations)) {

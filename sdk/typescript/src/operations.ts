@@ -46,6 +46,17 @@ export interface Limit {
   maxFees?: Whole;
 }
 
+/** A key that {@link setKeys} spares. */
+export interface KeptKey {
+  publicKey: string;
+  /** Its number, if you know it. Otherwise it is found only as the signer, or among the account's 16 newest keys. */
+  key?: Whole;
+  /** It is to have full rights, and is added if it is not found. An account that cannot pay gets one such key free. */
+  add?: boolean;
+  /** As for {@link addKey}. */
+  maxFee?: Whole;
+}
+
 /** One operation of a transaction. Public keys and ledger addresses are in hex. */
 export type Operation =
   | {
@@ -69,10 +80,15 @@ export type Operation =
   | { kind: "add_key"; publicKey: string; tradeOnly: boolean; noLimit?: boolean; maxFee?: Whole }
   | ({ kind: "grant"; key: Whole } & Limit)
   | { kind: "revoke_key"; key: Whole }
+  | { kind: "revoke_public_key"; publicKey: string }
+  | ({ kind: "keep_key" } & KeptKey)
+  | { kind: "revoke_other_keys" }
+  | { kind: "revoke_grants"; key: Whole }
   | { kind: "sweep"; key: Whole };
 
 export const MAX_OPERATIONS = 256;
 export const ALL_MARKETS = 65_535;
+const MAX_KEPT_KEYS = 64;
 
 /**
  * Pays an account. Under a reference, such as an invoice's number, the chain makes the payment once, whichever key
@@ -195,6 +211,30 @@ export function grant(key: Whole, limit: Limit): Operation {
  */
 export function revokeKey(key: Whole): Operation {
   return { kind: "revoke_key", key };
+}
+
+/**
+ * A {@link revokeKey} for every number that a public key has in the account when it runs. It is `ok` if there is none.
+ * With over 2,000 keys it may answer `cut_short`, having looked only at the newest. It needs edition 3 of the rules.
+ */
+export function revokePublicKey(publicKey: string): Operation {
+  return { kind: "revoke_public_key", publicKey };
+}
+
+/**
+ * One transaction that leaves the account these keys and no others. If one cannot be kept or added, or none has full
+ * rights, the signer stays too, and the last outcome is `own_key` unless it was named. It needs edition 3 of the rules.
+ */
+export function setKeys(keys: readonly KeptKey[]): Operation[] {
+  if (!(keys.length >= 1 && keys.length <= MAX_KEPT_KEYS)) {
+    throw new InputError(`name 1 to ${MAX_KEPT_KEYS} keys, not ${keys.length}`);
+  }
+  return [...keys.map((key): Operation => ({ ...key, kind: "keep_key" })), { kind: "revoke_other_keys" }];
+}
+
+/** Ends all of a trading key's grants and orders, so that only later grants count. It needs edition 3 of the rules. */
+export function revokeGrants(key: Whole): Operation {
+  return { kind: "revoke_grants", key };
 }
 
 /** Goes on removing the ended orders that a revocation or a grant of this key had no work for. */

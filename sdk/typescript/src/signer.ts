@@ -247,7 +247,8 @@ export class Signer {
   }
 
   #checkOwner(op: Operation): void {
-    const owner = op.kind === "withdraw" ? op.address : "publicKey" in op ? op.publicKey : "";
+    const owner =
+      op.kind === "withdraw" ? op.address : "publicKey" in op && op.kind !== "revoke_public_key" ? op.publicKey : "";
     refuseForbidden(this.#parts.forbidden, owner);
     if (op.kind === "withdraw" && owner !== this.#parts.key.publicKey) {
       parseChecksummed(owner);

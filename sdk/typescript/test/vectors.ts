@@ -7,6 +7,7 @@ interface File {
   publicKey: string;
   edition1: File["transactions"];
   edition2: File["transactions"];
+  edition3: File["transactions"];
   aliases: { reference: string; aliases: bigint[] }[];
   transactions: (Omit<UnsignedTransaction, "chainId" | "operations"> & {
     name: string;

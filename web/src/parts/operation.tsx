@@ -108,6 +108,15 @@ export function OperationText({ op }: { op: verifier.Operation }) {
       );
     case "revoke_key":
       return <>revoke key {op.key}</>;
+    case "revoke_grants":
+      return <>revoke the grants of key {op.key}</>;
+    case "keep_key":
+    case "revoke_public_key":
+      return (
+        <>
+          {spaced(op.kind)} <Hash of={op.publicKey} />
+        </>
+      );
     default:
       return <>{spaced(op.kind)}</>;
   }

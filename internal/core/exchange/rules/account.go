@@ -61,11 +61,21 @@ func (x *exchange) addKey(op *frame.Op) Outcome {
 		return StateFull
 	case !x.host.UsableKey(&op.PublicKey):
 		return BadKey
-	case !x.burn(fee):
+	case !x.burn(fee) && (op.Kind != frame.KeepKey || !x.waiveKeyFee(fee)):
 		return InsufficientFee
 	}
 	x.appendKey(x.account, &op.PublicKey, op.TradeOnly, op.TradeOnly && !op.NoLimit)
 	return OK
+}
+
+// waiveKeyFee lets an account that cannot pay the usual fee replace a lost key, once.
+func (x *exchange) waiveKeyFee(fee uint64) bool {
+	waives := fee == x.params.fees.AddKey && !x.host.keyring(x.account).waived
+	if waives {
+		x.host.editKeyring(x.account).waived = true
+	}
+	x.host.Commit()
+	return waives
 }
 
 // opener is what the index of opening keys says of one public key.
@@ -87,7 +97,7 @@ func (x *exchange) findOpener(o *opener, public *[32]byte) {
 	if o.place.at != 0 {
 		var key keyCell
 		x.host.Load(keyRegion|o.cell.key, raw(&key))
-		o.live, o.account = !key.revoked, key.account
+		o.live, o.account = x.isLive(o.cell.key, &key), key.account
 	}
 }
 
@@ -153,18 +163,13 @@ func (x *exchange) loadOwnKey(index uint64, key *keyCell) bool {
 	return key.account == x.account
 }
 
-// revokeKey marks a key and keeps its bytes, so frames that it signed stay authentic.
-func (x *exchange) revokeKey(index uint64) Outcome {
-	var key keyCell
-	switch {
-	case !x.loadOwnKey(index, &key) || key.revoked:
-		return NoSuchKey
-	case index == x.signer:
-		return OwnKey
-	}
-	key.revoked = true
-	x.endOrders(&key, ByRevocation)
-	x.host.Store(keyRegion|index, raw(&key))
-	x.host.recordKey(index, &key)
-	return x.sweepFor(index, &key)
+// loadLiveKey is loadOwnKey for one that has not been revoked.
+func (x *exchange) loadLiveKey(index uint64, key *keyCell) bool {
+	return x.loadOwnKey(index, key) && x.isLive(index, key)
+}
+
+func (x *exchange) isLive(index uint64, key *keyCell) bool {
+	revoked := x.host.isRevoked(index, key)
+	x.host.Commit()
+	return !revoked
 }

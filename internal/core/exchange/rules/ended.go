@@ -28,7 +28,7 @@ func (m *market) ended(order *restingCell, height uint64) Reason {
 		return s.keyless
 	}
 	switch key := get[keyCell](m.host, keyRegion|uint64(order.by.key-1)); {
-	case key.revoked:
+	case m.host.isRevoked(uint64(order.by.key-1), key):
 		return ByRevocation
 	case key.flags&limitedKey != 0 && !m.isUnderGrant(order.by):
 		return ByNewGrant

@@ -96,6 +96,7 @@ func (x *exchange) transaction(tx *frame.Entry, status Status, ops *opReader, sp
 		return 0
 	}
 	x.work.start(tx, spare)
+	x.host.kept.reset()
 	if x.expired(tx) {
 		for range tx.Ops {
 			x.host.recordOutcome(Expired)
@@ -119,7 +120,7 @@ func (x *exchange) signIn(tx *frame.Entry, forced bool) (status Status) {
 	}
 	key := edit[keyCell](x.host, keyRegion|tx.Key)
 	x.signer, x.account, x.mayPassOutbox = tx.Key, key.account, forced
-	x.rights, x.revoked, x.limited = fullRights, key.revoked, key.flags&limitedKey != 0
+	x.rights, x.revoked, x.limited = fullRights, x.host.isRevoked(tx.Key, key), key.flags&limitedKey != 0
 	if key.tradeOnly {
 		x.rights = tradingRights
 	}

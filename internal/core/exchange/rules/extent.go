@@ -38,6 +38,9 @@ func (v View) Extents() []state.Extent {
 		extents = append(extents, byAccount(sweepRegion, sweepsPerCell),
 			extent(aliasRegion, 1, min(read[aliasRing](v, aliasRingIndex).aliases, read[terms](v, termsIndex).aliasRoom())+1))
 	}
+	if v.Edition() >= frame.EndStateEdition {
+		extents = append(extents, byAccount(keyringRegion, notesPerCell), extent(keyNoteRegion, 0, uint64(c.keys)/notesPerCell+1))
+	}
 	markets := read[params](v, paramsIndex).markets
 	hasListed := read[listed](v, listedIndex).markets != 0
 	if markets > marketsPerWord || hasListed {

@@ -29,7 +29,7 @@ type grantCell struct {
 	fees                    uint32 // the crowd fees that it may still pay, if the quote is not [FeeAsset]
 	orders                  uint16 // that rest under it
 	older                   uint8  // as [keyCell.grants], for the key's grant before this one
-	Unused                  uint8
+	noted                   bool   // in its key's [keyNote.lastSerial]
 }
 
 // grantLink is a leaf that finds a key's grant in a listed market. Those are not chained, since closing a market takes any one out.
@@ -53,7 +53,11 @@ func (m *market) findGrant(key uint64) ref {
 
 // isUnderGrant reports whether an order was placed under a grant that is still in force.
 func (m *market) isUnderGrant(by placer) bool {
-	return by.grant != 0 && get[grantCell](m.host, m.at(by.grant)).serial == by.serial
+	if by.grant == 0 {
+		return false
+	}
+	g := get[grantCell](m.host, m.at(by.grant))
+	return g.serial == by.serial && m.host.keyNote(g.key).counts(g)
 }
 
 // against returns what a trade loses and gains, of which one is 0. Neither can overflow: an order's value was checked, and so was the room's.
@@ -156,6 +160,11 @@ func (x *exchange) permit(m *market, op *frame.Op, lots uint64, replaced *restin
 	}
 	var g grantCell
 	m.host.Load(m.at(m.placer.grant), raw(&g))
+	counts := m.host.keyNote(x.signer).counts(&g)
+	m.host.Commit()
+	if !counts {
+		return NoGrant
+	}
 	m.placer.serial = g.serial
 	if replaced != nil && replaced.by == m.placer {
 		g.release(m, replaced.side, replaced.price, replaced.lots, replaced.rate)
@@ -189,7 +198,7 @@ func (x *exchange) setGrant(m *market, op *frame.Op) Outcome {
 		return BadPrice
 	case ticksCarry|quoteCarry != 0:
 		return Overflow
-	case !x.loadOwnKey(op.Key, &key) || key.revoked || !key.tradeOnly:
+	case !x.loadLiveKey(op.Key, &key) || !key.tradeOnly:
 		return NoSuchKey
 	}
 	at := m.findGrant(op.Key)
@@ -204,10 +213,11 @@ func (x *exchange) setGrant(m *market, op *frame.Op) Outcome {
 		at = m.addGrant(op.Key, &key)
 		x.grow(m)
 	}
-	g := edit[grantCell](m.host, m.at(at))
+	g, note := edit[grantCell](m.host, m.at(at)), m.host.editKeyNote(op.Key)
 	endsOrders := g.orders > 0 || key.flags&limitedKey == 0
 	g.maxLoss, g.lost, g.reserved, g.room[0], g.room[1] = op.Amount, 0, 0, op.Lots, op.Lots
-	g.price, g.serial, g.fees, g.orders = uint32(op.Price), max(g.serial+1, 1), uint32(min(op.MaxFee, math.MaxUint32)), 0
+	g.price, g.serial, g.fees, g.orders = uint32(op.Price), max(g.serial+1, note.grantsFrom, 1), uint32(min(op.MaxFee, math.MaxUint32)), 0
+	g.noted, note.lastSerial = true, max(note.lastSerial, g.serial)
 	m.host.Commit()
 	if endsOrders {
 		x.endOrders(&key, ByNewGrant)

@@ -12,6 +12,7 @@ type Host struct {
 	host.Base
 	founded uint16 // markets
 	market  market
+	kept    kept
 }
 
 // BeginTx labels the following steps with their transaction, for the dispute viewer.

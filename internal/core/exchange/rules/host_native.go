@@ -16,6 +16,7 @@ type Host struct {
 	scout   scout
 	founded uint16 // markets
 	market  market
+	kept    kept
 	post    post
 }
 

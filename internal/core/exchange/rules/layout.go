@@ -45,6 +45,8 @@ const (
 	accountRegion   uint64 = 2 << regionShift
 	walletRegion    uint64 = 3 << regionShift // balances that do not fit their account's cell
 	commonRegion    uint64 = 4 << regionShift // the listed markets; see [site]
+	keyringRegion   uint64 = 5 << regionShift
+	keyNoteRegion   uint64 = keyringRegion + 1<<32
 	referenceRegion uint64 = 6 << regionShift
 	annexRegion     uint64 = 7 << regionShift
 	openerRegion    uint64 = 8 << regionShift // the index of the keys that opened accounts, at 1 + the key's number
@@ -95,7 +97,7 @@ type terms struct {
 	oldKeys                  uint32 // the keys below this are not young
 	reopens                  uint64 // the first block in which orders may trade after the last pause
 	skips                    uint32 // how often account numbers have been skipped
-	held                     bool   // by the operator, so that no sequenced order trades
+	held                     bool   // by the operator, so that no order trades
 	upgraded                 bool   // the chain has had an edition before 2
 	width                    uint8  // of a turn, or 0 if there may be none
 	Unused                   uint8
@@ -117,7 +119,7 @@ type keyCell struct {
 	account   uint32
 	older     uint32 // 1 + the account's previous key, or 0
 	tradeOnly bool
-	revoked   bool
+	revoked   bool // singly; see [Host.isRevoked]
 	flags     uint8
 	grants    uint8  // 1 + the founding market of its newest grant in one, or 0
 	dated     uint32 // the last forced transaction's that had a dated number, less [frame.Dated]
@@ -131,6 +133,8 @@ const (
 	listedGrants                   // it has a grant in a listed market
 	revokedUnused                  // it had signed nothing when it was revoked
 )
+
+func (k *keyCell) hasGrants() bool { return k.grants != 0 || k.flags&listedGrants != 0 }
 
 func (k *keyCell) wasUsed() bool {
 	return k.sequence|k.forced|uint64(k.dated) != 0 && k.flags&revokedUnused == 0

@@ -54,9 +54,9 @@ func termsOf(op *frame.Op) (work uint32, needs rights) {
 		return TransferWork, operatorRights
 	case frame.Withdraw:
 		return WithdrawWork, fullRights
-	case frame.OpenAccount, frame.AddKey:
+	case frame.OpenAccount, frame.AddKey, frame.KeepKey:
 		return KeyWork, fullRights
-	case frame.Grant:
+	case frame.Grant, frame.RevokePublicKey, frame.RevokeOtherKeys, frame.RevokeGrants:
 		return GrantWork, fullRights
 	default:
 		return BaseWork, fullRights
@@ -110,6 +110,14 @@ func (x *exchange) operation(op *frame.Op) Outcome {
 		return x.grant(op)
 	case frame.Sweep:
 		return x.sweep(op.Key)
+	case frame.RevokePublicKey:
+		return x.revokePublicKey(&op.PublicKey)
+	case frame.KeepKey:
+		return x.keepKey(op)
+	case frame.RevokeOtherKeys:
+		return x.revokeOtherKeys()
+	case frame.RevokeGrants:
+		return x.revokeGrants(op.Key)
 	default:
 		return x.revokeKey(op.Key)
 	}

@@ -11,7 +11,7 @@ func (x *exchange) signInOperator() Status {
 }
 
 // holdTrading starts or ends the time after an outage in which cancels go first. Only a sequencer can tell an outage
-// from an idle chain. Forced orders are not held, so the operator gains no power over them.
+// from an idle chain.
 func (x *exchange) holdTrading(held bool) Outcome {
 	edit[terms](x.host, termsIndex).held = held
 	x.host.Commit()

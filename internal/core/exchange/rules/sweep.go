@@ -75,7 +75,7 @@ func (x *exchange) sweepFor(index uint64, key *keyCell) Outcome {
 			return More
 		}
 	}
-	for m := &x.host.market; key.revoked && (key.grants != 0 || key.flags&listedGrants != 0); {
+	for m := &x.host.market; key.hasGrants() && !x.isLive(index, key); {
 		if !x.work.fill() {
 			return More
 		}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"math"
 	"math/bits"
 
 	. "github.com/tidewell/quayside/internal/core/exchange/events"
@@ -38,6 +39,17 @@ func (m *marketCell) checkOrder(op *frame.Op) Outcome {
 		return Overflow
 	}
 	return OK
+}
+
+// checkSigned is checkOrder for an order as it was signed. A market buy's own price may stand for no limit,
+// so one that overflows is first lowered to half of what a balance can hold, which leaves room for any fee.
+func (m *marketCell) checkSigned(op *frame.Op) Outcome {
+	outcome := m.checkOrder(op)
+	if outcome != Overflow || !op.AtMarket || op.Side != frame.Buy {
+		return outcome
+	}
+	op.Price = min(op.Price, max(math.MaxInt64/op.Lots/m.tick, 1))
+	return m.checkOrder(op)
 }
 
 // trade runs an operation that names a market.
@@ -78,7 +90,7 @@ func (x *exchange) placeOrder(m *market, op *frame.Op) Outcome {
 	if m.status != frame.Open {
 		return m.refusal()
 	}
-	if outcome := m.checkOrder(op); outcome != OK {
+	if outcome := m.checkSigned(op); outcome != OK {
 		return outcome
 	}
 	var name path
@@ -161,13 +173,16 @@ func (x *exchange) needHolding(m *market, op *frame.Op, n *need) {
 	n.fee, n.full, n.opens = max(n.fee, fee), n.full || room != OK, fee != 0
 }
 
-// mayTake says whether an order that reaches the book may trade.
+// mayTake says whether an order that reaches the book may trade. A forced one never may: the ledger places it even while
+// no sequencer takes cancels, and nothing in the state shows when that is.
 func (x *exchange) mayTake(op *frame.Op) Outcome {
 	switch {
 	case op.TimeInForce == frame.PostOnly:
 		return WouldCross
 	case x.reopening():
 		return Reopening
+	case x.forced:
+		return WouldCross
 	}
 	return OK
 }

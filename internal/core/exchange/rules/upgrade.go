@@ -84,5 +84,5 @@ func (x *exchange) takeOver() {
 func (x *exchange) reopening() bool {
 	var t terms
 	x.host.Load(termsIndex, raw(&t))
-	return x.height < max(t.tradesFrom, t.reopens) || t.held && !x.forced
+	return x.height < max(t.tradesFrom, t.reopens) || t.held
 }

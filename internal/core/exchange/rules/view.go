@@ -104,7 +104,7 @@ func (v View) Key(index uint64) (Key, bool) {
 	if index >= v.KeyCount() {
 		return Key{}, false
 	}
-	return read[keyCell](v, keyRegion|index).view(index), true
+	return v.key(index), true
 }
 
 // NextDated returns the lowest dated number that a key has not used or passed over.
@@ -135,7 +135,7 @@ func (v View) keysFrom(next uint32, limit int) []Key {
 	var keys []Key
 	for next != 0 && len(keys) < limit {
 		key := read[keyCell](v, keyRegion|uint64(next-1))
-		keys, next = append(keys, key.view(uint64(next-1))), key.older
+		keys, next = append(keys, v.key(uint64(next-1))), key.older
 	}
 	slices.Reverse(keys)
 	return keys

@@ -21,17 +21,20 @@ type Grant struct {
 // Grants returns a key's grants, by market. A revoked key has none.
 func (v View) Grants(index uint64) (grants []Grant) {
 	key := read[keyCell](v, keyRegion|index%MaxKeys)
-	if key.revoked {
+	if v.isRevoked(index, key) {
 		return nil
 	}
 	add := func(market uint16) (older uint8) {
 		s := v.site(market)
 		v.visit(s, s.grantsRoot(), index, func(at uint64) bool {
 			g := read[grantCell](v, at)
-			grants, older = append(grants, Grant{
+			if older = g.older; !v.keyNote(index).counts(g) {
+				return false
+			}
+			grants = append(grants, Grant{
 				Market: market, Price: uint64(g.price), MaxLoss: g.maxLoss, Lost: g.lost, Reserved: g.reserved,
 				MayBuy: g.room[frame.Buy], MaySell: g.room[frame.Sell], FeesLeft: uint64(g.fees),
-			}), g.older
+			})
 			return false
 		})
 		return older

@@ -7,7 +7,7 @@ import "github.com/tidewell/quayside/internal/core/frame"
 // declares what it was seen to need, by exchange.WorkToDeclare, gets the same outcomes again.
 // The prices follow the time that a verifier takes for the slowest case of each.
 const (
-	BaseWork      = 1 // a revocation, or the start of a cancel-all
+	BaseWork      = 1 // a revocation by number, or the start of a cancel-all
 	TransferWork  = 4
 	ReferenceWork = 16 // a transfer with a reference, which walks up to three indexes
 	AliasWork     = 16 // more for each of its aliases, which walks its index up to four times
@@ -17,8 +17,8 @@ const (
 	KeyWork       = 32 // opening an account or adding a key, which decompresses a point
 	WithdrawWork  = KeyWork
 	ReplaceWork   = CancelWork + OrderWork + FillWork // so that it can always rest; a sweep costs the same
-	GrantWork     = 32
-	RemoveWork    = FillWork // an ended order, by name; one that names a last block pays as much again when it is placed
+	GrantWork     = 32                                // also for a revocation of a public key, of all other keys or of grants
+	RemoveWork    = FillWork                          // an ended order, by name; one that names a last block pays as much again when it is placed
 
 	// NearTicks bounds the prices at which an order rests cheaply, so that their cells fit a processor's cache.
 	NearTicks = 1024

@@ -164,10 +164,14 @@ func overflows(factors ...uint64) bool {
 }
 
 func (x *Exchange) newOrder(account uint64, p *op) *Order {
-	return &Order{
+	o := &Order{
 		Market: p.market, ID: uint32(p.target), Account: account, Sell: p.flags&sellFlag != 0, Price: p.price, Lots: p.amount,
 		LastBlock: p.lastBlock, rate: x.worstRate(p),
 	}
+	if x.terms.Edition >= 3 && p.atMarket && !o.Sell && x.checkNumbers(o) == "overflow" {
+		o.Price = min(o.Price, max(1, (1<<63-1)/x.terms.Markets[o.Market].Tick/o.Lots))
+	}
+	return o
 }
 
 func (x *Exchange) checkNumbers(o *Order) string {
@@ -186,8 +190,10 @@ func (x *Exchange) checkCrossing(o *Order, p *op) string {
 	switch {
 	case p.flags&postOnlyFlag != 0 && x.reached(o) != nil:
 		return "would_cross"
-	case x.terms.Edition >= 1 && (x.height < x.tradesFrom || x.held && !x.forced) && x.reached(o) != nil:
+	case x.terms.Edition >= 1 && (x.height < x.tradesFrom || x.held && (!x.forced || x.terms.Edition >= 3)) && x.reached(o) != nil:
 		return "reopening"
+	case x.terms.Edition >= 3 && x.forced && x.reached(o) != nil:
+		return "would_cross"
 	}
 	return outcomeOK
 }

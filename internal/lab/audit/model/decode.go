@@ -24,6 +24,11 @@ const (
 	collectFees   = 0x1f
 	holdTrading   = 0x2f
 	resumeTrading = 0x3f
+
+	revokePublicKey = 0x4f
+	keepKey         = 0x5f
+	revokeOtherKeys = 0x6f
+	revokeGrants    = 0x7f
 )
 
 const (
@@ -58,7 +63,7 @@ const (
 type op struct {
 	kind, flags   byte
 	asset, market uint16
-	wide          bool
+	wide, orAdd   bool
 	target        uint64 // an account, a key or an order's id
 	amount        uint64 // of an asset, or of lots, or the most that a key may cost
 	price         uint64
@@ -162,7 +167,8 @@ func (r *reader) op() (o op, more bool) {
 	case cancelAfter:
 		o.lastBlock = r.block()
 	case removeEnded:
-		o.kind, allowed = o.kind|o.flags, resumeTrading&0x70
+		o.kind, allowed = o.kind|o.flags, 0x70
+		r.endState(&o)
 		if o.kind <= collectFees {
 			o.market = r.number(&o)
 		}

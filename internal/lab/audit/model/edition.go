@@ -71,6 +71,9 @@ func (x *Exchange) Upgrade(data []byte) {
 
 // Reads reports whether the edition in force can read a frame. To an earlier one it is malformed.
 func (x *Exchange) Reads(f Frame) bool {
+	if x.terms.Edition < 3 && slices.ContainsFunc(f.Txs, func(tx Tx) bool { return slices.ContainsFunc(tx.ops, needsEdition3) }) {
+		return false
+	}
 	if x.terms.Edition < 2 && slices.ContainsFunc(f.Txs, func(tx Tx) bool { return slices.ContainsFunc(tx.ops, needsEdition2) }) {
 		return false
 	}
@@ -78,6 +81,8 @@ func (x *Exchange) Reads(f Frame) bool {
 		return tx.lastBlock != 0 || tx.salted || slices.ContainsFunc(tx.ops, func(o op) bool { return o.reference != "" || o.kind == addKey && o.amount != 0 })
 	})
 }
+
+func needsEdition3(o op) bool { return o.kind >= revokePublicKey }
 
 func needsEdition2(o op) bool {
 	return o.wide || o.kind >= replace || o.orderOptions != orderOptions{} || len(o.aliases) > 0 || o.kind == addKey && o.flags&noLimitFlag != 0 ||

@@ -13,6 +13,7 @@ type Grant struct {
 	Price, Lots, MaxLoss uint64
 	Lost, Fees           uint64
 	Bought, Sold         uint64 // lots, modulo 2^64
+	revoked              bool   // it only takes up room
 }
 
 // grantIn returns the position of the grant for a market among the key's, or -1.
@@ -58,7 +59,7 @@ func (x *Exchange) permit(signer uint64, o *Order, fee uint64, replaced *Order) 
 		return outcomeOK
 	}
 	at := key.grantIn(o.Market)
-	if at < 0 {
+	if at < 0 || key.Grants[at].revoked {
 		return "no_grant"
 	}
 	g := key.Grants[at]
@@ -146,7 +147,7 @@ func (x *Exchange) endOrders(index uint64) {
 	key := &x.Keys[index]
 	account := x.Account(key.Account)
 	for _, o := range account.Orders {
-		if o.key == nil && !key.named || o.key != nil && *o.key == index && (key.Revoked || !slices.Contains(key.Grants, o.grant)) {
+		if o.key == nil && !key.named || o.key != nil && *o.key == index && (key.Revoked || !slices.Contains(key.Grants, o.grant) || o.grant.revoked) {
 			o.ended, x.mortal = true, true
 		}
 	}

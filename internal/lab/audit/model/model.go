@@ -55,7 +55,8 @@ type Account struct {
 	Orders      map[OrderName]*Order
 	CancelAfter uint64 // the last block of its dead man's switch, or 0
 
-	sweepFrom *OrderName // nil unless its sweep is under way
+	hadFreeKey bool
+	sweepFrom  *OrderName // nil unless its sweep is under way
 }
 
 // Key is an entry of the key table.
@@ -120,7 +121,8 @@ type Exchange struct {
 	waived             map[exit]bool
 
 	work   budget
-	barred draw // in a turn, what the signer has and may not use
+	named  []naming // by the running transaction's keep_keys
+	barred draw     // in a turn, what the signer has and may not use
 	trades []Trade
 }
 
@@ -245,6 +247,7 @@ func (x *Exchange) runSerially(txs []Tx, left uint64, forced bool, yield func(*T
 			continue
 		}
 		x.work, x.trades, x.used.mayPassOutbox, x.forced = budget, nil, forced, forced
+		x.named = nil
 		outcomes := make([]string, len(tx.ops))
 		for n := range tx.ops {
 			x.work.later = tx.ops[n+1:]
@@ -278,7 +281,7 @@ func (x *Exchange) useNumber(tx *Tx, forced bool) bool {
 }
 
 func (x *Exchange) run(signer uint64, o *op) string {
-	if signer == OperatorKey || o.kind >= removeEnded {
+	if signer == OperatorKey || o.kind >= removeEnded && o.kind <= resumeTrading {
 		return x.tend(signer, o)
 	}
 	key := x.Keys[signer]
@@ -316,6 +319,14 @@ func (x *Exchange) run(signer uint64, o *op) string {
 		return x.withdraw(key.Account, o)
 	case revokeKey:
 		return x.revoke(signer, o.target)
+	case revokePublicKey:
+		return x.revokePublic(signer, o.key)
+	case keepKey:
+		return x.keep(signer, o)
+	case revokeOtherKeys:
+		return x.revokeOthers(signer)
+	case revokeGrants:
+		return x.revokeGrants(key.Account, o.target)
 	}
 	return x.register(key.Account, o)
 }
@@ -384,7 +395,7 @@ func (x *Exchange) withdraw(from uint64, o *op) string {
 // register opens an account or adds a key.
 func (x *Exchange) register(payer uint64, o *op) string {
 	fee, spare := x.terms.OpenAccountFee, false
-	if o.kind == addKey {
+	if o.kind != openAccount {
 		fee, spare = x.keyFee()
 	}
 	_, opened := x.openers[o.key]
@@ -397,7 +408,7 @@ func (x *Exchange) register(payer uint64, o *op) string {
 		return outcomeFull
 	case !x.terms.UsableKey(&o.key):
 		return "bad_key"
-	case !x.payForRoom(payer, fee):
+	case !x.payForRoom(payer, fee) && !x.waiveKeyFee(payer, o, fee):
 		return x.lacksFee()
 	case o.kind == openAccount:
 		x.countOpening()
@@ -418,8 +429,7 @@ func (x *Exchange) revoke(signer, target uint64) string {
 	case target == signer:
 		return "own_key"
 	}
-	x.Keys[target].Revoked = true
-	x.Revoked = append(x.Revoked, target)
+	x.markRevoked(target)
 	if x.terms.Edition < 2 {
 		return outcomeOK
 	}

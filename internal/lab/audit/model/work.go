@@ -13,6 +13,7 @@ var opWork = [...]uint64{transfer: 2, placeOrder: 4, cancel: 4, cancelAll: 1, wi
 var laterWork = [...]uint64{
 	transfer: 4, placeOrder: 4, withdraw: 32, openAccount: 32, addKey: 32, revokeKey: 1,
 	replace: 16, grant: 32, sweep: 16, cancelAfter: 4, removeEnded: 8, collectFees: 16, holdTrading: 4, resumeTrading: 4,
+	revokePublicKey: 32, keepKey: 32, revokeOtherKeys: 32, revokeGrants: 32,
 }
 
 // budget is the running transaction's work.

@@ -101,7 +101,7 @@ func describeOp(op *frame.Op) *api.Operation {
 		out.Amount, out.MaxFees = op.Amount, op.MaxFee
 	case frame.PlaceOrder, frame.Replace:
 		out.Side, out.TimeInForce = orderevents.Side(op.Side), op.TimeInForce.String()
-	case frame.Withdraw, frame.OpenAccount, frame.AddKey:
+	case frame.Withdraw, frame.OpenAccount, frame.AddKey, frame.KeepKey, frame.RevokePublicKey:
 		out.PublicKey = hex.EncodeToString(op.PublicKey[:])
 	}
 	return out

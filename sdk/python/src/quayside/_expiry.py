@@ -15,11 +15,12 @@ LastBlock = int | Literal["never"] | None
 
 _ORDERS = ("place_order", "replace")
 _CANCELS = ("cancel", "cancel_all")
+_REVOCATIONS = ("revoke_key", "revoke_public_key", "revoke_grants", "sweep")
 _STALEST = 1 / 8  # the share of an order's life that may have passed since the ledger's height was learnt
 
 
 def only_reduces(operations: Sequence[Operation]) -> bool:
-    return all(op.kind in (*_CANCELS, "revoke_key", "sweep") for op in operations)
+    return all(op.kind in (*_CANCELS, *_REVOCATIONS) for op in operations)
 
 
 def leading_cancels(operations: Sequence[Operation]) -> Sequence[Operation]:

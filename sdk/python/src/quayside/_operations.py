@@ -205,6 +205,38 @@ def revoke_key(key: int) -> Operation:
     return Operation("revoke_key", 0x08, varint("key", key))
 
 
+def revoke_public_key(public_key: str) -> Operation:
+    """A `revoke_key` for every number that a public key has in the account when it runs. It is `ok` if there is none.
+
+    With over 2,000 keys it may answer `cut_short`, having looked only at the newest.
+    """
+    return Operation("revoke_public_key", 0x4F, parse_owner(public_key, "public_key"), edition=3)
+
+
+def keep_key(public_key: str, *, key: int = 0, add: bool = False, max_fee: int = 0) -> Operation:
+    """Names a key that a `revoke_other_keys` later in the transaction is to spare.
+
+    It must be the signer, number `key`, or one of the account's 16 newest. With `add` it is to have full rights, and is
+    added if it is not found. An account that cannot pay the usual fee gets one such key for nothing.
+    """
+    owner = parse_owner(public_key, "public_key")
+    adding = b"\x01" + varint("max_fee", max_fee) if _flag("add", add, 1) else b"\x00"
+    return Operation("keep_key", 0x5F, owner + varint("key", key) + adding, owner=owner.hex() if add else "", edition=3)
+
+
+def revoke_other_keys() -> Operation:
+    """Revokes all of the account's keys that its transaction has not kept. If it names none, the signer stays.
+
+    So it does if one could not be kept, or none has full rights: the outcome is then `own_key`.
+    """
+    return Operation("revoke_other_keys", 0x6F, b"", edition=3)
+
+
+def revoke_grants(key: int) -> Operation:
+    """Ends all of a trading key's grants and orders, so that only later grants count."""
+    return Operation("revoke_grants", 0x7F, varint("key", key), edition=3)
+
+
 def sweep(key: int) -> Operation:
     """Goes on removing the ended orders that a revocation or a grant of this key had no work for."""
     return Operation("sweep", 0x0D, varint("key", key), edition=2)

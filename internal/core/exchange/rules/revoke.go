@@ -1,0 +1,164 @@
+package rules
+
+import (
+	"math"
+
+	. "github.com/tidewell/quayside/internal/core/exchange/events"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+const (
+	// newestKeys are as many of an account's as an operation's own work can look through.
+	newestKeys = 16
+	// keysPerFill are as many more as [FillWork] pays for.
+	keysPerFill = 4
+)
+
+// kept is what the transaction in progress has named for its revoke_other_keys.
+type kept struct {
+	count  uint32
+	failed bool // a keep_key did
+	keys   [frame.TxWork / KeyWork]uint32
+}
+
+func (k *kept) reset() { k.count, k.failed = 0, false }
+
+func (x *exchange) today() uint32 { return get[terms](x.host, termsIndex).day(x.height) }
+
+// endKey revokes one of the signer's account. It keeps the key's bytes, so frames that it signed stay authentic.
+func (x *exchange) endKey(index uint64, key *keyCell) {
+	key.revoked = true
+	x.host.editKeyNote(index).revokedOn = 1 + x.today()
+	x.endOrders(key, ByRevocation)
+	x.host.Store(keyRegion|index, raw(key))
+	x.host.recordKey(index, key)
+}
+
+func (x *exchange) revokeKey(index uint64) Outcome {
+	var key keyCell
+	switch {
+	case !x.loadLiveKey(index, &key):
+		return NoSuchKey
+	case index == x.signer:
+		return OwnKey
+	}
+	x.endKey(index, &key)
+	return x.sweepFor(index, &key)
+}
+
+func (x *exchange) newestKey() uint32 {
+	newest := get[accountCell](x.host, accountRegion|uint64(x.account)).newestKey
+	x.host.Commit()
+	return newest
+}
+
+// revokePublicKey looks through the account's keys, newest first. Those of this block count too.
+func (x *exchange) revokePublicKey(public *[32]byte) Outcome {
+	var key keyCell
+	if x.host.Load(keyRegion|x.signer, raw(&key)); key.public == *public {
+		return OwnKey
+	}
+	granted := x.signer // or else one that has grants to free
+	for n, next := 0, x.newestKey(); next != 0; n, next = n+1, key.older {
+		if n >= newestKeys && n%keysPerFill == 0 && !x.work.fill() {
+			return CutShort
+		}
+		index := uint64(next - 1)
+		if x.host.Load(keyRegion|index, raw(&key)); key.public != *public {
+			continue
+		}
+		if x.isLive(index, &key) {
+			x.endKey(index, &key)
+		}
+		if key.hasGrants() {
+			granted = index
+		}
+	}
+	x.host.Load(keyRegion|granted, raw(&key))
+	return x.sweepFor(granted, &key)
+}
+
+func (x *exchange) keepKey(op *frame.Op) Outcome {
+	k := &x.host.kept
+	index, found := x.findToKeep(op)
+	if !found {
+		outcome := NoSuchKey
+		if index = uint64(x.counters.keys); op.OrAdd {
+			outcome = x.addKey(op)
+		}
+		if outcome != OK {
+			k.failed = true
+			return outcome
+		}
+	}
+	k.keys[k.count] = uint32(index)
+	k.count++
+	return OK
+}
+
+func (x *exchange) findToKeep(op *frame.Op) (index uint64, found bool) {
+	var key keyCell
+	if x.isToKeep(op, x.signer, &key) {
+		return x.signer, true
+	}
+	if x.hasKey(op.Key) && x.isToKeep(op, op.Key, &key) {
+		return op.Key, true
+	}
+	for n, next := 0, x.newestKey(); n < newestKeys && next != 0; n, next = n+1, key.older {
+		if x.isToKeep(op, uint64(next-1), &key) {
+			return uint64(next - 1), true
+		}
+	}
+	return 0, false
+}
+
+func (x *exchange) isToKeep(op *frame.Op, index uint64, key *keyCell) bool {
+	x.host.Load(keyRegion|index, raw(key))
+	return key.account == x.account && key.public == op.PublicKey && (!op.OrAdd || !key.tradeOnly) && x.isLive(index, key)
+}
+
+// revokeOtherKeys spares the signer too, unless all that it named are kept, and one of them has full rights.
+func (x *exchange) revokeOtherKeys() Outcome {
+	k, round := &x.host.kept, x.host.keyring(x.account).round+1
+	named, keepsSigner, keepsFullRights := k.count > 0 || k.failed, false, false
+	for _, index := range k.keys[:k.count] {
+		key := get[keyCell](x.host, keyRegion|uint64(index))
+		k.failed = k.failed || key.revoked // since its keep_key
+		keepsSigner, keepsFullRights = keepsSigner || uint64(index) == x.signer, keepsFullRights || !key.tradeOnly
+		x.host.editKeyNote(uint64(index)).keptIn = round
+		x.host.Commit()
+	}
+	if x.revoked = !keepsSigner && keepsFullRights && !k.failed; !x.revoked {
+		x.host.editKeyNote(x.signer).keptIn = round
+	}
+	k.reset()
+	ring := x.host.editKeyring(x.account)
+	ring.round, ring.keysFrom, ring.day = round, x.counters.keys, x.today()
+	x.host.Commit()
+
+	var old keyCell // any of them may be from before edition 2
+	x.endOrders(&old, ByRevocation)
+	swept := x.sweep(x.signer)
+	if named && !keepsSigner && !x.revoked {
+		return OwnKey
+	}
+	return swept
+}
+
+// revokeGrants leaves them in their markets, as grants of no lots would be.
+func (x *exchange) revokeGrants(index uint64) Outcome {
+	var key keyCell
+	if !x.loadLiveKey(index, &key) || !key.tradeOnly {
+		return NoSuchKey
+	}
+	last := x.host.keyNote(index).lastSerial
+	x.host.Commit()
+	if last == math.MaxUint32 {
+		return StateFull
+	}
+	x.host.editKeyNote(index).grantsFrom = last + 1
+	x.endOrders(&key, ByNewGrant)
+	key.flags |= limitedKey
+	x.host.Store(keyRegion|index, raw(&key))
+	return x.sweepFor(index, &key)
+}
