@@ -173,10 +173,14 @@ func TestLeavingBeatsALieAboutALaterBatch(t *testing.T) { // GM100
 	liar := w.command(fmt.Sprint("liar invented-withdrawal --batch ", seal(client.CancelAll(client.AllMarkets))))
 	check(t, liar.Start())
 	defer func() { _ = liar.Process.Kill() }()
-	faucet := client.AddressOf(must(client.ReadKey(filepath.Join(w.dir, ".quayside", devnet.FaucetFile)))(t))
-	for len(must(w.LedgerAccount(w.ctx, faucet))(t).Stakes) == 0 {
+	faucetKey := must(client.ReadKey(filepath.Join(w.dir, ".quayside", devnet.FaucetFile)))(t)
+	for len(must(w.LedgerAccount(w.ctx, client.AddressOf(faucetKey)))(t).Stakes) == 0 {
 		time.Sleep(devnettest.BlockTime)
 	}
+	w.run(t, 0, "key new stranger.key")
+	w.cluster.Of(deploy.Sequencer)[0].Kill() // so that the inbox takes its time
+	must(w.Force(w.ctx, faucetKey, keyOf(maker), must(w.OwnKey(w.ctx, client.AddressOf(keyOf(maker))))(t), client.CancelAll(client.AllMarkets)))(t)
+	require.NotContains(t, w.run(t, 8, "leave --key stranger.key --from friend.key"), "Defending", "one who cannot leave locks no bond")
 	w.run(t, 0, "leave --key 3.key --from friend.key", "Defending every root", "is back", "nothing is left")
 	require.NoError(t, liar.Wait(), "it fails if its root is final")
 }

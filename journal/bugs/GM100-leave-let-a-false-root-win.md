@@ -7,8 +7,10 @@ Status: fixed
 
 **Cause.** The command looked for liars itself, in a list of 32 batches with 16 roots each, and only up to its own batch. But the ledger pays under its last final root, and decides many batches in one block.
 
-**Fix.** From its start until it is paid, it watches the verifier's own count of invalid roots, which covers every open batch. At the first one, or in any overtime, the verifier becomes a challenger of every batch.
+**Fix.** From when it knows that the key is good until it is paid, it watches the verifier's own count of invalid roots, which covers every open batch. At the first one, or in any overtime, the verifier becomes a challenger of every batch.
 With no bond it says so at once, and exits with 10 if nobody defends the true root.
+
+The first version staked before it had checked the key or the fee, and then exited on either with the bond undefended, as another model tester showed. The bond now leaves the fees' money alone, and a run that fails stays until it is back.
 
 Staking from the start would be simpler. But everyone who can afford a bond would then lock one for two windows on a sound chain, and risk it by stopping the command.
 Waiting is safe by R3: a liar who comes too late to be met can win only in a new window.

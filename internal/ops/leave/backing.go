@@ -122,22 +122,21 @@ func (r *run) countUnseen(ctx context.Context, escrow *api.GetEscrowResponse) (u
 // It can wait for that sign. If a liar comes too late to be met, the window restarts before it can win (R3).
 // And a batch that has used up its restarts is in overtime while its last window is open.
 func (r *run) guard(ctx context.Context) error {
-	var start *api.LedgerGetCursorsResponse
 	var warned bool
 	return r.each(ctx, func() (bool, error) {
-		if start == nil {
-			start, _ = r.ledger.Cursors(ctx) // the watchdog ends a wait for a node that does not answer
-		}
-		status, err := r.verifier.GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{})
-		if start == nil || err != nil || status.FollowedHeight < start.Height || status.InvalidRoots == 0 && status.Overtime == nil {
+		fees := r.fees.Load()
+		status, _ := r.verifier.GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{}) // the watchdog ends a wait for one that does not answer
+		if fees == nil || status.GetInvalidRoots() == 0 && status.GetOvertime() == nil {
 			return false, nil
 		}
+		now, err := r.ledger.Cursors(ctx)
+		affords := err == nil && status.Challenger.CanStake && r.afford(ctx, now.Bond+*fees, "") == nil
 		const news = "A root is in dispute, and a false one becomes final unless somebody defends the true one"
-		if status.Challenger.Staked > 0 || status.Challenger.CanStake {
+		if status.Challenger.Staked > 0 || affords {
 			r.Tell("%s. Defending every root with a bond until the money is paid. %s", news, keepRunning)
 			r.defends.Store(true)
 			return true, r.Moving(func() error { return nil }) // the verifier locks it
-		} else if !warned {
+		} else if !warned && !status.Challenger.CanStake {
 			warned = true
 			r.Tell("%s. The paying key lacks a bond. To be safe, send it one, or %s", news, askAnyone)
 		}
@@ -200,7 +199,11 @@ func (r *run) lend(ctx context.Context) error {
 		return err
 	}
 	const news = "Nobody backs the true roots, and the ledger pays a withdrawal only under a root that has been backed"
-	if err := r.afford(ctx, cursors.Bond, "one bond, which comes back"); err != nil {
+	fees, purpose := *r.fees.Load(), "one bond, which comes back"
+	if fees > 0 {
+		purpose += ", and the fees"
+	}
+	if err := r.afford(ctx, cursors.Bond+fees, purpose); err != nil {
 		return fmt.Errorf("%s. So %w\n  %s", news, err, askAnyone)
 	}
 	r.Tell("%s. Locking a bond of %s to back them. %s", news, r.money(cursors.Bond), keepRunning)
@@ -254,7 +257,7 @@ func (r *run) takeBondBack(ctx context.Context) error {
 			}
 		default:
 			left := max(stake.ReleasableHeight, account.Height+1) - account.Height
-			r.remind("bond", "The money is on the ledger. The bond is free in about %v.", r.blocks(left))
+			r.remind("bond", "Only the bond is left to wait for. It is free in about %v.", r.blocks(left))
 		}
 		return false, err
 	})

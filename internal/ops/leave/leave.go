@@ -61,9 +61,10 @@ type run struct {
 	verifier apiconnect.VerifierServiceClient
 	result   Result
 
-	backThrough atomic.Uint64 // the last batch that the verifier may back
-	defends     atomic.Bool   // it may back every batch
-	backedAt    uint64        // the last block at which no root was known to want a backer
+	backThrough atomic.Uint64          // the last batch that the verifier may back
+	defends     atomic.Bool            // it may back every batch
+	fees        atomic.Pointer[uint64] // that a bond must leave to the payer; nil until the key is known to be good
+	backedAt    uint64                 // the last block at which no root was known to want a backer
 	told        string
 	toldAt      time.Time
 	waitsSince  time.Time
@@ -90,6 +91,10 @@ func (r *run) leave(ctx context.Context) error {
 		return r.getPaid(unpaid)
 	})
 	if err := tasks.Wait(); err != nil {
+		if ctx.Err() == nil && r.mayBack(1) {
+			r.Tell("It cannot leave, but stays until its bond is back: %v", err)
+			err = errors.Join(err, r.takeBondBack(ctx))
+		}
 		return err
 	}
 	if err := r.takeBondBack(ctx); err != nil {
@@ -100,6 +105,9 @@ func (r *run) leave(ctx context.Context) error {
 }
 
 func (r *run) getPaid(ctx context.Context) error {
+	if err := r.foreseeFees(ctx); err != nil {
+		return err
+	}
 	if err := r.drainInbox(ctx); err != nil {
 		return err
 	}
@@ -111,6 +119,7 @@ func (r *run) getPaid(ctx context.Context) error {
 	if err := r.withdraw(ctx, entry); err != nil {
 		return err
 	}
+	r.fees.Store(new(uint64))
 	emptied, err := r.cursors(ctx)
 	if err != nil {
 		return err

@@ -12,6 +12,20 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
+// foreseeFees lets a bond be locked while the inbox drains, if the key is good already.
+func (r *run) foreseeFees(ctx context.Context) error {
+	if _, err := r.cursors(ctx); err != nil {
+		return err
+	}
+	fees, err := r.client.Fees(ctx)
+	if _, unknown := r.entry(ctx); err == nil && unknown == nil { // what is in the inbox may yet add it
+		r.fees.Store(new(2*r.forcingFee(fees) + fees.Withdrawal))
+	}
+	return err
+}
+
+func (r *run) forcingFee(fees client.Fees) uint64 { return fees.Ledger + fees.InboxItem + r.Tip }
+
 // drainInbox waits for what an earlier command may have sent, so that it is not paid for again.
 func (r *run) drainInbox(ctx context.Context) error {
 	first, err := r.cursors(ctx)
@@ -104,7 +118,7 @@ func (r *run) withdraw(ctx context.Context, entry *api.Key) error {
 }
 
 func (r *run) force(ctx context.Context, entry *api.Key, seen *client.Inbox, p plan, fees client.Fees) (tx *api.Transaction, err error) {
-	fee := fees.Ledger + fees.InboxItem + r.Tip
+	fee := r.forcingFee(fees)
 	cost, purpose := fee, "the ledger's fee for forcing the withdrawal"
 	if p.topUp > 0 {
 		cost, purpose = 2*fee+p.topUp, fmt.Sprintf("the exchange's withdrawal fee, of which the account lacks %s, and two ledger fees", r.money(p.topUp))
@@ -112,6 +126,7 @@ func (r *run) force(ctx context.Context, entry *api.Key, seen *client.Inbox, p p
 	if err := r.afford(ctx, cost, purpose); err != nil {
 		return nil, err
 	}
+	r.fees.Store(&cost)
 	if err := r.awaitOpenInbox(ctx); err != nil {
 		return nil, err
 	}
@@ -129,6 +144,9 @@ func (r *run) force(ctx context.Context, entry *api.Key, seen *client.Inbox, p p
 	err = r.Moving(func() error {
 		sent, err := r.client.ForceNext(ctx, r.Payer, r.Key, seen, p.ops...)
 		if err == nil {
+			if !p.partial {
+				r.fees.Store(new(uint64))
+			}
 			tx, err = sent.Outcome(ctx)
 		}
 		return err
