@@ -25,3 +25,17 @@ func ignoreCallers(l *net.TCPListener) error {
 	})
 	return errors.Join(reached, err)
 }
+
+// waiting counts the connections that the kernel has made, and that have yet to be accepted.
+func waiting(l *net.TCPListener) (count int) {
+	socket, err := l.SyscallConn()
+	if err != nil {
+		return 0
+	}
+	_ = socket.Control(func(fd uintptr) { // a listener that is closed has none
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			count = int(info.Unacked) // which is that, for a listener
+		}
+	})
+	return count
+}

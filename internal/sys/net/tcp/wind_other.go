@@ -8,3 +8,5 @@ import (
 )
 
 func ignoreCallers(*net.TCPListener) error { return errors.ErrUnsupported }
+
+func waiting(*net.TCPListener) int { return 0 }
