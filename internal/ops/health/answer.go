@@ -39,33 +39,38 @@ func (a *Answer) onlyFollows() bool {
 
 func (a *Answer) working() bool { return a.Err == nil && a.waiting() == "" }
 
+func (a *Answer) leads() bool { return a.Err == nil && a.Sequencer.GetRole() == "leader" }
+
 func (a *Answer) lacksKey() bool {
 	return a.Err == nil && slices.ContainsFunc(a.Sequencer.GetProblems(), func(p string) bool { return strings.Contains(p, poster.LacksKey) })
 }
 
-func (a *Answer) problems(upgrade string) (problems []string) {
+func (a *Answer) problems(upgrade string) (problems []warning) {
 	switch {
 	case a.Err != nil:
-		return []string{a.Err.Error()}
+		return []warning{{text: a.Err.Error()}}
 	case !a.working():
-		problems = []string{a.waiting()}
+		problems = []warning{{text: a.waiting()}}
 	case a.onlyFollows():
-		problems = []string{a.Ledger.Problem}
+		problems = []warning{{text: a.Ledger.Problem}}
 	default:
-		problems = slices.Concat(a.Sequencer.GetProblems(), a.Relay.GetProblems())
+		for _, problem := range slices.Concat(a.Sequencer.GetProblems(), a.Relay.GetProblems()) {
+			problems = append(problems, alertOf(problem))
+		}
 	}
 	for _, alert := range append([]string{a.Vitals.Log, a.Vitals.Files}, a.Verifier.GetAlerts()...) {
-		if alert != "" && !slices.Contains(problems, alert) {
-			problems = append(problems, alert)
+		if alert != "" && !slices.ContainsFunc(problems, func(w warning) bool { return w.text == alert }) {
+			problems = append(problems, alertOf(alert))
 		}
 	}
 	if upgrade != "" && a.Role != deploy.Gateway && a.Role != deploy.Relay && !slices.ContainsFunc(a.Build.Images, func(h merkle.Hash) bool { return h.String() == upgrade }) {
-		problems = append(problems, fmt.Sprintf("its release lacks image %.8s, so it will stop at the upgrade; install one that has it", upgrade))
+		problems = append(problems, warning{text: fmt.Sprintf("its release lacks image %.8s, so it will stop at the upgrade; install one that has it", upgrade)})
 	}
 	return problems
 }
 
-func (a *Answer) row(blockTime time.Duration) Row {
+// row is given the latest term in which any sequencer says that it leads.
+func (a *Answer) row(blockTime time.Duration, term uint64) Row {
 	row := Row{Name: a.Name, Address: a.Address, State: "ok", Release: a.Build.Release}
 	if a.Err != nil {
 		row.State = "down"
@@ -82,6 +87,9 @@ func (a *Answer) row(blockTime time.Duration) Row {
 	case deploy.Sequencer:
 		s := a.Sequencer
 		row.Height, row.Detail = s.LedgerHeight, fmt.Sprintf("%s, %d unposted", s.Role, s.AcceptedTicket-min(s.AcceptedTicket, s.Posted.GetTicket()))
+		if a.leads() && s.Term < term {
+			row.Detail = "former " + row.Detail
+		}
 	case deploy.Gateway:
 		row.Height, row.Detail = a.Sequencer.LedgerHeight, fmt.Sprintf("passes to %s", cmp.Or(a.Sequencer.Leader, "nobody"))
 	case deploy.Relay:

@@ -10,8 +10,6 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/core/merkle"
-	"github.com/tidewell/quayside/internal/follow"
-	"github.com/tidewell/quayside/internal/node/verifier/challenger"
 	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 )
@@ -70,7 +68,7 @@ func (s Survey) Diagnose() Report {
 	var cursors *api.LedgerGetCursorsResponse
 	for _, a := range s.Nodes {
 		r.BackingFrom = max(r.BackingFrom, a.Verifier.GetBackingFrom())
-		r.Nodes = append(r.Nodes, a.row(s.Genesis.BlockTime()))
+		r.Nodes = append(r.Nodes, a.row(s.Genesis.BlockTime(), s.leadersTerm()))
 		if a.Err == nil && a.Role == deploy.Ledger {
 			r.Height = max(r.Height, a.Ledger.Height)
 			if a.Cursors.GetHeight() > cursors.GetHeight() {
@@ -96,24 +94,14 @@ func (s Survey) Diagnose() Report {
 	}
 	r.Stuck = slices.DeleteFunc(r.Stuck, func(why string) bool { return why == "" })
 	r.Slowed = cursors.GetSlowed()
-	if r.Slowed != "" && halted == "" {
-		r.Warnings = append(r.Warnings, "the chain takes fewer transactions than usual: "+r.Slowed)
+	warnings := s.warnings(r, halted != "")
+	for _, w := range warnings {
+		r.Warnings = append(r.Warnings, w.text)
 	}
-	if why := s.overtime(); why != "" && halted == "" {
-		r.Warnings = append(r.Warnings, why)
-	}
-	for _, a := range s.Nodes {
-		for _, problem := range a.problems(r.UpgradeImage) {
-			if halted == "" || a.Err != nil || problem == a.Vitals.Disk {
-				r.Warnings = append(r.Warnings, a.Name+": "+problem)
-			}
-		}
-	}
-	r.Warnings = append(append(r.Warnings, s.gaps()...), s.handOver()...)
 	switch {
 	case len(r.Stuck) > 0:
 		r.Condition = Stuck
-	case slices.ContainsFunc(r.Warnings, degrades):
+	case slices.ContainsFunc(warnings, warning.degrades):
 		r.Condition = Degraded
 	default:
 		r.Condition = Healthy
@@ -121,29 +109,48 @@ func (s Survey) Diagnose() Report {
 	return r
 }
 
-// degrades reports whether a warning is more than advice, which no wait would end.
-func degrades(warning string) bool {
-	return !strings.Contains(warning, challenger.NoSpareBond) && !strings.Contains(warning, challenger.TooSlow) &&
-		!strings.Contains(warning, challenger.ShortAllowance) && !strings.HasSuffix(warning, lastingGap) && !strings.HasSuffix(warning, follow.KeptAside)
+// warnings leaves out what follows from a halt of the ledger.
+func (s Survey) warnings(r Report, halted bool) (all []warning) {
+	if r.Slowed != "" && !halted {
+		all = append(all, warning{text: "the chain takes fewer transactions than usual: " + r.Slowed})
+	}
+	if why := s.overtime(); why != "" && !halted {
+		all = append(all, warning{text: why})
+	}
+	for _, a := range s.Nodes {
+		for _, problem := range a.problems(r.UpgradeImage) {
+			if !halted || a.Err != nil || problem.text == a.Vitals.Disk {
+				all = append(all, warning{a.Name + ": " + problem.text, problem.advice})
+			}
+		}
+	}
+	return slices.Concat(all, s.gaps(), s.handOver())
 }
 
-const lastingGap = "no node that is up offers them; keep every backup and old disk"
+func (s Survey) leadersTerm() (term uint64) {
+	for _, a := range s.Nodes {
+		if a.leads() {
+			term = max(term, a.Sequencer.Term)
+		}
+	}
+	return term
+}
 
 // gaps names the ledger nodes that are to keep every block, and lack some or have trouble with their archives.
-func (s Survey) gaps() (warnings []string) {
+func (s Survey) gaps() (warnings []warning) {
 	for _, a := range s.Nodes {
 		if problem := a.Ledger.GetArchiveProblem(); problem != "" {
-			warnings = append(warnings, a.Name+": "+problem)
+			warnings = append(warnings, warning{text: a.Name + ": " + problem})
 		}
 		if down(a) || !a.Ledger.GetGap() {
 			continue
 		}
-		outlook := lastingGap
+		outlook := "no node that is up offers them; keep every backup and old disk"
 		holders := s.names(deploy.Ledger, func(peer *Answer) bool { return !down(peer) && peer.Ledger.OldestHeight < a.Ledger.OldestHeight })
 		if len(holders) > 0 {
 			outlook = "it is fetching them from " + strings.Join(holders, ", ")
 		}
-		warnings = append(warnings, fmt.Sprintf("%s: it lacks blocks before %d: %s", a.Name, a.Ledger.OldestHeight, outlook))
+		warnings = append(warnings, warning{fmt.Sprintf("%s: it lacks blocks before %d: %s", a.Name, a.Ledger.OldestHeight, outlook), len(holders) == 0})
 	}
 	return warnings
 }
@@ -202,8 +209,14 @@ func (s Survey) closed(r Report, cursors *api.LedgerGetCursorsResponse) string {
 	if len(s.names(deploy.Sequencer, frozen)) > 0 && 2*len(unable) >= len(all) {
 		return fmt.Sprintf(what+"most sequencers must write it to disk, and %s cannot; each says why below.", strings.Join(unable, ", "))
 	}
-	if len(all) == 0 || len(s.names(deploy.Sequencer, (*Answer).working)) > 0 { // a watcher's folder lists none
+	accepts := func(a *Answer) bool {
+		isItsLeader := func(b *Answer) bool { return cmp.Or(b.Sequencer.GetName(), b.Name) == a.Sequencer.Leader }
+		return a.working() && len(s.names(deploy.Sequencer, func(b *Answer) bool { return frozen(b) && isItsLeader(b) })) == 0
+	}
+	if len(all) == 0 || len(s.names(deploy.Sequencer, accepts)) > 0 { // a watcher's folder lists none
 		return ""
+	} else if len(s.names(deploy.Sequencer, (*Answer).working)) > 0 {
+		return what + "the leader cannot write it to disk, and no other has taken over. If this lasts, stop the leader, which says why below."
 	}
 	lost := s.names(deploy.Sequencer, down)
 	switch {
@@ -256,7 +269,7 @@ func (s Survey) unguarded() string {
 
 // says reports whether a verifier has raised an alert. Every release has the same words for these.
 func (a *Answer) says(alert string) bool {
-	return a.Err == nil && slices.ContainsFunc(a.problems(""), func(problem string) bool { return strings.Contains(problem, alert) })
+	return a.Err == nil && slices.ContainsFunc(a.problems(""), func(problem warning) bool { return strings.Contains(problem.text, alert) })
 }
 
 // diverged names the verifiers that disagree with a final root.

@@ -277,3 +277,33 @@ func TestAHaltedLedgerIsToWaitForAChallenger(t *testing.T) {
 		require.Equal(t, tc.heights == [2]int{9, 9}, s.Diagnose().Replayed, "%s, and the first has no money", name)
 	}
 }
+
+func TestAdviceExcusesNoOtherTrouble(t *testing.T) { // LV108
+	for name, strike := range map[string]func(*Answer){
+		"not ready": func(a *Answer) {
+			a.Sequencer.Ready, a.Sequencer.Problems = false, []string{"no leader", follow.KeptAside}
+		},
+		"stopped": func(a *Answer) { a.Err = errors.New("it has stopped: " + follow.KeptAside) },
+	} {
+		s := sound()
+		s.Nodes[sequencer0].Sequencer.Problems = []string{follow.KeptAside}
+		require.Equal(t, Healthy, s.Diagnose().Condition)
+		strike(s.Nodes[sequencer0])
+		require.Equal(t, Degraded, s.Diagnose().Condition, name)
+	}
+}
+
+func TestAFrozenLeaderStopsTheClusterUntilAnotherTakesOver(t *testing.T) { // LV109
+	s := sound()
+	group := s.Nodes[sequencer0:verifier0]
+	for _, a := range group {
+		a.Sequencer.Role, a.Sequencer.Leader, a.Sequencer.Term = "follower", "sequencer0", 1
+	}
+	group[0].Sequencer.Role, group[0].Vitals.Disk = "leader", "frozen"
+	require.Equal(t, Stuck, s.Diagnose().Condition)
+
+	group[1].Sequencer.Role, group[1].Sequencer.Leader, group[1].Sequencer.Term = "leader", "sequencer1", 2
+	r := s.Diagnose()
+	require.Equal(t, Degraded, r.Condition)
+	require.Equal(t, []string{"former leader, 0 unposted", "leader, 0 unposted"}, []string{r.Nodes[sequencer0].Detail, r.Nodes[sequencer0+1].Detail})
+}

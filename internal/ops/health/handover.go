@@ -51,13 +51,13 @@ func (a *Answer) canDefend() bool {
 }
 
 // handOver warns while one challenger has more allowance than all the others.
-func (s Survey) handOver() (warnings []string) {
+func (s Survey) handOver() (warnings []warning) {
 	best := s.sturdiest(func(*Answer) bool { return true })
 	if best == nil || s.sturdiest(func(a *Answer) bool { return a != best }) == nil {
 		return nil
 	}
 	if err := s.CanSpare(best.Name); err != nil {
-		warnings = append(warnings, err.Error())
+		warnings = append(warnings, warning{text: err.Error(), advice: true})
 	}
 	return warnings
 }

@@ -21,8 +21,7 @@ func TestAVerifierIsNeededUntilItsSuccessorHasAsMuchAllowance(t *testing.T) {
 	s := Survey{Genesis: genesis.Default(), Nodes: []*Answer{old, successor}}
 	const why = "keep verifier0 running: verifier1 can be cut off for only 2 hours, until batch 2880 is final at the soonest"
 	require.EqualError(t, s.CanSpare("verifier0"), why)
-	require.Equal(t, []string{why}, s.handOver())
-	require.False(t, degrades(why), "a procedure could not wait a week for it")
+	require.Equal(t, []warning{{text: why, advice: true}}, s.handOver(), "a procedure could not wait a week for it")
 	require.NoError(t, s.CanSpare("verifier1"))
 	require.ErrorContains(t, s.CanSpare("verifier0", "verifier1"), "no other verifier")
 
