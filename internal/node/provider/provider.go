@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,9 +67,11 @@ type provider struct {
 	boards  []*board
 	metrics *metrics
 
-	terms   atomic.Pointer[api.PostTermsRequest] // nil while it must not buy
-	looking trouble
-	buying  trouble
+	terms    atomic.Pointer[api.PostTermsRequest] // nil while it must not buy
+	height   atomic.Uint64                        // of its own verifier
+	reaching trouble
+	looking  trouble
+	buying   trouble
 }
 
 // board is one verifier's.
@@ -106,14 +109,35 @@ func Run(ctx context.Context, cfg Config, log *slog.Logger) (err error) {
 		p.boards = append(p.boards, b)
 		tasks.Go(func() { p.keepPosted(ctx, b, log.With("verifier", url)) })
 	}
+	p.reaching.last.Store(new(errors.New("it has yet to hear from a ledger node")))
+	tasks.Go(func() { p.watchLedger(ctx) })
 	tasks.Go(func() { p.buyEachBlock(ctx) })
 	return server.Run(ctx, serve.Config{Listen: cfg.Listen})
 }
 
 func (p *provider) poll() time.Duration { return max(leastPoll, p.Genesis.BlockTime()/pollsPerBlock) }
 
+// watchLedger finds out whether a purchase would get through, before any user has withdrawn on a quote.
+func (p *provider) watchLedger(ctx context.Context) {
+	for wait := time.Duration(0); clock.Sleep(ctx, wait); wait = p.poll() * pollsPerBlock {
+		brief, cancel := context.WithTimeout(ctx, callTimeout)
+		verified, tip := p.height.Load(), p.ledger.Tip(brief)
+		cancel()
+		var err error
+		if tip == 0 {
+			err = fmt.Errorf("no ledger node shows a block, at %s", strings.Join(p.Ledger, ", "))
+		} else if tip+light.RefusedBlocks < verified {
+			err = fmt.Errorf("the ledger nodes that it reaches are at block %d, and its verifier is at %d", tip, verified)
+		}
+		p.reaching.set(ctx, p.log, "reach the ledger", err)
+	}
+}
+
+// cannotPay says why its purchases do not get through, if they do not.
+func (p *provider) cannotPay() error { return errors.Join(p.reaching.get(), p.buying.get()) }
+
 func (p *provider) ready() error {
-	if err := errors.Join(p.looking.get(), p.buying.get()); err != nil {
+	if err := errors.Join(p.looking.get(), p.cannotPay()); err != nil {
 		return err
 	}
 	why := errors.New("no verifier has its terms")
@@ -131,6 +155,8 @@ func (p *provider) keepPosted(ctx context.Context, b *board, log *slog.Logger) {
 		terms := p.terms.Load()
 		if terms == nil {
 			b.sales.Store(nil)
+			continue
+		} else if p.cannotPay() != nil { // its terms lapse, and it goes on trying for the sales that it has
 			continue
 		}
 		brief, cancel := context.WithTimeout(ctx, callTimeout)
@@ -172,6 +198,7 @@ func (p *provider) restate(ctx context.Context) (*outlook, error) {
 		return nil, err
 	}
 	p.metrics.show(p.Policy, now)
+	p.height.Store(now.height)
 	if need, have := ledger.PurchaseFee(now.ledgerFee, 1), now.balance[genesis.BondAsset]; have < need {
 		return nil, fmt.Errorf("a purchase costs %d units of %s, and the key has %d on the ledger, less any tip",
 			need, p.Genesis.Assets[genesis.BondAsset].Symbol, have)
@@ -232,7 +259,7 @@ func (p *provider) offers() (offers []ledger.Sale, numbers []uint64) {
 
 func (p *provider) buy(ctx context.Context) error {
 	offers, numbers := p.offers()
-	if len(offers) == 0 {
+	if len(offers) == 0 || p.reaching.get() != nil {
 		return nil
 	}
 	// All are looked up, or one lying board could crowd out the others' sales.
@@ -252,6 +279,8 @@ func (p *provider) buy(ctx context.Context) error {
 		return nil
 	}
 	purchase.Tip = p.Tip
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	refusal := p.ledger.Offer(ctx, ledger.Sign(p.Key, now.signingID, purchase))
 	switch refusal.GetCode() {
 	case "":

@@ -21,12 +21,14 @@ import (
 )
 
 // provide runs a provider on the verifier, with no fee and a limit of 2,500, until the function that it returns is called.
-func (p *peer) provide() (stop func()) {
+func (p *peer) provide() (stop func()) { return p.provideThrough(p.w.ledger.Addresses...) }
+
+func (p *peer) provideThrough(ledgerNodes ...string) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
 		assert.NoError(p.w.t, provider.Run(ctx, provider.Config{
-			Genesis: p.w.g, Key: validatortest.Key("rich"), Verifier: p.config.Listen, Ledger: p.w.ledger.Addresses,
+			Genesis: p.w.g, Key: validatortest.Key("rich"), Verifier: p.config.Listen, Ledger: ledgerNodes,
 			Listen: must(serve.FreeAddress()), Limit: map[uint16]uint64{0: 2500},
 		}, slog.New(slog.DiscardHandler)))
 	})
@@ -79,4 +81,19 @@ func TestProvidersWithOneKeyKeepToOneLimitAndReadsSayWhoWasPaid(t *testing.T) {
 		paid = append(paid, cmp.Or(told.Sale.GetBuyer(), told.Withdrawal.To))
 	}
 	require.ElementsMatch(t, []string{buyer.String(), buyer.String(), payee.String()}, paid)
+}
+
+func TestAProviderQuotesOnlyWhileItReachesTheLedger(t *testing.T) { // LV110
+	t.Parallel()
+	w := newWorld(t, setup{})
+	v, line := w.watcher().start(), w.link(w.ledger.Addresses[0])
+	quotes := func() bool {
+		return len(must(v.QuoteWithdrawal(t.Context(), &api.QuoteWithdrawalRequest{Amount: 1000})).Quotes) > 0
+	}
+	v.provideThrough(line.address)
+	w.until("it quotes", quotes)
+	line.shut(t)
+	w.until("it quotes no more", func() bool { return !quotes() })
+	line.open()
+	w.until("it quotes again", quotes)
 }
