@@ -6059,7 +6059,9 @@ type GetStatementRequest struct {
 	// Covers only blocks from this time on, in milliseconds since 1970.
 	FromTimeMs int64 `protobuf:"varint,7,opt,name=from_time_ms,json=fromTimeMs,proto3" json:"from_time_ms,omitempty"`
 	// Covers only blocks before this time, unless it is 0. The last page then closes with the balances of that time.
-	ToTimeMs      int64 `protobuf:"varint,8,opt,name=to_time_ms,json=toTimeMs,proto3" json:"to_time_ms,omitempty"`
+	ToTimeMs int64 `protobuf:"varint,8,opt,name=to_time_ms,json=toTimeMs,proto3" json:"to_time_ms,omitempty"`
+	// The one under which `from` was told. On a chain that has been restored, a `from` above 0 needs it, as in a feed.
+	SigningId     string `protobuf:"bytes,9,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6150,6 +6152,13 @@ func (x *GetStatementRequest) GetToTimeMs() int64 {
 	return 0
 }
 
+func (x *GetStatementRequest) GetSigningId() string {
+	if x != nil {
+		return x.SigningId
+	}
+	return ""
+}
+
 // For each asset, opening + credits - debits = closing. One page's closing is
 // the next one's opening, and the last page's is the balance at `position`.
 type GetStatementResponse struct {
@@ -6168,7 +6177,9 @@ type GetStatementResponse struct {
 	// The node lacks history that this answer would have drawn on.
 	Partial bool `protobuf:"varint,9,opt,name=partial,proto3" json:"partial,omitempty"`
 	// If the request has a time: that of the block at `position`. Until it reaches `to_time_ms`, more lines may come.
-	TimeMs        int64 `protobuf:"varint,10,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	TimeMs int64 `protobuf:"varint,10,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Give it together with `next`.
+	SigningId     string `protobuf:"bytes,11,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6271,6 +6282,13 @@ func (x *GetStatementResponse) GetTimeMs() int64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *GetStatementResponse) GetSigningId() string {
+	if x != nil {
+		return x.SigningId
+	}
+	return ""
 }
 
 type AssetAmount struct {
@@ -11546,7 +11564,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\ttaker_fee\x18\v \x01(\x04R\btakerFee\x12\x1b\n" +
 	"\tmaker_fee\x18\f \x01(\x04R\bmakerFee\x12\x0e\n" +
 	"\x02id\x18\r \x01(\tR\x02id\x12\x17\n" +
-	"\atime_ms\x18\x0e \x01(\x03R\x06timeMs\"\x8b\x02\n" +
+	"\atime_ms\x18\x0e \x01(\x03R\x06timeMs\"\xaa\x02\n" +
 	"\x13GetStatementRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x17\n" +
@@ -11557,8 +11575,10 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\ffrom_time_ms\x18\a \x01(\x03R\n" +
 	"fromTimeMs\x12\x1c\n" +
 	"\n" +
-	"to_time_ms\x18\b \x01(\x03R\btoTimeMsB\a\n" +
-	"\x05_from\"\x88\x03\n" +
+	"to_time_ms\x18\b \x01(\x03R\btoTimeMs\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\t \x01(\tR\tsigningIdB\a\n" +
+	"\x05_from\"\xa7\x03\n" +
 	"\x14GetStatementResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12\x12\n" +
@@ -11570,7 +11590,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x05lines\x18\b \x03(\v2\x1a.quayside.v1.StatementLineR\x05lines\x12\x18\n" +
 	"\apartial\x18\t \x01(\bR\apartial\x12\x17\n" +
 	"\atime_ms\x18\n" +
-	" \x01(\x03R\x06timeMs\";\n" +
+	" \x01(\x03R\x06timeMs\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\v \x01(\tR\tsigningId\";\n" +
 	"\vAssetAmount\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x9c\x03\n" +

@@ -123,7 +123,8 @@ func posted[Request, T any, Message feedMessage[T]](ctx context.Context, f Feeds
 		c, next, height, signingID := f.client, from, fromHeight, cmp.Or(f.signingID, f.client.chain.String())
 		err := c.verifiers.try(ctx, func(node verifier) error {
 			moved, current := time.Now(), time.Now()
-			return receive(ctx, node, open, request(new(next), height, signingID), func(received *T) (bool, error) {
+			began := next
+			err := receive(ctx, node, open, request(new(next), height, signingID), func(received *T) (bool, error) {
 				m := Message(received)
 				advanced := m.GetNext() > next || m.GetHeight() > height
 				// A node that is behind the last one has nothing to add yet.
@@ -147,6 +148,7 @@ func posted[Request, T any, Message feedMessage[T]](ctx context.Context, f Feeds
 				}
 				return true, nil
 			})
+			return afterProgress(err, next > began)
 		})
 		if connect.CodeOf(err) == connect.CodeFailedPrecondition && signingID != c.SeenSigningID().String() {
 			err = fmt.Errorf("%w: %w", ErrRestored, err)

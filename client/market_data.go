@@ -22,6 +22,18 @@ func milliseconds(t time.Time) int64 {
 // errOldVerifier is for a request whose new fields an earlier release has passed over.
 var errOldVerifier = errors.New("a verifier is too old for this read, and needs an upgrade")
 
+// unlessOld makes a method fail on an answer that shows its verifier to be too old, so that another is asked.
+func unlessOld[Request, Response any](method func(verifier, context.Context, Request) (Response, error), isOld func(Response) bool,
+) func(verifier, context.Context, Request) (Response, error) {
+	return func(v verifier, ctx context.Context, request Request) (none Response, _ error) {
+		response, err := method(v, ctx, request)
+		if err == nil && isOld(response) {
+			return none, errOldVerifier
+		}
+		return response, err
+	}
+}
+
 // mostOrderEvents is the most that a verifier lists.
 const mostOrderEvents = 10_000
 
@@ -80,10 +92,9 @@ func (c *Client) TradePages(ctx context.Context, q TradeQuery) iter.Seq2[*api.Li
 			} else {
 				request.Before = next
 			}
-			page, err := read(ctx, c, verifier.ListTrades, request)
-			if err == nil && len(page.Trades) > 0 && page.Trades[0].Id == "" {
-				page, err = nil, errOldVerifier
-			}
+			page, err := read(ctx, c, unlessOld(verifier.ListTrades, func(page *api.ListTradesResponse) bool {
+				return len(page.Trades) > 0 && page.Trades[0].Id == ""
+			}), request)
 			if !yield(page, err) || !page.GetMore() {
 				return
 			}

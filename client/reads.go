@@ -167,23 +167,26 @@ const statementPage = 50_000
 // up to now. If no verifier keeps that one, it fails: see [IsDropped]. If from is nil,
 // it starts as early as any verifier can, and the first page's Partial says whether
 // earlier lines may be missing. Tell that to the statement's reader.
-func (c *Client) Statement(ctx context.Context, account uint64, from *uint64) iter.Seq2[*api.GetStatementResponse, error] {
-	return c.statement(ctx, account, from, Span{})
+// As with a feed, a from that was saved needs its signing id: see [Client.Under].
+func (f Feeds) Statement(ctx context.Context, account uint64, from *uint64) iter.Seq2[*api.GetStatementResponse, error] {
+	return f.statement(ctx, account, from, Span{})
 }
 
-func (c *Client) statement(ctx context.Context, account uint64, from *uint64, span Span) iter.Seq2[*api.GetStatementResponse, error] {
+func (f Feeds) statement(ctx context.Context, account uint64, from *uint64, span Span) iter.Seq2[*api.GetStatementResponse, error] {
 	return func(yield func(*api.GetStatementResponse, error) bool) {
-		for next := from; ; {
-			request := &api.GetStatementRequest{Account: account, From: next, Limit: statementPage, Partial: next == nil, AtLeast: c.atLeast()}
+		for c, next, signingID := f.client, from, f.signingID; ; {
+			request := &api.GetStatementRequest{Account: account, From: next, SigningId: signingID, Limit: statementPage, Partial: next == nil, AtLeast: c.atLeast()}
 			request.FromTimeMs, request.ToTimeMs = milliseconds(span.Since), milliseconds(span.Before)
-			page, err := read(ctx, c, verifier.GetStatement, request)
-			if err == nil && max(request.FromTimeMs, request.ToTimeMs) > 0 && page.TimeMs == 0 {
-				page, err = nil, errOldVerifier
+			page, err := read(ctx, c, unlessOld(verifier.GetStatement, func(page *api.GetStatementResponse) bool {
+				return max(request.FromTimeMs, request.ToTimeMs) > 0 && page.TimeMs == 0
+			}), request)
+			if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+				err = fmt.Errorf("%w: %w", ErrRestored, err)
 			}
 			if !yield(page, err) || !page.GetMore() {
 				return
 			}
-			next = &page.Next
+			next, signingID = &page.Next, c.SinceRead().signingID
 		}
 	}
 }

@@ -59,7 +59,9 @@ func (r *ring[Node]) failed(at int, err error) error {
 }
 
 // cannotKnow reports whether it is no use asking that node again, though another may answer.
-func cannotKnow(err error) bool { return IsDropped(err) || errors.Is(err, ErrOtherChain) }
+func cannotKnow(err error) bool {
+	return IsDropped(err) || errors.Is(err, ErrOtherChain) || errors.Is(err, errOldVerifier)
+}
 
 // unknowing holds the errors of the nodes that cannot know, by their place in the ring.
 type unknowing map[int]error
@@ -78,7 +80,24 @@ func (r *ring[Node]) why(u unknowing) error {
 	if err := u.dropped(); err != nil {
 		return err
 	}
+	for _, err := range u {
+		if errors.Is(err, errOldVerifier) {
+			return err
+		}
+	}
 	return fmt.Errorf("no %s in the network's list is of this chain; %s: %w", r.role, r.addresses[0], u[0])
+}
+
+// progressError is the failure of a feed that had moved on. A node that lacked its earlier place may have the new one.
+type progressError struct{ error }
+
+func (p progressError) Unwrap() error { return p.error }
+
+func afterProgress(err error, moved bool) error {
+	if err != nil && moved {
+		return progressError{err}
+	}
+	return err
 }
 
 // try calls one node at a time until one gives an answer, or an error that another would give too.
@@ -95,7 +114,7 @@ func (r *ring[Node]) try(ctx context.Context, call func(Node) error) error {
 		if err == nil || final(err) {
 			return err
 		}
-		if time.Since(began) > feedSilence { // a feed that ran for a while starts its search afresh
+		if _, moved := errors.AsType[progressError](err); moved || time.Since(began) > feedSilence { // such a feed starts its search afresh
 			wait = backoff{}
 			clear(lacking)
 		}

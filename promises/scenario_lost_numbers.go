@@ -8,7 +8,7 @@ import (
 	"fmt"
 )
 
-// tryLostCursors resumes each feed and a page of trades with the last signing id, and with none.
+// tryLostCursors resumes each feed, a statement and a page of trades with the last signing id, and with none.
 func (r *Run) tryLostCursors(lostID []byte) {
 	each(r.verifiers(), func(n *Node) {
 		refuses := func(what string, ask func() *Failure) {
@@ -23,6 +23,10 @@ func (r *Run) tryLostCursors(lostID []byte) {
 					return watch(r.ctx, r.api, n, "VerifierService/"+feed, query, func(struct{}) bool { return false })
 				})
 			}
+			refuses(fmt.Sprintf("a statement under the id %q", id), func() *Failure {
+				query := Query{Account: new(Num(firstTrader)), From: new(Num(1)), SigningID: id}
+				return r.api.call(n, "VerifierService/GetStatement", readLimit, query, &struct{}{})
+			})
 			refuses("trades after "+after, func() *Failure {
 				return r.api.call(n, "VerifierService/ListTrades", readLimit, MarketQuery{After: after}, &struct{}{})
 			})

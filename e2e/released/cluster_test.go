@@ -185,7 +185,7 @@ func (c *cluster) read(method, request string) (answer any) {
 // A field that a later release adds goes here too.
 var passing = []string{
 	"position", "freshness", "lagBlocks", "replayMs", "blocksToFinal", "filled", "orderEvents",
-	"GetTransaction.state", "GetStatement.next", "ListBatches.finalBatch",
+	"GetTransaction.state", "GetStatement.next", "GetStatement.signingId", "ListBatches.finalBatch",
 	"trades.id", "trades.timeMs", "lines.fill", "ListTrades.more", "ListTrades.next", "GetWithdrawal.transaction",
 }
 

@@ -54,7 +54,7 @@ func (s statementCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		pages := c.Statement(ctx, account, s.From)
+		pages := c.SinceRead().Statement(ctx, account, s.From)
 		if span != (client.Span{}) {
 			pages = c.StatementIn(ctx, account, span)
 		}

@@ -15,6 +15,7 @@ import (
 type txCmd struct {
 	clusterFlags
 	ID string `arg:"" help:"Its id, or its number in the posted order, as a statement gives them."`
+	numberFlags
 }
 
 func (txCmd) Help() string { return "Example:\n\n  quayside tx 1042" }
@@ -28,7 +29,8 @@ func (t txCmd) find(ctx context.Context, c *client.Client) (*api.GetTransactionR
 	if err != nil {
 		return nil, usage(fmt.Errorf("%q is neither an id, which has 64 hex digits, nor a number", t.ID))
 	}
-	return c.TransactionNumbered(ctx, number)
+	found, err := c.TransactionNumbered(ctx, number)
+	return found, t.checkNumber(c, err)
 }
 
 func (t txCmd) Run(ctx context.Context, out *Output) error {

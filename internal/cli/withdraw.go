@@ -57,7 +57,7 @@ func (w withdrawCmd) Run(unhurried context.Context, out *Output) error {
 			return sale.run(unhurried, out, c, tx.Operations[0].Withdrawal)
 		}
 		if !w.Wait {
-			return out.Result(tx, "%s The ledger pays it after a window; `quayside withdrawal %d` shows the time left.", posted, number)
+			return out.Result(tx, "%s The ledger pays it after a window; `%s` shows the time left.", posted, withdrawalCommand(c, number))
 		}
 		out.Progress("%s", posted)
 		if state, err := w.waitPaid(unhurried, out, c, number); err != nil {
@@ -84,7 +84,7 @@ func (f clusterFlags) waitPaid(ctx context.Context, out *Output, c *client.Clien
 		}
 		cancel()
 		if err != nil || hasMoney(now) {
-			return now, stillPending(number, err)
+			return now, stillPending(c, number, err)
 		}
 		height := now.Position.GetHeight()
 		if now.State != last || time.Since(told) >= max(time.Second, time.Duration(window/20)*c.Genesis().BlockTime()) {
@@ -95,11 +95,11 @@ func (f clusterFlags) waitPaid(ctx context.Context, out *Output, c *client.Clien
 		if now.State != last || now.State == api.PostedState_POSTED_STATE_CLAIMED || now.Overtime != nil || height < now.BackingFrom {
 			last, since = now.State, height
 		} else if height > since+patienceFor(now, window) {
-			return nil, stillPending(number, errors.New("no challenger is backing roots and sending payouts. "+
+			return nil, stillPending(c, number, errors.New("no challenger is backing roots and sending payouts. "+
 				"Anyone with a bond can, with `quayside watch --key`; or take the whole account out with `quayside leave`"))
 		}
 		if !clock.Sleep(ctx, c.Genesis().BlockTime()) {
-			return nil, stillPending(number, context.Cause(ctx))
+			return nil, stillPending(c, number, context.Cause(ctx))
 		}
 	}
 }
@@ -112,11 +112,11 @@ func patienceFor(w *api.GetWithdrawalResponse, window uint64) uint64 {
 	return window
 }
 
-func stillPending(number uint64, err error) error {
+func stillPending(c *client.Client, number uint64, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("the withdrawal stands, so do not make it again; see `quayside withdrawal %d`: %w", number, err)
+	return fmt.Errorf("the withdrawal stands, so do not make it again; see `%s`: %w", withdrawalCommand(c, number), err)
 }
 
 func withdrawalState(c *client.Client, w *api.GetWithdrawalResponse) string {
@@ -151,6 +151,7 @@ type withdrawalCmd struct {
 	clusterFlags
 	Number uint64 `arg:"" help:"The number that 'quayside withdraw' printed."`
 	Wait   bool   `help:"Wait until the money is on the ledger."`
+	numberFlags
 	fastFlags
 	Key string `env:"QUAYSIDE_KEY" type:"path" help:"With --fast, the key file of the address that the withdrawal pays."`
 }
@@ -163,6 +164,7 @@ func (w withdrawalCmd) Run(unhurried context.Context, out *Output) error {
 			return err
 		}
 		state, err := lookUp(ctx, c, whetherPosted, func() (*api.GetWithdrawalResponse, error) { return c.Withdrawal(ctx, w.Number) })
+		err = w.checkNumber(c, err)
 		sale := selling{clusterFlags: w.clusterFlags, fastFlags: w.fastFlags, key: w.Key, wait: w.Wait}
 		payee := state.GetWithdrawal().GetTo()
 		if err == nil && w.Fast && !w.Quote && payee != "" {

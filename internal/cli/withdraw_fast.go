@@ -136,11 +136,11 @@ func (s *selling) run(unhurried context.Context, out *Output, c *client.Client, 
 		return nil
 	})
 	if unsold != nil && !errors.Is(unsold, client.ErrUnsold) {
-		return stillPending(payout.Number, unsold)
+		return stillPending(c, payout.Number, unsold)
 	}
 	state, err := c.Withdrawal(ctx, payout.Number)
 	if err != nil {
-		return stillPending(payout.Number, err)
+		return stillPending(c, payout.Number, err)
 	}
 	if hasMoney(state) {
 		return showWithdrawal(out, c, state)
@@ -158,7 +158,7 @@ func (s *selling) run(unhurried context.Context, out *Output, c *client.Client, 
 	}
 	out.sent.Store(false) // nothing is in doubt
 	return exitError{fmt.Errorf("%w. %sIt stands, and the ledger will pay it in full as usual, so do not make it again. "+
-		"`quayside withdrawal %d --fast` offers it again", unsold, feeAdvice(c, asset, unsold), payout.Number), exitUnsold}
+		"`%s --fast` offers it again", unsold, feeAdvice(c, asset, unsold), withdrawalCommand(c, payout.Number)), exitUnsold}
 }
 
 // hasMoney reports whether a withdrawal's payee has all that it will get.

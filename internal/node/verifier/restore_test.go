@@ -18,6 +18,7 @@ import (
 	"github.com/tidewell/quayside/internal/lab/liar"
 	"github.com/tidewell/quayside/internal/lab/liar/cast"
 	"github.com/tidewell/quayside/internal/lab/workload"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // restore has the ledger go on from its last block under a new signing id.
@@ -134,13 +135,25 @@ func TestAFeedEndsAtARestoreThatItsVerifierOutlives(t *testing.T) {
 	requireCode(t, "unavailable", feed.Err())
 }
 
-func TestAFeedIsNotResumedAtANumberThatARestoreDropped(t *testing.T) { // LV5
-	t.Parallel()
-	w := newWorld(t, setup{})
+// backUp copies the ledger's disk, and returns a function that restores it with loss.
+func (w *world) backUp() (loseAllSince func()) {
+	t := w.t
 	image := filepath.Join(t.TempDir(), "data")
 	w.ledger.Stop(0)
 	check(t, os.CopyFS(image, os.DirFS(w.ledger.Data(0))))
 	w.ledger.Restart(0)
+	return func() {
+		w.ledger.Wipe(0)
+		check(t, os.CopyFS(w.ledger.Data(0), os.DirFS(image)))
+		w.restore()
+		w.chunks, w.lastChunk = 0, merkle.Hash{}
+	}
+}
+
+func TestAFeedIsNotResumedAtANumberThatARestoreDropped(t *testing.T) { // LV5
+	t.Parallel()
+	w := newWorld(t, setup{})
+	loseAllSince := w.backUp()
 	p := w.watcher().start()
 	resume := func(from uint64, signingID string) (*api.WatchPaymentsResponse, error) {
 		ctx, cancel := context.WithCancel(t.Context())
@@ -152,10 +165,7 @@ func TestAFeedIsNotResumedAtANumberThatARestoreDropped(t *testing.T) { // LV5
 	saved := must(resume(p.reach(w.trade(1)).Transactions, ""))
 	p.stop()
 
-	w.ledger.Wipe(0)
-	check(t, os.CopyFS(w.ledger.Data(0), os.DirFS(image)))
-	w.restore()
-	w.chunks, w.lastChunk = 0, merkle.Hash{}
+	loseAllSince()
 	p = w.watcher().start()
 	current := must(resume(0, "")).SigningId
 	require.Equal(t, current, must(resume(saved.Next, current)).SigningId)
@@ -167,6 +177,8 @@ func TestAFeedIsNotResumedAtANumberThatARestoreDropped(t *testing.T) { // LV5
 		requireCode(t, code, err)
 		_, err = p.ListTrades(t.Context(), &api.ListTradesRequest{After: "0-0@" + signingID})
 		requireCode(t, code, err)
+		_, err = p.GetStatement(t.Context(), &api.GetStatementRequest{From: &saved.Next, SigningId: signingID})
+		requireCode(t, code, err)
 	}
 	var first *api.ListTradesResponse
 	w.until("trading has reopened", func() bool {
@@ -175,4 +187,20 @@ func TestAFeedIsNotResumedAtANumberThatARestoreDropped(t *testing.T) { // LV5
 		return first.More
 	})
 	require.NotEmpty(t, must(p.ListTrades(t.Context(), &api.ListTradesRequest{After: first.Next})).Trades)
+	require.Equal(t, current, must(p.GetStatement(t.Context(), &api.GetStatementRequest{From: new(uint64(1)), SigningId: current})).SigningId)
+}
+
+func TestALookUpRefusesANumberThatARestoreDropped(t *testing.T) {
+	t.Parallel()
+	const symptom = "a lost transaction's number gave another"
+	knownbug.Expect(t, knownbug.Bug{ID: "LV114", Symptom: symptom}, func(t *testing.T) {
+		w := newWorld(t, setup{})
+		loseAllSince := w.backUp()
+		w.trade(1)
+		loseAllSince()
+		p := w.watcher().start()
+		p.reach(w.trade(1))
+		_, err := p.GetTransaction(t.Context(), &api.GetTransactionRequest{By: &api.GetTransactionRequest_Number{Number: 1}})
+		require.Error(t, err, symptom)
+	})
 }

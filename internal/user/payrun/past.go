@@ -109,7 +109,7 @@ func (r reading) read(ctx context.Context) (*past, error) {
 	if len(wanted) == 0 || from >= latest.From {
 		return p, nil
 	}
-	for page, err := range r.client.Statement(ctx, r.payer, &from) {
+	for page, err := range r.client.SinceRead().Statement(ctx, r.payer, &from) {
 		if client.IsDropped(err) {
 			return p, nil
 		} else if err != nil {

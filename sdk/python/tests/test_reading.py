@@ -214,3 +214,12 @@ async def test_a_feed_finds_a_market_that_was_listed_since_the_last_read(stage, 
     assert [r.market for r in node.requests["WatchTrades"]] + [
         r.markets[0] for r in node.requests["WatchProvisional"]
     ] == [1]
+
+
+async def test_a_dated_read_passes_over_a_verifier_that_is_too_old(stage):
+    old = await stage.node(GetStatement=lambda _: v.GetStatementResponse())
+    new = await stage.node(GetStatement=lambda _: v.GetStatementResponse(time_ms=5))
+    since = datetime(2027, 3, 1).astimezone()
+    assert (await (await stage.client(old, new)).statement(3, since=since)).time_ms == 5
+    with pytest.raises(q.NodeError, match="too old"):
+        await (await stage.client(old)).statement(3, since=since)

@@ -353,9 +353,11 @@ export class Reader {
     const picked = { account, after: options.afterId, before: options.beforeId, ...timesOf(options) };
     const limit = size("limit", options.limit);
     const request = { ...picked, market, allMarkets: market === undefined, limit, partial: true };
-    const page = await this.#read(options, (node, atLeast, call) => node.listTrades({ ...request, atLeast }, call));
-    checkUnderstood(picked, page.trades[0]?.id !== "");
-    return page;
+    return this.#read(options, async (node, atLeast, call) => {
+      const page = await node.listTrades({ ...request, atLeast }, call);
+      checkUnderstood(picked, page.trades[0]?.id !== "");
+      return page;
+    });
   }
 
   /** What became of an account's latest order with an id, and its last events. `before` is a transaction's number. */
@@ -417,13 +419,13 @@ export class Reader {
   /**
    * One page of an account's statement. While `more` is set, ask again from `next`. If no verifier keeps its start,
    * it fails when `from` or `since` is given. Otherwise it starts as early as any can, and sets `partial`: say so to
-   * its reader. Until `timeMs` has reached `before`, more lines may come.
+   * its reader. Until `timeMs` has reached `before`, more lines may come. As in a feed, `from` needs its `signingId`.
    */
   async statement(
     account: Whole,
-    options: CallOptions & Span & { from?: Whole; limit?: number; latest?: boolean } = {},
+    options: CallOptions & Span & { from?: Whole; signingId?: string; limit?: number; latest?: boolean } = {},
   ) {
-    checkCall(options, "from", "limit", "latest", "since", "before");
+    checkCall(options, "from", "signingId", "limit", "latest", "since", "before");
     const times = timesOf(options);
     const { from, limit, latest } = options;
     const request = {
@@ -431,12 +433,16 @@ export class Reader {
       from: optional("from", from),
       limit: size("limit", limit),
       latest,
+      signingId: options.signingId,
       partial: (from ?? options.since) === undefined || latest,
       ...times,
     };
-    const page = await this.#read(options, (node, atLeast, call) => node.getStatement({ ...request, atLeast }, call));
-    checkUnderstood(times, page.timeMs > 0n || !Object.values(times).some(Boolean));
-    return page;
+    return this.#read(options, async (node, atLeast, call) => {
+      const page = await node.getStatement({ ...request, atLeast }, call);
+      checkUnderstood(times, page.timeMs > 0n || !Object.values(times).some(Boolean));
+      page.signingId ||= this.signingId;
+      return page;
+    });
   }
 
   /** Which of up to 1,024 references an account has paid under. It comes from the state, and needs no history. */

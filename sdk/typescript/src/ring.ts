@@ -8,6 +8,7 @@ import { Refusal_Code } from "./gen/quayside/v1/sequencer_pb.js";
 import type { Spare } from "./hedge.js";
 import { backoffMs, urlOf } from "./nodes.js";
 import type { SigningPin } from "./signing.js";
+import { TooOldError } from "./spans.js";
 
 /** How long one node may be silent, in a call or on a feed, before the next is asked. */
 export const ATTEMPT_MS = 5000;
@@ -241,11 +242,11 @@ export class Ring<Service extends DescService> {
       throw toError(restored(error) ?? error);
     }
     failures.lacking.delete(turn % this.size);
-    if (isDropped(error) || otherChain(error)) {
+    if (isDropped(error) || otherChain(error) || error instanceof TooOldError) {
       failures.lacking.set(turn % this.size, error);
     }
     if (failures.lacking.size === this.size) {
-      throw toError([...failures.lacking.values()].find(isDropped) ?? otherChain(error));
+      throw toError([...failures.lacking.values()].find(isDropped) ?? otherChain(error) ?? error);
     }
     if (!signal.aborted) {
       failures.last = `; the last was ${this.#node(turn).address}: ${describe(error)}`;

@@ -34,8 +34,10 @@ function milliseconds(name: string, time: unknown): bigint | undefined {
 }
 
 /** An earlier release passes over the fields that it does not know, and answers another question. */
+export class TooOldError extends Error {}
+
 export function checkUnderstood(asked: object, understood: boolean): void {
   if (!understood && Object.values(asked).some((value) => value !== undefined)) {
-    throw new Error("a verifier is too old for this read, and needs an upgrade");
+    throw new TooOldError("a verifier is too old for this read, and needs an upgrade");
   }
 }

@@ -633,3 +633,10 @@ test("a feed finds a market that was listed since the last read", async (t) => {
   const { value } = await client.watchTrades({ market: "SHA-USD", from: 0 }).next();
   assert.equal(value?.trades[0]?.market, 1);
 });
+
+test("a dated read passes over a verifier that is too old", async (t) => {
+  let calls = 0;
+  const { client } = await scripted(t, { verifier: { getStatement: () => ({ timeMs: ++calls === 2 ? 5n : 0n }) } });
+  assert.equal((await client.statement(3, { since: new Date() })).timeMs, 5n);
+  await assert.rejects(client.statement(3, { since: new Date() }), { message: /^a verifier is too old/ });
+});

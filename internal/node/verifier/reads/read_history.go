@@ -251,6 +251,10 @@ func (s *Service) GetStatement(ctx context.Context, r *api.GetStatementRequest) 
 	if err == nil {
 		_, err = s.awaitHead(ctx, r.AtLeast)
 	}
+	signingID, _ := s.Lookout.SigningID()
+	if err == nil && !r.Latest {
+		err = start{r.From, r.SigningId}.check(s.ID, signingID)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -288,6 +292,7 @@ func (s *Service) GetStatement(ctx context.Context, r *api.GetStatementRequest) 
 	if err != nil {
 		return nil, err
 	}
+	out.SigningId = signingID.String()
 	out.Position, out.Freshness = s.stamp(h.Position)
 	return out, nil
 }

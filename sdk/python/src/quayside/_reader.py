@@ -1,6 +1,6 @@
 """The reads and feeds of what is posted."""
 
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Callable, Sequence
 from contextlib import aclosing, suppress
 from math import inf
 from typing import Any, Literal
@@ -17,7 +17,7 @@ from ._references import reference_of
 from ._ring import left
 from ._sales import fee_limit, quotes, sale_of_settled, sell
 from ._verifiers import Verifiers
-from .errors import ClosedError, DeadlineError, InputError, NodeError
+from .errors import ClosedError, DeadlineError, InputError
 from .v1 import verifier_pb2 as v
 
 Interval = Literal["1m", "5m", "15m", "30m", "1h", "4h", "1d"]
@@ -166,10 +166,11 @@ class Reader:
         )
         filtered = request.ByteSize() > 0
         request.MergeFrom(v.ListTradesRequest(all_markets=market is None, limit=_limit(limit), partial=True))
-        page = await self._read_in(market, "ListTrades", request, v.ListTradesResponse, timeout)
-        if filtered and page.trades and not page.trades[0].id:
-            raise _too_old()
-        return page
+
+        def is_old(page: v.ListTradesResponse) -> bool:
+            return filtered and bool(page.trades) and not page.trades[0].id
+
+        return await self._read_in(market, "ListTrades", request, v.ListTradesResponse, timeout, is_old=is_old)
 
     async def tickers(self, market: str | int | None = None, *, timeout: float | None = None) -> v.ListTickersResponse:
         """The best prices, last price and last 24 hours of every market, or of one."""
@@ -214,13 +215,14 @@ class Reader:
         account: int,
         *,
         start: int | None = None,
+        signing_id: str = "",
         since: Time | None = None,
         before: Time | None = None,
         latest: bool = False,
         limit: int = 0,
         timeout: float | None = None,
     ) -> v.GetStatementResponse:
-        """A page of an account's statement. While `more` is set, pass `next` as `start`.
+        """A page of an account's statement. While `more` is set, pass `next` as `start`, with its `signing_id`.
 
         If no verifier keeps its beginning, it fails when `start` or `since` is given, and otherwise sets `partial`.
         """
@@ -231,11 +233,14 @@ class Reader:
             latest=latest,
             limit=_limit(limit),
             partial=latest or (start is None and since is None),
+            signing_id=signing_id,
             **_from(start),
         )
-        page = await self._read("GetStatement", request, v.GetStatementResponse, timeout)
-        if (request.from_time_ms or request.to_time_ms) and not page.time_ms:
-            raise _too_old()
+        dated = bool(request.from_time_ms or request.to_time_ms)
+        page = await self._read(
+            "GetStatement", request, v.GetStatementResponse, timeout, lambda page: dated and not page.time_ms
+        )
+        page.signing_id = self.signing_id
         return page
 
     async def references(
@@ -402,12 +407,19 @@ class Reader:
                     yield BookUpdate(book, message.next, message.freshness)
 
     async def _read_in(
-        self, market: str | int | None, method: str, request: Any, kind: type[M], timeout: float | None
+        self,
+        market: str | int | None,
+        method: str,
+        request: Any,
+        kind: type[M],
+        timeout: float | None,
+        *,
+        is_old: Callable[[M], bool] = lambda _: False,
     ) -> M:
         deadline = self._verifiers.deadline(timeout)
         if market is not None:
             request.market = await self._find_market(market, timeout)
-        return await self._read(method, request, kind, left(deadline))
+        return await self._read(method, request, kind, left(deadline), is_old)
 
     async def _find_market(self, market: str | int, timeout: float | None) -> int:
         with suppress(InputError):
@@ -427,8 +439,3 @@ def _named(market: str | int) -> str | int:
 
 def _from(start: int | None) -> dict[str, Any]:
     return {"from": optional("start", start)}
-
-
-def _too_old() -> NodeError:
-    """An earlier release passes over the fields that it does not know, and answers another question."""
-    return NodeError("a verifier is too old for this read, and needs an upgrade", "unimplemented")

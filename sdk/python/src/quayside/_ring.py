@@ -23,6 +23,13 @@ Health = Literal["current", "moving", "stuck"]
 T = TypeVar("T")
 
 
+class TooOldError(NodeError):
+    """An earlier release passes over the fields that it does not know, and answers another question."""
+
+    def __init__(self) -> None:
+        super().__init__("a verifier is too old for this read, and needs an upgrade", "unimplemented")
+
+
 def deadline_of(timeout: float | None, default: float) -> float:
     seconds = default if timeout is None else timeout
     if not isinstance(seconds, int | float) or not seconds >= 0:
@@ -144,7 +151,7 @@ class Ring:
             raise error
         node = self.node(turn)
         failures.cannot_know.pop(node, None)
-        if isinstance(error, DroppedError | OtherChainError):
+        if isinstance(error, DroppedError | OtherChainError | TooOldError):
             failures.cannot_know[node] = error
         if len(failures.cannot_know) == self.size:
             raise next((told for told in failures.cannot_know.values() if isinstance(told, DroppedError)), error)

@@ -9,7 +9,7 @@ from ._catalog import Catalog
 from ._node import Node
 from ._numbers import whole
 from ._parts import M
-from ._ring import Health, Ring, deadline_of, is_final
+from ._ring import Health, Ring, TooOldError, deadline_of, is_final
 from .errors import ClosedError, DroppedError, NodeError, OtherChainError, RestoredError
 from .v1 import verifier_pb2 as v
 
@@ -56,10 +56,23 @@ class Verifiers:
             floor.height, floor.verified_height = self._heard_height, floor.height
         return floor
 
-    async def read(self, method: str, request: Any, kind: type[M], timeout: float | None) -> M:
+    async def read(
+        self,
+        method: str,
+        request: Any,
+        kind: type[M],
+        timeout: float | None,
+        is_old: Callable[[M], bool] = lambda _: False,
+    ) -> M:
+        async def call(node: Node) -> M:
+            answer = await node.call(method, request, kind)
+            if is_old(answer):
+                raise TooOldError
+            return answer
+
         deadline = self.deadline(timeout)
         request.at_least.CopyFrom(self.floor())
-        answer = await self.ask(deadline, lambda node: node.call(method, request, kind))
+        answer = await self.ask(deadline, call)
         told: Any = answer
         await self._keep_up(told.position.height, told.position.transactions, told.freshness, deadline)
         return answer

@@ -42,7 +42,7 @@ function useIncome(requests: PaymentRequest[]) {
       for (let more = true; more && read.starts.length > 0;) {
         const start = read.next === undefined ? { since: read.starts.at(-1) } : { from: read.next };
         try {
-          const page = await client.statement(account, { ...call, ...start });
+          const page = await client.statement(account, { ...call, ...start, signingId: client.signingId });
           const last = read.lines.at(-1)?.transaction ?? -1n;
           const unseen = page.lines.filter(({ transaction }) => transaction > last);
           read.lines = [...read.lines, ...(await withAliases(client, account, unseen))];

@@ -41,9 +41,9 @@ export async function readMonth(
   const sheet = new Sheet(account, reader.catalog);
   const parts: Blob[] = []; // which a browser can keep on disk
   let lines = 0;
-  for (let from: bigint | undefined; ;) {
+  for (let place = {}; ;) {
     const page = await reader.statement(account, {
-      from,
+      ...place,
       since,
       before,
       limit: LINES_PER_PAGE,
@@ -53,7 +53,7 @@ export async function readMonth(
     parts.push(new Blob([sheet.page(page)]));
     lines += page.lines.length;
     progress?.(lines);
-    from = page.next;
+    place = { from: page.next, signingId: page.signingId };
     if (!page.more) {
       const ended = page.timeMs >= before;
       const closing = sheet.close(ended ? { ms: before } : { block: page.position?.height ?? 0n });

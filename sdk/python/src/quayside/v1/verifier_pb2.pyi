@@ -1102,7 +1102,7 @@ class Trade(_message.Message):
     def __init__(self, transaction: _Optional[int] = ..., height: _Optional[int] = ..., market: _Optional[int] = ..., price: _Optional[int] = ..., lots: _Optional[int] = ..., taker_side: _Optional[_Union[OrderSide, str]] = ..., taker: _Optional[int] = ..., taker_order: _Optional[int] = ..., maker: _Optional[int] = ..., maker_order: _Optional[int] = ..., taker_fee: _Optional[int] = ..., maker_fee: _Optional[int] = ..., id: _Optional[str] = ..., time_ms: _Optional[int] = ...) -> None: ...
 
 class GetStatementRequest(_message.Message):
-    __slots__ = ("account", "at_least", "limit", "latest", "partial", "from_time_ms", "to_time_ms")
+    __slots__ = ("account", "at_least", "limit", "latest", "partial", "from_time_ms", "to_time_ms", "signing_id")
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     AT_LEAST_FIELD_NUMBER: _ClassVar[int]
     FROM_FIELD_NUMBER: _ClassVar[int]
@@ -1111,6 +1111,7 @@ class GetStatementRequest(_message.Message):
     PARTIAL_FIELD_NUMBER: _ClassVar[int]
     FROM_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     TO_TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
     account: int
     at_least: Position
     limit: int
@@ -1118,10 +1119,11 @@ class GetStatementRequest(_message.Message):
     partial: bool
     from_time_ms: int
     to_time_ms: int
-    def __init__(self, account: _Optional[int] = ..., at_least: _Optional[_Union[Position, _Mapping]] = ..., limit: _Optional[int] = ..., latest: _Optional[bool] = ..., partial: _Optional[bool] = ..., from_time_ms: _Optional[int] = ..., to_time_ms: _Optional[int] = ..., **kwargs) -> None: ...
+    signing_id: str
+    def __init__(self, account: _Optional[int] = ..., at_least: _Optional[_Union[Position, _Mapping]] = ..., limit: _Optional[int] = ..., latest: _Optional[bool] = ..., partial: _Optional[bool] = ..., from_time_ms: _Optional[int] = ..., to_time_ms: _Optional[int] = ..., signing_id: _Optional[str] = ..., **kwargs) -> None: ...
 
 class GetStatementResponse(_message.Message):
-    __slots__ = ("position", "freshness", "next", "more", "opening", "closing", "lines", "partial", "time_ms")
+    __slots__ = ("position", "freshness", "next", "more", "opening", "closing", "lines", "partial", "time_ms", "signing_id")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     FRESHNESS_FIELD_NUMBER: _ClassVar[int]
     FROM_FIELD_NUMBER: _ClassVar[int]
@@ -1132,6 +1134,7 @@ class GetStatementResponse(_message.Message):
     LINES_FIELD_NUMBER: _ClassVar[int]
     PARTIAL_FIELD_NUMBER: _ClassVar[int]
     TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
     position: Position
     freshness: Freshness
     next: int
@@ -1141,7 +1144,8 @@ class GetStatementResponse(_message.Message):
     lines: _containers.RepeatedCompositeFieldContainer[StatementLine]
     partial: bool
     time_ms: int
-    def __init__(self, position: _Optional[_Union[Position, _Mapping]] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., next: _Optional[int] = ..., more: _Optional[bool] = ..., opening: _Optional[_Iterable[_Union[AssetAmount, _Mapping]]] = ..., closing: _Optional[_Iterable[_Union[AssetAmount, _Mapping]]] = ..., lines: _Optional[_Iterable[_Union[StatementLine, _Mapping]]] = ..., partial: _Optional[bool] = ..., time_ms: _Optional[int] = ..., **kwargs) -> None: ...
+    signing_id: str
+    def __init__(self, position: _Optional[_Union[Position, _Mapping]] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., next: _Optional[int] = ..., more: _Optional[bool] = ..., opening: _Optional[_Iterable[_Union[AssetAmount, _Mapping]]] = ..., closing: _Optional[_Iterable[_Union[AssetAmount, _Mapping]]] = ..., lines: _Optional[_Iterable[_Union[StatementLine, _Mapping]]] = ..., partial: _Optional[bool] = ..., time_ms: _Optional[int] = ..., signing_id: _Optional[str] = ..., **kwargs) -> None: ...
 
 class AssetAmount(_message.Message):
     __slots__ = ("asset", "amount")
