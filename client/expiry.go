@@ -60,7 +60,7 @@ func (c *Client) expires(ops []Op, asked uint64) bool {
 }
 
 // news is what each edition of the rules adds to a transaction.
-var news = [...]string{1: "references, expiry and spare keys", 2: "the newer kinds of order, replacements, grants and aliases", 3: "the newer operations on keys"}
+var news = [...]string{1: "references, expiry and spare keys", 2: "the newer kinds of order, replacements, grants and aliases", 3: "highest fees for references, and the newer operations on keys,"}
 
 func oldRules(needed, has uint32) error {
 	return fmt.Errorf("%w: %s need edition %d, and it has edition %d", ErrOldRules, news[needed], needed, has)

@@ -56,6 +56,13 @@ func Pay(to uint64, asset uint16, amount uint64, reference string) Op {
 	return op
 }
 
+// CapFee makes a [Pay] or a [PayUnlessSimilar] answer "state_full" if its reference would cost more than maxFee units of asset 0.
+// Otherwise it pays whatever is due when it runs: see [Client.References]. It needs edition 3 of the rules.
+func CapFee(payment Op, maxFee uint64) Op {
+	payment.Capped, payment.MaxFee = true, maxFee
+	return payment
+}
+
 // ReferenceOf returns a reference as statements show it: the text if it is up to 36 ASCII characters, and otherwise a digest.
 func ReferenceOf(text string) string { return frame.NewReference(text).String() }
 

@@ -159,21 +159,29 @@ func TestAllOfAnAccountsReferencesAreListedThoughTheyFillPages(t *testing.T) {
 // The rules compare only aliases, which a program need not send.
 func TestASpellingWithNoAliasesThatAnotherKeySendsAtOnceIsPaidOnce(t *testing.T) {
 	t.Parallel()
-	const symptom = "both spellings are paid"
-	knownbug.Expect(t, knownbug.Bug{ID: "CL20", Symptom: symptom}, func(t *testing.T) {
-		w := smallChain(t, len(machine.Editions())-1)
-		second := w.withSecondKey(t)
-		link, network := w.detour(t)
-		command := w.command("transfer --to 20 1 USD --reference inv-1" + second + network)
-		check(t, command.Start())
-		select {
-		case <-link.held:
-		case <-w.ctx.Done():
-		}
-		must(w.signer(t, house).Do(w.ctx, client.Pay(20, usd, 100, "INV-1")))(t)
-		close(link.open)
-		_ = command.Wait() // the balance tells
-		w.sync(t)
-		require.EqualValues(t, riches+100, w.balance(t, 20), symptom)
-	})
+	payTwoSpellingsAtOnce(t, "inv-1", "INV-1")
+}
+
+const bothPaid = "both spellings are paid"
+
+func TestAHashedSpellingWithNoAliasesThatAnotherKeySendsAtOnceIsPaidOnce(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, knownbug.Bug{ID: "CL20", Symptom: bothPaid}, func(t *testing.T) { payTwoSpellingsAtOnce(t, "märz-1", "MÄRZ-1") })
+}
+
+func payTwoSpellingsAtOnce(t *testing.T, typed, plain string) {
+	w := smallChain(t, len(machine.Editions())-1)
+	second := w.withSecondKey(t)
+	link, network := w.detour(t)
+	command := w.command("transfer --to 20 1 USD --reference " + typed + second + network)
+	check(t, command.Start())
+	select {
+	case <-link.held:
+	case <-w.ctx.Done():
+	}
+	must(w.signer(t, house).Do(w.ctx, client.Pay(20, usd, 100, plain)))(t)
+	close(link.open)
+	_ = command.Wait() // the balance tells
+	w.sync(t)
+	require.EqualValues(t, riches+100, w.balance(t, 20), bothPaid)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/ops/devnet"
 )
 
@@ -80,6 +81,32 @@ func TestPaySaysWhatReferencesWillCostWhenTheirFeeStartsInMidRun(t *testing.T) {
 	close(link.open)
 	check(t, run.Wait())
 	require.Contains(t, output.String(), "may have cost up to 0.32 USD in all")
+}
+
+func TestACommandPaysNoMoreForAReferenceThanItSaid(t *testing.T) { // RU105
+	t.Parallel()
+	w := chainWith(t, exchange.Edition, 200, func(o *devnet.Options) { o.Genesis.ReferenceRoom = 8 })
+	other := w.signer(t, maker)
+	use := func(reference string) { must(other.Do(w.ctx, client.Pay(taker, usd, 1, reference)))(t) }
+	for _, reference := range []string{"a", "b", "c"} {
+		use(reference)
+	}
+	w.write(t, "april.csv", heading+"100,1,USD,INV-100\n")
+	for _, line := range []string{"pay --key 3.key april.csv", "transfer --key 3.key --to 20 1 USD --reference INV-1"} {
+		link, network := w.detour(t)
+		run := w.command(line + network)
+		check(t, run.Start())
+		select {
+		case <-link.held:
+		case <-w.ctx.Done():
+		}
+		use(line)
+		close(link.open)
+		_ = run.Wait() // its code tells
+		require.Equal(t, 5, run.ProcessState.ExitCode(), line)
+	}
+	w.wantBalance(t, house, riches)
+	w.run(t, 0, "pay --key 3.key april.csv", "up to 0.16 USD each")
 }
 
 func TestPaymentsInAListedAssetNameTheCrowdFee(t *testing.T) { // AP3

@@ -62,6 +62,9 @@ func (m madeUp) standIn(waiting []client.Waiting, ops []client.Op) int {
 // same disregards what was made up, and how far the chain had come when each was made.
 func (m madeUp) same(a, b client.Op) bool {
 	a.Aliases.After = b.Aliases.After
+	if a.Kind == frame.Transfer {
+		a.Capped, a.MaxFee = b.Capped, b.MaxFee
+	}
 	if a.Kind == frame.PlaceOrder && a.LastBlock != 0 && b.LastBlock != 0 {
 		a.LastBlock = b.LastBlock
 	}

@@ -200,6 +200,9 @@ func failure(ctx context.Context, c *client.Client, tx *api.Transaction) error {
 	if failed.Kind == "add_key" && failed.Outcome == "state_full" {
 		remedy = "the key table is full, and has no spare key at that fee; if there are dearer ones, the same command will now name their price"
 	}
+	if failed.Kind == "transfer" && failed.Outcome == "state_full" {
+		remedy = "room is short, and there is none at that fee; if there is dearer room, the same command will now name its price"
+	}
 	if failed.Kind == "withdraw" && failed.Outcome == "state_full" {
 		remedy = "too many withdrawals wait to be paid; the same command with --force passes them, for a fee on the ledger"
 	}

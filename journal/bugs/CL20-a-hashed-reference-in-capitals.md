@@ -60,3 +60,16 @@ A transaction of 256 payments would also run out of work after 64 to 128. Progra
 
 One more rule was weighed, on paper: a payment with no aliases leaves a mark for its payee and amount, which refuses only a later payment that has aliases. That would pass the failing test, where the program lands first.
 It does nothing if the command lands first, which is as likely. And the mark is an alias, so it doubles the work of every program's payment, from 16 to 32. It was not built.
+
+## Edition 3: a table of recent payments
+
+On 80eb7e1 a model tester had `transfer` and another key's plain transfer pay 12 of 12 invoices twice. The rules now fold readable references themselves, and refuse a payment for a recent one **of the other sort**: one with aliases, the other without.
+That covers both orders of arrival, and programs' ids never meet each other, so none of the counters above is refused. The commands' own check covers what is older.
+
+The table has a fixed size, so it needs no index, no forgetting and no fee, and a payment still costs 16 gas. The dearest takes 813 instructions for each unit, up from 681, of 1,300 allowed. The state grows by 16 MB at most.
+A program that pays the same payee the same amount as a person lately has, under a reference that folds alike, is now refused, and needs aliases and `after` to go on.
+
+That test now passes, as does `exchange.TestTwoSpellingsPayOnceIfEitherHasAliases`.
+
+**Left.** The rules cannot fold a reference that is posted as a hash: `jobs.TestAHashedSpellingWithNoAliasesThatAnotherKeySendsAtOnceIsPaidOnce` is expected to fail. Nor do they see a payment that four others have pushed out of its row,
+or spellings that share only a second or third alias. Edition 2 is as it was.

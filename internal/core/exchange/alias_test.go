@@ -25,7 +25,7 @@ func TestAnAliasIsPaidOnceForEachPayment(t *testing.T) {
 	require.EqualValues(t, funds+100, x.Balance(2, credit).Available)
 
 	x.expect(exchange.OK, 3, aliased("inv-7", bill, 0, 7))
-	x.expect(exchange.OK, 1, invoice("inv-7", bill), aliased("a", bill, 0, 1, 1),
+	x.expect(exchange.OK, 1, invoice("invoice 7", bill), aliased("a", bill, 0, 1, 1),
 		aliased("b", pay(3, credit, 100), 0, 7), aliased("c", pay(2, usd, 100), 0, 7), aliased("d", pay(2, credit, 101), 0, 7))
 	page, _ := x.ListReferences(1, 0, 100)
 	for _, used := range page {

@@ -163,6 +163,7 @@ const (
 	CountersCell        = rules.CountersCell
 	HeadBits            = rules.HeadBits
 	ProvedHoldings      = rules.ProvedHoldings
+	RecentCells         = rules.RecentCells
 	ReferenceDays       = rules.ReferenceDays
 	BaseWork            = rules.BaseWork
 	TransferWork        = rules.TransferWork

@@ -22,6 +22,7 @@ const (
 	flawOptions
 	flawBlock
 	flawWide
+	flawCap
 )
 
 // cursor decodes from the front of data. After a flaw it yields junk but never

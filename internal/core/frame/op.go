@@ -73,6 +73,7 @@ type Op struct {
 	NoLimit     bool   // and needs no grant for that
 	Once        bool   // no account is opened if the key has opened one
 	OrAdd       bool   // the key to keep has full rights, and is added if the account lacks it
+	Capped      bool   // the transfer's Reference and Aliases may cost at most MaxFee; from edition 3
 	Asset       uint16
 	Market      uint16
 	Reference   Reference // the rules refuse a second transfer from one account with the same
@@ -107,6 +108,8 @@ const (
 	// tagSalt may come next, with saltSize bytes that only make the transaction's id its own.
 	tagSalt  = tagMore | 10
 	saltSize = 8
+	// tagCapped may come before a transfer with a reference, and its high byte, with a varint.
+	tagCapped = tagLastBlock | 1<<tagFlagsShift
 )
 
 // openOnce is the flag of an OpenAccount.
@@ -154,6 +157,9 @@ func (op *Op) tag(more bool) byte {
 }
 
 func appendOp(dst []byte, op *Op, more bool) []byte {
+	if op.Capped {
+		dst = binary.AppendUvarint(append(dst, tagCapped), op.MaxFee)
+	}
 	dst = append(appendWide(dst, op), op.tag(more))
 	switch op.Kind {
 	case Transfer:
@@ -200,6 +206,9 @@ func appendOp(dst []byte, op *Op, more bool) []byte {
 // op decodes one operation and reports whether another follows it. It sets only the fields that the operation has.
 func (c *cursor) op(op *Op) (more bool) {
 	tag, high := c.byte(), byte(0)
+	if op.Capped = tag == tagCapped; op.Capped {
+		op.MaxFee, tag, c.edition = c.uvarint(), c.byte(), max(c.edition, CapsEdition)
+	}
 	wide := tag == tagWide
 	if wide {
 		high, tag = c.byte(), c.byte()
@@ -263,6 +272,9 @@ func (c *cursor) op(op *Op) (more bool) {
 	}
 	if op.Kind >= Replace {
 		c.edition = max(c.edition, 2)
+	}
+	if op.Capped && (op.Kind != Transfer || flags == noReference) {
+		c.fail(flawCap)
 	}
 	if flags > maxFlags {
 		c.fail(flawFlags)

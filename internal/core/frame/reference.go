@@ -14,6 +14,9 @@ const (
 	ReferenceDigestSize = 16
 )
 
+// CapsEdition is the first of the rules that reads [Op.Capped].
+const CapsEdition = 3
+
 // The forms of a reference, which are also the flags of its transfer.
 const (
 	noReference     = 0
@@ -62,6 +65,14 @@ func (r Reference) String() string {
 		return digestPrefix + hex.EncodeToString(r.bytes[:r.size])
 	}
 	return string(r.bytes[:r.size])
+}
+
+// Text returns a readable reference's bytes, and none for a digest.
+func (r *Reference) Text() []byte {
+	if r.form != textReference {
+		return nil
+	}
+	return r.bytes[:r.size]
 }
 
 // Spell writes bytes that no other reference shares, and returns how many: its form, and its text or digest.

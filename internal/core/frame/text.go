@@ -43,7 +43,8 @@ func (f flaw) String() string {
 		fmt.Sprintf("a transfer does not have 1 to %d aliases", MaxAliases),
 		fmt.Sprintf("an order's options are not valid: only one that may rest has a last block, and only one that may not has a slippage, of up to %d", SlippageScale),
 		"the last block of an order or of a dead man's switch passes 32 bits",
-		"an operation has a high byte that it does not need")
+		"an operation has a high byte that it does not need",
+		"only a transfer with a reference can name a highest fee for it")
 }
 
 func (c ChainID) String() string { return hex.EncodeToString(c[:]) }

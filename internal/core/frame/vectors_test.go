@@ -123,7 +123,7 @@ func describe(op frame.Op) map[string]any {
 	if op.Aliases.Count > 0 {
 		fields["aliases"], fields["after"] = listAliases(op.Aliases), decimal(op.Aliases.After)
 	}
-	if op.Kind != frame.Grant && op.MaxFee != 0 {
+	if op.Capped || op.Kind != frame.Grant && op.MaxFee != 0 {
 		fields["maxFee"] = decimal(op.MaxFee)
 	}
 	fields["kind"] = op.Kind.String()
@@ -210,6 +210,8 @@ func buildVectors() vectors {
 	}
 
 	v.Edition3 = []txVector{
+		sign("a highest fee for a reference", sequenced, 7, 7, 0,
+			frame.Op{Kind: frame.Transfer, Asset: 1000, Account: 300, Amount: 5, Reference: frame.NewReference("INV-7"), Capped: true}),
 		sign("these keys and no others", sequenced, 7, 8, 0, frame.Op{Kind: frame.KeepKey, PublicKey: public, Key: 300},
 			frame.Op{Kind: frame.KeepKey, PublicKey: public, OrAdd: true, MaxFee: 200}, frame.Op{Kind: frame.RevokeOtherKeys}),
 		sign("revocations of a public key and of grants", sequenced, 7, 9, 0,

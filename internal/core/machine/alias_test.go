@@ -2,6 +2,8 @@ package machine
 
 import (
 	"encoding/binary"
+	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"testing"
@@ -38,6 +40,29 @@ func TestGuestNativeAndModelAgreeOnAliases(t *testing.T) {
 	requireModelAgrees(t, setup, g.venue)
 	require.Subset(t, did.Outcomes, []exchange.Outcome{exchange.OK, exchange.SimilarReference, exchange.StateFull, exchange.DuplicateReference})
 	require.Greater(t, exchange.NewView(g.host.State).NextReference(), 2*uint64(setup.ReferenceRoom), "the rings did not wrap")
+}
+
+// Spellings of a few invoices meet in a small table, with aliases and without, and some name a highest fee.
+func TestGuestNativeAndModelAgreeOnSpellingsAndHighestFees(t *testing.T) {
+	setup := crampedSetup(exchange.Edition)
+	g, height, seen := newTrafficWith(setup, 1), uint64(1), map[string]bool{}
+	var sorts []string
+	for n := range uint64(900) {
+		var text string
+		for range 1 + g.rng.IntN(4) {
+			text += []string{"a", "A", "z", "0", "1", "-", " @", " @2", "[", "`"}[g.rng.IntN(10)]
+		}
+		op := frame.Op{Kind: frame.Transfer, Account: 2, Asset: 1, Amount: 1, Reference: frame.NewReference(text), Capped: g.rng.IntN(3) == 0, MaxFee: g.rng.Uint64N(3)}
+		op.Aliases = frame.Aliases{Count: uint8(g.rng.IntN(2)), Names: [frame.MaxAliases]uint64{n}, After: g.rng.Uint64N(2) * exchange.NewView(g.host.State).NextReference()}
+		height, sorts = height+g.rng.Uint64N(17), append(sorts, fmt.Sprint(op.Aliases.Count, op.Capped))
+		g.add(frame.Placed{Kind: frame.Forced, First: true, Height: height, Bytes: frame.Sign(seeded.PrivateKey(1, 0), testChain, frame.DomainForced, 0, n, []frame.Op{op})}, true)
+	}
+	_, did := g.replay(t)
+	requireModelAgrees(t, setup, g.venue)
+	for i, outcome := range did.Outcomes {
+		seen[sorts[i]+" "+outcome.String()] = true
+	}
+	require.Subset(t, slices.Collect(maps.Keys(seen)), []string{"0 false similar_reference", "1 false similar_reference", "0 true ok", "0 true state_full"})
 }
 
 // Every alias that is forgotten, looked up or added lies at the bottom of the index, as in [TestHeaviestReferencesFitTheStepLimit].

@@ -30,9 +30,10 @@ func (r *Run) fees(references, aliases uint64, rows []*Row) (total, highest uint
 
 func (r *Run) fee(units uint64) string { return r.File.assets.Format(genesis.BondAsset, units) }
 
-// announceFees tells what the references of some rows cost if nobody else uses any, and returns that.
+// announceFees tells what the references of some rows cost if nobody else uses any, and returns that. The dearest is then the most that any is signed for.
 func (r *Run) announceFees(due []*Row) uint64 {
 	total, highest := r.fees(r.rules.Remembered, r.rules.Aliases, due)
+	r.maxFee = highest
 	if total > 0 && r.Tell != nil {
 		r.Tell("The references of %s payments will cost up to %s in all, and up to %s each.", amount.Count(len(due)), r.fee(total), r.fee(highest))
 	}

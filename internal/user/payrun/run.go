@@ -55,7 +55,8 @@ type Run struct {
 
 	journal   *journal
 	rules     *api.FindReferencesResponse
-	continues bool // it is the last run again, on an untouched file
+	continues bool   // it is the last run again, on an untouched file
+	maxFee    uint64 // that was announced for one reference
 }
 
 // Pay checks the file against the chain, and pays what is due. With checkOnly it pays nothing.
@@ -135,7 +136,7 @@ type part struct {
 func (r *Run) divide(due []*Row) (parts []part) {
 	work := uint32(frame.TxWork)
 	for _, row := range due {
-		op := row.transfer(r.rules)
+		op := row.transfer(r.rules, r.maxFee)
 		if work += exchange.WorkOf(&op); work > frame.TxWork {
 			parts, work = append(parts, part{}), exchange.WorkOf(&op)
 		}
@@ -146,10 +147,13 @@ func (r *Run) divide(due []*Row) (parts []part) {
 }
 
 // transfer returns the payment of a row that has been compared with all that was posted when the rules were read.
-func (r *Row) transfer(rules *api.FindReferencesResponse) client.Op {
+func (r *Row) transfer(rules *api.FindReferencesResponse, maxFee uint64) client.Op {
 	op := client.Pay(r.Account, r.Asset, r.Amount, r.onChain)
 	if hasAliases(rules) {
 		op.Aliases.Count, op.Aliases.After = uint8(copy(op.Aliases.Names[:], r.aliases())), rules.NextNumber
+	}
+	if rules.RulesEdition >= frame.CapsEdition {
+		return client.CapFee(op, maxFee)
 	}
 	return op
 }

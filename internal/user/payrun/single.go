@@ -54,7 +54,7 @@ func (s Single) Check(ctx context.Context) (op client.Op, _ error) {
 	if slices.ContainsFunc(rules.Used, func(use *api.UsedReference) bool { return use.Reference == client.ReferenceOf(typed) }) {
 		row.onChain = typed
 	}
-	op = row.transfer(rules)
+	op = row.transfer(rules, rules.Fee)
 	for _, use := range rules.Used {
 		if (Payment{Account: use.To, Asset: uint16(use.Asset), Amount: use.Amount}) != s.Payment {
 			continue

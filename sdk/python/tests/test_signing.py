@@ -15,6 +15,8 @@ ORDER = {"market": 0, "order_id": 1, "side": "buy", "price": 1, "lots": 1}
 
 
 def operation(kind, aliases=None, **vector):
+    if kind == "transfer" and (max_fee := vector.pop("maxFee", None)):
+        return q.cap_fee(operation(kind, aliases, **vector), int(max_fee))
     fields = {
         re.sub("([A-Z])", r"_\1", name).lower(): int(value)
         if isinstance(value, str) and value.isdecimal() and name != "reference"

@@ -31,6 +31,7 @@ export interface SignedTransaction {
 const CHAIN_ID_BYTES = 20;
 const LAST_BLOCK_TAG = 0x89;
 const WIDE_TAG = 0x80;
+const CAPPED_TAG = 0x99;
 const SALT_TAG = 0x8a;
 const SALT_BYTES = 8;
 const MAX_FEE = 0x20;
@@ -132,6 +133,17 @@ function byte(name: string, value: number): number {
   return Number(whole(name, value, 16)) & 0xff;
 }
 
+/** What comes before a transfer that names a highest fee. */
+function feeCap(op: Operation): number[] {
+  if (op.kind !== "transfer" || op.maxFee === undefined) {
+    return [];
+  }
+  if (!op.reference) {
+    throw new InputError("maxFee needs a reference");
+  }
+  return [CAPPED_TAG, ...varint("maxFee", op.maxFee)];
+}
+
 /** What comes before an operation whose asset or market does not fit its byte. */
 function highByte(op: Operation): number[] {
   const number = op.kind === "transfer" || op.kind === "withdraw" ? op.asset : "market" in op ? op.market : 0;
@@ -181,7 +193,7 @@ function encodeTerms(order: Order, timesInForce: Map<string, number>): { flags: 
 const ORDER_FIELDS = ["kind", "market", "orderId", "side", "price", "lots", "timeInForce", "lastBlock"];
 /** The operations with a field that may be left out, where a misspelling would go unnoticed. */
 const FIELDS: Partial<Record<Operation["kind"], string[]>> = {
-  transfer: ["kind", "account", "asset", "amount", "reference", "aliases", "after"],
+  transfer: ["kind", "account", "asset", "amount", "reference", "aliases", "after", "maxFee"],
   place_order: [...ORDER_FIELDS, "slippageBps"],
   replace: ORDER_FIELDS,
   open_account: ["kind", "publicKey", "once"],
@@ -295,6 +307,7 @@ export function encodeOperations(operations: readonly Operation[]): number[] {
     throw new InputError(`a transaction has 1 to ${MAX_OPERATIONS} operations, not ${operations.length}`);
   }
   return operations.flatMap((op, i) => [
+    ...feeCap(op),
     ...highByte(op),
     ...encodeOperation(op, i + 1 < operations.length ? ANOTHER_FOLLOWS : 0),
   ]);

@@ -17,7 +17,7 @@ const OLDEST_EDITION = 1;
 
 const NEWS: Record<number, string> = {
   2: "the newer kinds of order, replacements, grants and aliases",
-  3: "the newer operations on keys",
+  3: "highest fees for references, and the newer operations on keys,",
 };
 
 const needsEdition2 = (op: Operation) =>
@@ -28,7 +28,8 @@ const needsEdition2 = (op: Operation) =>
   (op.kind === "transfer" && op.aliases);
 
 const needsEdition3 = (op: Operation) =>
-  ["revoke_public_key", "keep_key", "revoke_other_keys", "revoke_grants"].includes(op.kind);
+  ["revoke_public_key", "keep_key", "revoke_other_keys", "revoke_grants"].includes(op.kind) ||
+  (op.kind === "transfer" && op.maxFee !== undefined);
 
 /** Returns the first edition of the rules that can read a transaction. */
 const editionFor = (operations: readonly Operation[]) =>

@@ -67,6 +67,7 @@ export type Operation =
       reference?: string;
       aliases?: readonly Whole[];
       after?: Whole;
+      maxFee?: Whole;
     }
   | ({ kind: "place_order" } & Order)
   | ({ kind: "replace" } & Replacement)
@@ -124,6 +125,17 @@ export function transferUnlessSimilar(
     aliases: aliasesOf(invoiceOf(reference, account)),
     after,
   } as Operation;
+}
+
+/**
+ * Makes a payment answer `state_full` if its reference would cost more than `maxFee` units of asset 0. Otherwise it
+ * pays whatever is due when it runs: see `Reader.references`. It needs edition 3 of the rules.
+ */
+export function capFee(payment: Operation, maxFee: Whole): Operation {
+  if (payment.kind !== "transfer") {
+    throw new InputError(`only a transfer has a fee to cap, and not a ${payment.kind}`);
+  }
+  return { ...payment, maxFee };
 }
 
 /** Places a limit order, or a market order. */

@@ -39,7 +39,8 @@ func (v View) Extents() []state.Extent {
 			extent(aliasRegion, 1, min(read[aliasRing](v, aliasRingIndex).aliases, read[terms](v, termsIndex).aliasRoom())+1))
 	}
 	if v.Edition() >= frame.EndStateEdition {
-		extents = append(extents, byAccount(keyringRegion, notesPerCell), extent(keyNoteRegion, 0, uint64(c.keys)/notesPerCell+1))
+		extents = append(extents, byAccount(keyringRegion, notesPerCell), extent(keyNoteRegion, 0, uint64(c.keys)/notesPerCell+1),
+			extent(recentRegion, 0, read[terms](v, termsIndex).recentCells()))
 	}
 	markets := read[params](v, paramsIndex).markets
 	hasListed := read[listed](v, listedIndex).markets != 0

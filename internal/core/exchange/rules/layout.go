@@ -47,6 +47,7 @@ const (
 	commonRegion    uint64 = 4 << regionShift // the listed markets; see [site]
 	keyringRegion   uint64 = 5 << regionShift
 	keyNoteRegion   uint64 = keyringRegion + 1<<32
+	recentRegion    uint64 = keyringRegion + 2<<32 // see [recentCell]
 	referenceRegion uint64 = 6 << regionShift
 	annexRegion     uint64 = 7 << regionShift
 	openerRegion    uint64 = 8 << regionShift // the index of the keys that opened accounts, at 1 + the key's number

@@ -58,6 +58,7 @@ func (x *exchange) referencedTransfer(op *frame.Op) Outcome {
 
 	var extra annexCell
 	var used referenceCell
+	var recent recentClaim
 	root := &x.loadAnnex(&extra, x.account).references
 	name := referenceName(&op.Reference)
 	free := x.lookUp(referenceRegion, *root, name, asIndexCell(&used))
@@ -66,9 +67,10 @@ func (x *exchange) referencedTransfer(op *frame.Op) Outcome {
 		return DuplicateReference
 	case free.at != 0:
 		return ReferenceConflict
-	case x.hasSimilar(&claim, &t, op):
+	case x.hasSimilar(&claim, &t, op) || x.hasRecentTwin(&recent, &t, op):
 		return SimilarReference
-	case t.references-t.forgotten == uint64(t.referenceRoom) || claim.ring.aliases-claim.ring.forgotten+uint64(op.Aliases.Count) > t.aliasRoom():
+	case t.references-t.forgotten == uint64(t.referenceRoom) || claim.ring.aliases-claim.ring.forgotten+uint64(op.Aliases.Count) > t.aliasRoom(),
+		op.Capped && fee > op.MaxFee:
 		return StateFull
 	}
 	extraFee, room := x.holdingFee(uint32(op.Account), op.Asset)
@@ -92,6 +94,7 @@ func (x *exchange) referencedTransfer(op *frame.Op) Outcome {
 	if free.parent == 0 {
 		x.storeAnnex(&extra, x.account)
 	}
+	x.noteRecent(&recent, &t)
 	t.references++
 	x.host.Store(termsIndex, raw(&t))
 	x.counters.references = max(x.counters.references, at)

@@ -148,13 +148,13 @@ func ReferenceFee(remembered, room uint64) uint64 {
 	return ringFee(remembered, room)
 }
 
-// References returns how many are remembered, and the most that the next one costs.
+// References returns how many are remembered, and the most that the next one costs, with any aliases.
 func (v View) References() (room Usage, fee uint64) {
 	t := read[terms](v, termsIndex)
 	if t.referenceRoom == 0 {
 		return Usage{}, 0
 	}
-	return Usage{t.references - t.forgotten, uint64(t.referenceRoom)}, t.referenceFee()
+	return Usage{t.references - t.forgotten, uint64(t.referenceRoom)}, max(t.referenceFee(), ringFee(v.Aliases(), t.aliasRoom()))
 }
 
 // Edition returns the edition of the rules in force.

@@ -45,6 +45,7 @@ const (
 	noLimitFlag   = 0x40
 	wideTag       = 0x80
 	lastBlockTag  = 0x89
+	cappedTag     = 0x99
 	saltTag       = 0x8a
 
 	maxText     = 36
@@ -68,7 +69,8 @@ type op struct {
 	amount        uint64 // of an asset, or of lots, or the most that a key may cost
 	price         uint64
 	owner         uint64 // of an ended order
-	loss, fees    uint64 // of a grant
+	loss, fees    uint64 // of a grant; fees also if it is capped
+	capped        bool
 	key           [32]byte
 	reference     string
 	aliases       []string
@@ -136,6 +138,9 @@ func (r *reader) number(o *op) uint16 {
 
 func (r *reader) op() (o op, more bool) {
 	tag := r.take(1)[0]
+	if o.capped = tag == cappedTag; o.capped {
+		o.fees, tag = r.varint(), r.take(1)[0]
+	}
 	if tag == wideTag {
 		o.wide, r.high, tag = true, r.take(1), r.take(1)[0]
 	}
@@ -200,7 +205,7 @@ func (r *reader) op() (o op, more bool) {
 	default:
 		r.bad = true
 	}
-	if r.high != nil || o.flags&^allowed != 0 || (o.kind == placeOrder || o.kind == replace || o.kind == cancel || o.kind == removeEnded) && o.target > math.MaxUint32 {
+	if o.capped && o.reference == "" || r.high != nil || o.flags&^allowed != 0 || (o.kind == placeOrder || o.kind == replace || o.kind == cancel || o.kind == removeEnded) && o.target > math.MaxUint32 {
 		r.bad = true
 	}
 	return o, tag&moreFlag != 0

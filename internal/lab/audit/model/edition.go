@@ -82,7 +82,7 @@ func (x *Exchange) Reads(f Frame) bool {
 	})
 }
 
-func needsEdition3(o op) bool { return o.kind >= revokePublicKey }
+func needsEdition3(o op) bool { return o.kind >= revokePublicKey || o.capped }
 
 func needsEdition2(o op) bool {
 	return o.wide || o.kind >= replace || o.orderOptions != orderOptions{} || len(o.aliases) > 0 || o.kind == addKey && o.flags&noLimitFlag != 0 ||
@@ -137,9 +137,9 @@ func (x *Exchange) referencedTransfer(from uint64, o *op) string {
 		return "duplicate_reference"
 	case used:
 		return "reference_conflict"
-	case x.aliases.holds(from, o, max(o.after, oldest)):
+	case x.aliases.holds(from, o, max(o.after, oldest)), x.hasRecentTwin(from, o, max(o.after, oldest)):
 		return "similar_reference"
-	case uint64(len(x.remembered)) == room || uint64(len(x.aliases.kept)+len(o.aliases)) > aliasRoom*room:
+	case uint64(len(x.remembered)) == room || uint64(len(x.aliases.kept)+len(o.aliases)) > aliasRoom*room, o.capped && fee > o.fees:
 		return outcomeFull
 	}
 	extra, hasRoom := x.holdingFee(o.target, o.asset)
@@ -153,6 +153,7 @@ func (x *Exchange) referencedTransfer(from uint64, o *op) string {
 	x.balance(from, feeAsset).Available -= fee // burned
 	x.move(from, o.target, o.asset, o.amount)
 	x.references[name], x.remembered = this, append(x.remembered, usedReference{name, today})
+	x.noteRecent(from, o)
 	x.aliases.add(from, o)
 	return outcomeOK
 }

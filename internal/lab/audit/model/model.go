@@ -117,7 +117,8 @@ type Exchange struct {
 	references         map[referenceName]payment
 	remembered         []usedReference // oldest first
 	aliases            aliasBook
-	openers            map[[32]byte]uint64 // key numbers
+	recent             map[uint64][]recentPayment // by row, oldest first
+	openers            map[[32]byte]uint64        // key numbers
 	waived             map[exit]bool
 
 	work   budget
@@ -131,6 +132,7 @@ func New(terms Terms) *Exchange {
 	x := &Exchange{
 		terms: terms, books: make([][2]side, len(terms.Markets)), totals: make([]uint64, terms.Assets),
 		references: map[referenceName]payment{}, openers: map[[32]byte]uint64{}, waived: map[exit]bool{}, fees: map[uint16]MarketFees{},
+		recent: map[uint64][]recentPayment{},
 	}
 	x.catalog = catalog{terms.Assets, len(terms.Markets), map[uint16]string{}, map[exit]bool{}, map[exit]bool{}}
 	if terms.Edition >= 1 {

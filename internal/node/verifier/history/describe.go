@@ -97,7 +97,7 @@ func describeOp(op *frame.Op) *api.Operation {
 		out.Slippage = new(uint32(op.Slippage))
 	}
 	switch op.Kind {
-	case frame.Grant:
+	case frame.Grant, frame.Transfer:
 		out.Amount, out.MaxFees = op.Amount, op.MaxFee
 	case frame.PlaceOrder, frame.Replace:
 		out.Side, out.TimeInForce = orderevents.Side(op.Side), op.TimeInForce.String()

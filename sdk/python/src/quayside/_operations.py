@@ -39,13 +39,15 @@ class Operation:
     edition: int = 1
     typed: str = ""
     """A withdrawal's address as it was given. Only the signer's own may lack a checksum."""
+    cap: bytes = b""
+    """What comes before a transfer that names a highest fee."""
 
     def encode(self, *, last: bool) -> bytes:
         tag = self.tag if last else self.tag | 0x80
         if self.listing is None:
             return bytes((tag,)) + self.fields
         prefix = (0x80, self.listing >> 8) if 0xFF <= self.listing < ALL_MARKETS else ()
-        return bytes((*prefix, tag, self.listing & 0xFF)) + self.fields
+        return bytes((*self.cap, *prefix, tag, self.listing & 0xFF)) + self.fields
 
 
 def transfer(account: int, amount: Amount, *, reference: str | None = None) -> Operation:
@@ -72,6 +74,13 @@ def transfer_unless_similar(account: int, amount: Amount, *, reference: str, aft
     aliases = [alias.to_bytes(8, "little") for alias in aliases_of(invoice_of(reference, account))]
     fields = b"".join([plain.fields, bytes((len(aliases),)), *aliases, varint("after", after)])
     return replace(plain, tag=plain.tag | 0x40, fields=fields, edition=2)
+
+
+def cap_fee(payment: Operation, max_fee: int) -> Operation:
+    """Makes a payment answer `state_full` if its reference would cost more than `max_fee` units of asset 0."""
+    if payment.kind != "transfer" or payment.tag == 0x01:
+        raise InputError("only a transfer with a reference has a fee to cap")
+    return replace(payment, cap=b"\x99" + varint("max_fee", max_fee), edition=3)
 
 
 def place_order(

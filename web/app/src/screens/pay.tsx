@@ -90,7 +90,7 @@ async function planInvoice({ client, account }: Session, payment: Payment) {
   return {
     ...payment,
     amount,
-    operation: { ...operation, reference },
+    operation: { ...operation, reference, ...(rulesEdition >= 3 && { maxFee: fee }) },
     fee,
     namesake,
     paid: sumOf(paid),

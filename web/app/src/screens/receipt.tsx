@@ -37,11 +37,15 @@ function Shown({ action }: { action: Action }) {
     );
   }
   const reviewAnyway = async (refused: Transfer) => {
-    const [{ nextNumber, fee }, crowdFee] = await Promise.all([
+    const [{ nextNumber, fee, rulesEdition }, crowdFee] = await Promise.all([
       client.references(account, []),
       crowdFeeFor(client, refused.asset),
     ]);
-    setAnyway({ operation: { ...refused, after: nextNumber }, fee, crowdFee });
+    setAnyway({
+      operation: { ...refused, after: nextNumber, ...(rulesEdition >= 3 && { maxFee: fee }) },
+      fee,
+      crowdFee,
+    });
   };
   const payout = withdrawalOf(action);
   const to = destinationOf(action);
