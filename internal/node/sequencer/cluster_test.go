@@ -302,11 +302,12 @@ func (c *cluster) ledgerLinks(to condition) {
 type condition int
 
 const (
-	passing  condition = iota
-	severed            // connections are closed
-	frozen             // bytes wait, and arrive late
-	deaf               // only the answers wait
-	crawling           // answers come at some 4 kB a second
+	passing   condition = iota
+	severed             // connections are closed
+	frozen              // bytes wait, and arrive late
+	deaf                // only the answers wait
+	crawling            // answers come at some 4 kB a second
+	exclusive           // only the connections that are open work
 )
 
 type proxy struct {
@@ -335,7 +336,7 @@ func (p *proxy) set(state condition) {
 func (p *proxy) get() condition { return condition(p.state.Load()) }
 
 func (p *proxy) carry(to io.Writer, data []byte, answer bool) (int, error) {
-	for p.get() == frozen || answer && p.get() == deaf {
+	for p.get() == frozen || answer && p.get() == deaf || p.get() == exclusive && opensTLS(data) {
 		time.Sleep(5 * time.Millisecond)
 	}
 	for owed := len(data); owed > 0 && answer && p.get() == crawling; owed -= 20 {
@@ -343,3 +344,5 @@ func (p *proxy) carry(to io.Writer, data []byte, answer bool) (int, error) {
 	}
 	return to.Write(data)
 }
+
+func opensTLS(data []byte) bool { return bytes.HasPrefix(data, []byte{22, 3, 1}) }

@@ -35,6 +35,7 @@ const (
 type progress struct {
 	Applied, Height uint64 // the last entry of Raft's, and the last block
 	Leader          string
+	Linked          bool // to that, for jobs
 	Fit             bool // to lead
 	Gateways        bool // reach it
 
@@ -109,7 +110,7 @@ func (n *node) height() uint64 {
 func (n *node) serveKnock(_ context.Context, conn net.Conn) {
 	n.reach.hear(n.network.NameOf(conn))
 	_ = conn.SetDeadline(time.Now().Add(knockTimeout)) // the peer knocks again
-	_ = json.NewEncoder(conn).Encode(progress{Applied: n.applied(), Height: n.height(), Leader: n.member.Leader(),
+	_ = json.NewEncoder(conn).Encode(progress{Applied: n.applied(), Height: n.height(), Leader: n.member.Leader(), Linked: n.router.Connected(),
 		Fit: n.fitness() > 0 && !n.logLags() && !n.ledgerLags() && n.stopping.Err() == nil, Gateways: n.reach.steady.Load() >= knockRounds})
 }
 
@@ -171,8 +172,8 @@ func (n *node) findReached(ctx context.Context) (successor string, unreached boo
 	switch {
 	case lacksPeers():
 		unreached = slices.ContainsFunc(followers, func(p progress) bool { return !n.reach.hears(p.name) })
-		if len(followers) < majority { // they could not do without this node's vote
-			return "", unreached
+		if len(followers) < majority { // they could not do without this node's vote, so a link that still works must do
+			return "", slices.ContainsFunc(followers, func(p progress) bool { return !n.reach.hears(p.name) && !p.Linked })
 		}
 	case lacksGateways():
 		followers = slices.DeleteFunc(followers, func(p progress) bool { return !p.Gateways })

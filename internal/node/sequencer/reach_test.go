@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/sys/disk/disktest"
 )
 
@@ -65,4 +66,17 @@ func TestAFollowerThatHasLostTheLedgerGivesNoOldHeight(t *testing.T) { // SQ109
 	c.post(follower, c.pay(1, 0))
 	c.members[follower].toLedger.set(passing)
 	c.await("it answers again", func() bool { next, _ := c.nextSequence(follower, 1); return next == 1 })
+}
+
+func TestTradeGoesOnWhileOnlyNewConnectionsToTheLeaderFail(t *testing.T) { // SQ105
+	t.Parallel()
+	c := startSteadyCluster(t)
+	leader, a, b := c.roles()
+	c.post(a, c.sign(maker, 0, ask(1, 100)))
+	c.stop(b)
+	c.members[a].toPeer[leader].set(exclusive)
+	c.awaitHeight(leader, c.height()+uint64((minPatience+2*knockRounds*knockEvery)/c.genesis.BlockTime()))
+	taking := c.sign(taker, 0, take(100))
+	c.post(a, taking)
+	require.Equal(t, []exchange.Outcome{exchange.OK}, c.outcomesOf(taking))
 }

@@ -52,7 +52,7 @@ type Options struct {
 	Standby  *Standby
 	// Closed returns why new transactions are refused now, or job.NoRefusal.
 	Closed func() job.Verdict
-	// Reached reports whether the other nodes can pass on transactions.
+	// Reached reports whether the other nodes could pass on transactions, for times when none comes.
 	Reached func() bool
 	// Patience is the longest that transactions may have been refused, or had nowhere to go, before cancels must go first.
 	Patience time.Duration

@@ -193,7 +193,7 @@ func (s *session) turn(next *batch, jobs []*job.Job, full bool, now time.Time) {
 	s.doubts.mark(next.inbox, s.sequences.tickets.next)
 	s.refusal = s.Closed()
 	next.open = s.refusal == job.NoRefusal || s.refusal == job.Overloaded
-	next.reached = s.refusal == job.NoRefusal && s.Reached()
+	next.reached = s.refusal == job.NoRefusal && (len(jobs) > 0 || s.Reached())
 	s.lastTicket = log.Posted().Ticket + uint64(backlog.MaxBlocks*s.head.Room.Block.Signatures)
 	s.drafter.oldKeys, s.drafter.wide = s.View.OldKeys(), s.pace.wide.Load()
 	s.orderAll(jobs, s.drafter.oldKeys, now)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hashicorp/raft"
+
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
@@ -15,22 +17,25 @@ const (
 	slowChecks = 4
 	diskCheck  = 250 * time.Millisecond
 	fasterBy   = 4
+	// So does one whose entries have not committed for stuckChecks, whatever the cause, so that it does not pass for open.
+	stuckChecks = 16
 	// asideTimeouts are time enough for the others to elect one of them.
 	asideTimeouts = 6
 )
 
-// watchDisk ends the lead of a node whose disk holds up every commit. It falls
+// watchDisk ends the lead of a node whose commits are held up, as by its disk. It falls
 // silent, since Raft's own handover would wait for that disk and time out.
 func (m *Member) watchDisk(ctx context.Context) {
+	var commits commitWatch
 	for slow, pause := 0, diskCheck; clock.Sleep(ctx, pause); {
 		own := m.store.slowness()
 		slow, pause = slow+1, diskCheck
 		if own < slowSync || !m.store.leading() {
 			slow = 0
 		}
-		aside := slow >= slowChecks && m.othersCanLead(ctx, own)
+		aside := commits.stuck(m.Raft(), m.store.leading()) || slow >= slowChecks && m.othersCanLead(ctx, own)
 		if was := m.aside.Swap(aside); aside && !was {
-			m.Log.Warn("giving up the lead, since this node's disk is slow", "sync", own.String())
+			m.Log.Warn("giving up the lead, since this node's disk is slow, or its entries do not commit", "sync", own.String())
 		}
 		if aside {
 			pause = asideTimeouts * m.timeout
@@ -46,4 +51,18 @@ func (m *Member) othersCanLead(ctx context.Context, own time.Duration) bool {
 	}
 	faster := slices.DeleteFunc(reports, func(r Report) bool { return r.Starting || r.Sync*fasterBy > own })
 	return 2*len(faster) > len(m.Network.Others())+1
+}
+
+// commitWatch counts the checks in a row at which a leader had entries to commit, and had committed none since the last.
+type commitWatch struct {
+	index  uint64
+	checks int
+}
+
+func (w *commitWatch) stuck(r *raft.Raft, leading bool) bool {
+	index := r.CommitIndex()
+	if w.checks++; !leading || index != w.index || index >= r.LastIndex() {
+		*w = commitWatch{index: index}
+	}
+	return w.checks >= stuckChecks
 }

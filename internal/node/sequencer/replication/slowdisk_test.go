@@ -95,3 +95,21 @@ func blockLeader(t *testing.T, size, blocked int) {
 	leaderBesides(stuck)
 	require.Eventually(t, func() bool { return members[stuck].Role() != raft.Leader }, time.Minute, 10*time.Millisecond, "it still says that it leads")
 }
+
+func TestALeaderWhoseEntriesDoNotCommitStandsAside(t *testing.T) { // SQ117
+	var disks [3]*disktest.Freezer
+	members := startGroupOn(t, len(disks), func(i int) string {
+		dir := t.TempDir()
+		disks[i] = disktest.Freezable(t, dir)
+		return dir
+	}, func(int) {})
+	var leader int
+	require.Eventually(t, func() bool {
+		leader = slices.IndexFunc(members, func(m *Member) bool { return m.store.leading() && m.Raft().Barrier(0).Error() == nil })
+		return leader >= 0
+	}, time.Minute, 10*time.Millisecond)
+	t.Cleanup(disks[(leader+1)%3].Freeze())
+	t.Cleanup(disks[(leader+2)%3].Freeze())
+	go members[leader].Raft().Apply([]byte("a payment"), 0)
+	require.Eventually(t, func() bool { return members[leader].Role() != raft.Leader }, time.Minute, 10*time.Millisecond)
+}

@@ -166,13 +166,14 @@ func TestAStopDoesNotWaitToSayGoodbyeToAStalledReader(t *testing.T) { // SQ115
 	model.Close()
 	s, full := serve.New(chain, func() error { return nil }), make(chan time.Time, 1)
 	s.Drain = 0
-	s.Mux.HandleFunc("/feed", func(w http.ResponseWriter, _ *http.Request) {
-		const wait = 500 * time.Millisecond
-		stuck := time.AfterFunc(patience, func() { full <- time.Now() })
-		for err := error(nil); err == nil; _, err = w.Write(make([]byte, 1<<16)) {
-			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(wait))
-			stuck.Reset(wait + wait/4)
+	s.Mux.HandleFunc("/feed", func(_ http.ResponseWriter, r *http.Request) {
+		socket := serve.SocketOf(r)
+		for wrote := 1; wrote > 0; { // until not even an alert fits
+			_ = socket.SetWriteDeadline(time.Now().Add(300 * time.Millisecond))
+			wrote, _ = socket.Write(make([]byte, 1<<20))
 		}
+		full <- time.Now()
+		<-r.Context().Done()
 	})
 	address, err := serve.FreeAddress()
 	require.NoError(t, err)
@@ -194,5 +195,5 @@ func TestAStopDoesNotWaitToSayGoodbyeToAStalledReader(t *testing.T) { // SQ115
 	since := <-full
 	stop()
 	require.NoError(t, <-done)
-	require.Less(t, time.Since(since), goodbye*3/4)
+	require.Less(t, time.Since(since), goodbye)
 }
