@@ -134,7 +134,9 @@ func (w *world) tell(t *testing.T, story cases.Story, payer int) {
 				require.NotContains(t, []string{"", "0"}, got.LastBlock)
 			}
 		case "cancel_all":
-			got = ask("order", "cancel-all", "--key", key)
+			if got = ask("order", "cancel-all", "--key", key); got.ExitCode == 4 && strings.Contains(got.Error, "it is posted") {
+				got = answer{} // as the libraries' ErrUnconfirmed does; the orders are counted below
+			}
 		case "statement":
 			for _, account := range []int{payer, payee} {
 				if got = ask("statement", "--account", fmt.Sprint(account), "--out", "story.csv"); got.ExitCode == 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // limit runs a command of the house's that allows a loss of 100 USD.
@@ -57,4 +58,23 @@ func TestALimitOrARevocationOutlastsAChangeThatStillWaits(t *testing.T) { // RU1
 			w.limit(t, 2, "key limit --at RTM-USD=10 --at LAX-USD=25 "+bot.Checksummed())
 		})
 	}
+}
+
+func TestARevocationOutlastsAnAdditionThatNoNodeReports(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, knownbug.Bug{ID: "RU106", Symptom: keyStillWorks}, func(t *testing.T) {
+		w, wrong := chainWith(t, exchange.Edition, 10, func(*devnet.Options) {}), client.AddressOf(keyOf(51))
+		link, network := w.detour(t)
+		adding := w.command("key add --full-rights --key 3.key " + wrong.Checksummed() + network)
+		check(t, adding.Start())
+		select {
+		case <-link.held:
+		case <-w.ctx.Done():
+		}
+		entry := must(w.OwnKey(w.ctx, client.AddressOf(keyOf(house))))(t)
+		must(w.ForceCancel(w.ctx, w.cluster.Faucet, keyOf(house), entry, client.RevokePublicKey(wrong), nil))(t)
+		close(link.open)
+		_ = adding.Wait() // the key table tells
+		require.Nil(t, must(w.FindKey(w.ctx, wrong, client.Signs(&entry.Account)))(t), keyStillWorks)
+	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 	"github.com/tidewell/quayside/internal/user/devkeys/seeded"
 )
 
@@ -133,13 +134,24 @@ func TestAForcedOrderRestsButNeverTakes(t *testing.T) { // RU84
 }
 
 func TestAMarketBuyAtTheHighestPriceIsValuedAtItsSlippage(t *testing.T) { // RU104
+	buyAtTheHighestPrice(t, exchange.Edition)
+}
+
+const marketBuyRefused = "the market buy is refused"
+
+func TestUnderEdition2AMarketBuyAtTheHighestPriceIsValuedAtItsSlippage(t *testing.T) {
+	knownbug.Expect(t, knownbug.Bug{ID: "RU104", Symptom: marketBuyRefused}, func(t *testing.T) { buyAtTheHighestPrice(t, 2) })
+}
+
+func buyAtTheHighestPrice(t *testing.T, edition uint32) {
 	setup := testSetup
+	setup.Edition = edition
 	setup.Markets = []exchange.Market{{Base: credit, Lot: 1, Tick: 10_000_000}}
 	x := openWith(t, setup, []exchange.Holding{{Asset: usd, Amount: 20 * funds}}, []exchange.Holding{{Asset: credit, Amount: 500}})
 	x.expect(exchange.OK, 1, sell(1, 2500, 500))
 	order := with(frame.ImmediateOrCancel, buy(1, exchange.MaxPrice, 500))
 	x.expect(exchange.Overflow, 0, order)
 	order.AtMarket, order.Slippage = true, 50
-	x.expect(exchange.OK, 0, order)
+	require.Equal(t, []exchange.Outcome{exchange.OK}, x.do(0, order), marketBuyRefused)
 	require.EqualValues(t, 500, x.Balance(0, credit).Available)
 }
