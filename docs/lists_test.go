@@ -15,7 +15,9 @@ import (
 // inGoFiles returns what the pattern's group matches in the Go code, each with a file that has it.
 func inGoFiles(t *testing.T, pattern string) map[string]string {
 	t.Helper()
-	return inFiles(t, pattern, ".go", "client", "cmd", "e2e", "examples", "internal", "promises")
+	found := inFiles(t, pattern, ".go", "client", "cmd", "e2e", "examples", "internal", "promises")
+	require.NotEmpty(t, found, "nothing matches %s", pattern)
+	return found
 }
 
 func inFiles(t *testing.T, pattern, extension string, folders ...string) map[string]string {
@@ -33,24 +35,24 @@ func inFiles(t *testing.T, pattern, extension string, folders ...string) map[str
 			return err
 		}))
 	}
-	require.NotEmpty(t, found, "nothing matches %s", pattern)
 	return found
 }
 
 func TestTheKnownIssuesAndTheirTestsHaveTheSameIDs(t *testing.T) {
-	page, err := os.ReadFile("known-issues.md")
+	page, err := os.ReadFile("../README.md")
 	require.NoError(t, err)
 	tested := inGoFiles(t, `knownbug\.Bug\{\s*ID:\s*"([^"]+)"`)
-	maps.Copy(tested, inFiles(t, `expectKnownBug\("([^"]+)"`, ".ts", "web/test"))
+	maps.Copy(tested, inFiles(t, `expectKnownBug\(\s*"([^"]+)"`, ".ts", "web/test", "sdk/typescript/test"))
+	maps.Copy(tested, inFiles(t, `reason="known bug ([\w-]+)`, ".py", "sdk/python/tests"))
 	for _, row := range regexp.MustCompile(`(?m)^\| ([A-Z][\w-]*) \|`).FindAllSubmatch(page, -1) {
 		id := string(row[1])
 		if tested[id] == "" {
-			t.Errorf("known-issues.md lists %s, which no knownbug.Expect tests", id)
+			t.Errorf("the README lists %s, which no knownbug.Expect tests", id)
 		}
 		delete(tested, id)
 	}
 	for id, file := range tested {
-		t.Errorf("%s expects the bug %s, which known-issues.md does not list", file, id)
+		t.Errorf("%s expects the bug %s, which the README does not list", file, id)
 	}
 }
 
