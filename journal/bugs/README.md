@@ -5,13 +5,12 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 ## Not wholly fixed
 
-[The known issues](../../docs/known-issues.md) say what is left of them.
+[The known issues](../../README.md#known-issues) say what is left of them.
 
 | id | what went wrong | status |
 | --- | --- | --- |
 | [UP87](UP87-a-half-signed-act-blocks-finishing.md) | a half-signed act keeps its signers from finishing a block | fixed |
 | [GM91](GM91-false-deeds-stop-sales.md) | false deeds stop every sale for a window | open |
-| [AP5](AP5-a-takeover-went-on-for-ever.md) | a phone that was closed during its takeover revoked later keys, even a new spare | partly fixed |
 | [CL20](CL20-a-hashed-reference-in-capitals.md) | a paid file was paid again once its references were in capitals | partly fixed |
 | [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |
 | [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | partly fixed |
@@ -38,6 +37,12 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [AP10](AP10-one-ledger-node-could-strand-a-fast-withdrawal.md) | one ledger node could strand a fast withdrawal, and a late phone never offered one | fixed |
+| [AP7](AP7-lost-phones-and-old-papers-still-spent.md) | a lost phone or a replaced paper key went on spending | fixed |
+| [AP8](AP8-a-recovering-phone-was-trapped-in-sign-up.md) | a recovering phone was trapped in sign-up, while the lost one stayed live | fixed |
+| [AP9](AP9-reviews-and-receipts-of-orders-were-untrue.md) | the app's reviews and receipts of orders said what was not so | fixed |
+| [EX92](EX92-a-key-led-to-a-strangers-account.md) | the explorer gave a stranger's account for a key, and said other untrue things | fixed |
+| [AP5](AP5-a-takeover-went-on-for-ever.md) | a phone that was closed during its takeover revoked later keys, even a new spare | fixed |
 | [AP1](AP1-a-restore-stranded-fast-withdrawals.md) | the phone app could strand a fast withdrawal for good | fixed |
 | [AP2](AP2-the-app-let-a-repeat-through.md) | the phone app let a retyped payment through, and other slips | fixed |
 | [AP3](AP3-the-app-showed-old-fees.md) | the phone app kept old fees, and left the crowd fee out | fixed |

@@ -15,6 +15,8 @@ const MOMENT = new Intl.DateTimeFormat("en-GB", { ...TO_THE_MINUTE, second: "2-d
 
 export const number = (n: number | bigint) => GROUPED.format(n);
 export const compact = (n: number | bigint) => COMPACT.format(n);
+/** A fee's rate, which is given in millionths. */
+export const rate = (millionths: number) => `${millionths / 10_000}%`;
 export const minute = (ms: number | bigint) => MINUTE.format(Number(ms));
 export const moment = (ms: number | bigint) => MOMENT.format(Number(ms));
 

@@ -1,10 +1,12 @@
 import { describe, test } from "node:test";
-import { crowdFeeJob, risingFeeJob } from "./app/fees.js";
+import { crowdFeeJob, risingFeeJob, withdrawalTermsJob } from "./app/fees.js";
 import { invoiceJobs } from "./app/invoices.js";
 import { keyJobs } from "./app/keys.js";
+import { lostKeyJobs } from "./app/lost-keys.js";
 import { mishapJobs } from "./app/mishaps.js";
 import { paymentJobs } from "./app/payments.js";
 import { restoreJob } from "./app/restore.js";
+import { reviewJobs } from "./app/reviews.js";
 import { openApp } from "./app/stage.js";
 import { tradingJobs } from "./app/trading.js";
 import { withdrawalJobs } from "./app/withdrawals.js";
@@ -16,12 +18,15 @@ void describe("a carrier's jobs", { concurrency: 4 }, () => {
   test("trading and statements", { concurrency: 1 }, async (t) => {
     await tradingJobs(t, app);
     await crowdFeeJob(t, app);
+    await reviewJobs(t, app);
   });
   withdrawalJobs(app);
   paymentJobs(app);
   invoiceJobs(app);
   keyJobs(app);
+  lostKeyJobs(app);
   mishapJobs(app);
   risingFeeJob(app);
+  withdrawalTermsJob(app);
 });
 restoreJob(app);

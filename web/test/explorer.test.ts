@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
-import { formatAddress, placeOrder, transfer, verifier, withdraw } from "@tidewell/quayside";
+import { addKey, formatAddress, placeOrder, transfer, verifier, withdraw } from "@tidewell/quayside";
 import { createKeyFile } from "@tidewell/quayside/node";
 import { eventually } from "../../sdk/typescript/test/devnet.js";
 import { openStage } from "./stage.js";
@@ -59,6 +59,7 @@ test("a new chain shows that it is loading, and then that it is empty", async ()
     "batch/99": "no batch 99",
     "batch/x": "no such page",
     constructor: "no such page",
+    "markets/9": "There is no page 9",
   })) {
     await open(fragment);
     await see(text);
@@ -102,7 +103,7 @@ test("accounts, transactions and markets are found by the search box, and show w
   await card("Keys")
     .getByRole("button", { name: carrier.key.publicKey.slice(0, 8) })
     .click();
-  await see(carrier.key.publicKey);
+  await see(new RegExp(formatAddress(carrier.key.publicKey)));
   await look("account");
 
   await search("lax/usd");
@@ -141,12 +142,35 @@ test("an id that is searched before it is posted is found afterwards, and its fa
   [0, 1].forEach((index) => devnet.signal("ledger", index, "SIGSTOP"));
   const sent = await signer.send(transfer(0, { asset: 0, units: 5_000 }));
   await search(sent.id);
-  await see("Not posted yet");
+  await see("No match so far");
   [0, 1].forEach((index) => devnet.signal("ledger", index, "SIGCONT"));
   await see("It failed:", "insufficient funds");
   await page.locator(".steps.failed").waitFor();
   assert.equal(await page.locator("main .good").count(), 0);
   await look("failed");
+});
+
+test("a key that somebody else has added does not lead to that account", async () => {
+  const { signer } = await trader("squatter", "10 USD");
+  const { publicKey } = await createKeyFile(join(devnet.folder, "stranger.key"));
+  await signer.execute(addKey(publicKey, { tradeOnly: false }));
+  await search(publicKey);
+  await see("without its owner’s consent");
+  await page.getByText("Still looking").waitFor({ state: "detached" });
+  await look("added-key");
+  assert.match(page.url(), /search/);
+});
+
+test("the page of a repeated payment says that the first stands", async () => {
+  const { signer } = await trader("repeater", "10 USD");
+  const invoice = transfer(0, { asset: 0, units: 1 }, { reference: "INV-1" });
+  await signer.execute(invoice);
+  const again = await (await signer.send(invoice)).outcome();
+  await search(`tx ${again.id}`);
+  await see("An earlier transaction had made that payment");
+  await open(`transactions/${again.number}`);
+  await card("In the posted order").waitFor();
+  assert.equal(await page.getByRole("link", { name: "Newer" }).count(), 0);
 });
 
 test("a withdrawal is found by its number and by its address", async () => {
@@ -181,6 +205,14 @@ test("an open page shows markets that are listed or halted later, a page at a ti
   await page.getByRole("link", { name: "Next" }).click();
   await see("N19-USD (halted)");
   await look("markets");
+});
+
+test("a market with a slash is found by its name, and shows its fees", async () => {
+  const admin = (...args: string[]) => devnet.quayside("market", ...args, "--key", devnet.faucet);
+  await admin("add", "WEST/USD", "--base", "LAX", "--quote", "USD", "--tick", "0.01");
+  await admin("fees", "WEST/USD", "--maker", "0.1%", "--taker", "0.2%", "--account", "0");
+  await search("west/usd");
+  await see("Takers pay 0.2% of each trade, and makers 0.1%.");
 });
 
 test("what a user types stays text", async () => {

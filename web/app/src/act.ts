@@ -5,7 +5,15 @@
  * They carry one nonce, so they run once at most. They also carry a last block, so that one which never arrives
  * has a known end. follow.ts takes them from there.
  */
-import { type Client, type Operation, RestoredError, sequencer, signTransaction } from "@tidewell/quayside";
+import {
+  type Client,
+  DeadlineError,
+  type Operation,
+  RestoredError,
+  sequencer,
+  signTransaction,
+  type verifier,
+} from "@tidewell/quayside";
 import { type HeldKey, signerOf } from "./keys.js";
 import { type Action, advance, change, type Intent, inTurn, load } from "./store.js";
 
@@ -29,7 +37,7 @@ export const isUnderWay = ({ stage }: Action) => stage === "sending" || stage ==
 export const failureOf = ({ posted }: Action) => posted?.operations.find(({ outcome }) => outcome !== "ok")?.outcome;
 
 export const mayHaveRun = (action: Action) =>
-  action.stage !== "dropped" && action.stage !== "undone" && !failureOf(action);
+  action.stage !== "dropped" && action.stage !== "undone" && [undefined, "cut_short"].includes(failureOf(action));
 
 /** What two equal movements of money share. */
 function likeness([op]: Operation[]): string | undefined {
@@ -62,9 +70,28 @@ function twinOf(client: Client, actions: Action[], operations: Operation[]): Act
   );
 }
 
+const onlyCancels = (operations: Operation[]) =>
+  operations.every(({ kind }) => kind === "cancel" || kind === "cancel_all");
+
+/** The key's next nonce. A cancel is saved even offline, under the one that the phone expects. */
+async function nonceFor(client: Client, entry: verifier.Key, actions: Action[], operations: Operation[]) {
+  try {
+    return await client.nextSequence(entry.index);
+  } catch (error) {
+    if (!(error instanceof DeadlineError && onlyCancels(operations))) {
+      throw error;
+    }
+    const { signingId } = client.chain;
+    const next = actions
+      .filter((one) => one.key === entry.index && one.signingId === signingId && (isUnderWay(one) || one.posted))
+      .reduce((least, { sequence }) => (sequence < least ? least : sequence + 1n), entry.nextSequence);
+    return { next, signingId };
+  }
+}
+
 /** A cancel is never too late, so it need not wait for a verifier. */
 async function lastBlockFor(client: Client, operations: Operation[]): Promise<bigint> {
-  if (operations.every(({ kind }) => kind === "cancel" || kind === "cancel_all")) {
+  if (onlyCancels(operations)) {
     return 0n;
   }
   const { position, freshness } = await client.references(0, []);
@@ -92,7 +119,13 @@ export interface ActOptions {
 }
 
 /** Signs and saves an intent. If it throws, nothing was saved, and so nothing will be sent. */
-export function act(client: Client, key: HeldKey, index: bigint, intent: Intent, options?: ActOptions): Promise<void> {
+export function act(
+  client: Client,
+  key: HeldKey,
+  entry: verifier.Key,
+  intent: Intent,
+  options?: ActOptions,
+): Promise<void> {
   return inTurn(async () => {
     const { actions } = await load();
     if (actions.some(({ id }) => id === intent.id)) {
@@ -115,12 +148,12 @@ export function act(client: Client, key: HeldKey, index: bigint, intent: Intent,
     }
     const [lastBlock, { next: sequence, signingId }] = await Promise.all([
       lastBlockFor(client, operations),
-      client.nextSequence(index),
+      nonceFor(client, entry, actions, operations),
     ]);
     if (signingId !== client.chain.signingId) {
       throw new RestoredError(signingId, client.chain.signingId);
     }
-    const place = { key: index, sequence, lastBlock };
+    const place = { key: entry.index, sequence, lastBlock };
     const signed = await signTransaction(signerOf(key), { ...place, chainId: signingId, domain: "T", operations });
     if (actions.some(({ transactionId }) => transactionId === signed.id)) {
       throw new Error("the very same is on its way already");

@@ -37,7 +37,7 @@ export async function carryFast(client: Client, device: Device, action: Action):
   } else if (fast.offerUntil > 0) {
     const maxFee = { asset: payout.asset, units: fast.maxFee };
     const sold =
-      Date.now() < fast.offerUntil
+      action.stage !== "final"
         ? await client.sellWithdrawal(signerOf(purse), payout.number, { maxFee, timeoutMs: Infinity }).catch(unsold)
         : undefined;
     await advance(action, { fast: { ...fast, price: sold?.price, offerUntil: 0 } });

@@ -8,6 +8,13 @@ import { settings } from "./settings.js";
 const SEND = 1;
 const PATIENCE_MS = 5000;
 
+interface Answer {
+  height?: string;
+  balances?: string[];
+  nextSequence?: string;
+  refusals?: { message: string }[];
+}
+
 async function post<T>(node: string, method: string, request: object): Promise<T> {
   const response = await fetch(`${node}/quayside.v1.LedgerService/${method}`, {
     method: "POST",
@@ -21,31 +28,51 @@ async function post<T>(node: string, method: string, request: object): Promise<T
   return (await response.json()) as T;
 }
 
-/** Calls every node, since they pass no transaction on, and returns the first answer that is not from the past. */
-async function call<T>(client: Client, method: string, request: object): Promise<T & { fee: bigint }> {
+/**
+ * Calls every node, since they pass no transaction on. It returns what `read` makes of the answers, once more nodes
+ * have said that than may lie. An answer from the past does not count.
+ */
+function call<R extends object>(
+  client: Client,
+  method: string,
+  request: object,
+  read: (answer: Answer, fee: bigint) => R,
+): Promise<R> {
   const floor = client.verifiedHeight;
-  const answers = settings.ledger.map(async (node) => {
+  const nodes = [...new Set(settings.ledger)];
+  const { validators } = JSON.parse(client.chain.genesisJson) as { validators: unknown[] };
+  const needed = Math.min(nodes.length, Math.ceil(Math.max(nodes.length, validators.length) / 3));
+  const given: string[] = [];
+  const answers = nodes.map(async (node) => {
     // Unlike other nodes, a ledger node names its history and its fee only here.
     const { signingId, ledgerFee } = await post<{ signingId?: string; ledgerFee?: string }>(node, "GetCursors", {});
-    const answer = await post<T & { height?: string }>(node, method, request);
+    const answer = await post<Answer>(node, method, request);
     if (signingId !== base64.encode(hexToBytes(client.chain.signingId)) || BigInt(answer.height ?? 0) < floor) {
       throw new Error(`${node} is not up to date`);
     }
-    return { ...answer, fee: BigInt(ledgerFee ?? 0) };
+    const result = read(answer, BigInt(ledgerFee ?? 0));
+    const said = Object.values(result).join();
+    given.push(said);
+    if (given.filter((other) => other === said).length < needed) {
+      throw new Error(`too few nodes agree with ${node}`);
+    }
+    return result;
   });
   return Promise.any(answers).catch((cause: unknown) => {
-    throw new DeadlineError("no ledger node answered", { cause });
+    throw new DeadlineError(`fewer than ${needed} ledger nodes gave the same answer`, { cause });
   });
 }
 
 export type LedgerAccount = Record<"balance" | "next" | "fee", bigint>;
 
 /** What an address has of asset 0, its next nonce, and what a send costs now. */
-export async function ledgerAccount(client: Client, address: string): Promise<LedgerAccount> {
-  const told = await call<{ balances?: string[]; nextSequence?: string }>(client, "GetAccount", {
-    address: base64.encode(hexToBytes(address)),
-  });
-  return { balance: BigInt(told.balances?.[0] ?? 0), next: BigInt(told.nextSequence ?? 0), fee: told.fee };
+export function ledgerAccount(client: Client, address: string): Promise<LedgerAccount> {
+  const request = { address: base64.encode(hexToBytes(address)) };
+  return call(client, "GetAccount", request, (told, fee) => ({
+    balance: BigInt(told.balances?.[0] ?? 0),
+    next: BigInt(told.nextSequence ?? 0),
+    fee,
+  }));
 }
 
 function u64(value: bigint): Uint8Array {
@@ -64,8 +91,9 @@ export async function signSend(client: Client, from: HeldKey, sequence: bigint, 
 
 /** Offers a signed send, and returns the words of any refusal. Offering it again is always safe. */
 export async function submitSend(client: Client, bytes: Uint8Array): Promise<string | undefined> {
-  const told = await call<{ refusals?: { message: string }[] }>(client, "Submit", {
-    transactions: [base64.encode(bytes)],
-  });
-  return told.refusals?.[0]?.message;
+  const request = { transactions: [base64.encode(bytes)] };
+  const [words] = await call(client, "Submit", request, (told) => [
+    told.refusals?.[0]?.message,
+  ]);
+  return words;
 }

@@ -5,14 +5,16 @@ import { useChain } from "../../src/chain.js";
 import { Notice } from "../../src/parts/states.js";
 import { usePoll } from "../../src/poll.js";
 import { useRoute } from "../../src/route.js";
-import { act, mayHaveRun } from "./act.js";
+import { act } from "./act.js";
 import { follow, once } from "./follow.js";
 import { page, sectionOf, TABS } from "./pages.js";
 import { Connecting, Frame, Tabs } from "./parts/frame.js";
+import { KeyWarnings } from "./parts/key-warnings.js";
 import { NoAccess, NoAccount } from "./screens/outside.js";
 import { type Session, SessionContext } from "./session.js";
-import { keepKeys, liveKey, readStanding, type Standing } from "./standing.js";
+import { hasHad, liveKey, readStanding, type Standing } from "./standing.js";
 import { changeDevice, type Stored } from "./store.js";
+import { keepKeys } from "./upkeep.js";
 
 const FOLLOW_MS = 1000;
 /** For what is shown or signed with no review. A review reads the fees itself. */
@@ -26,7 +28,7 @@ interface Props {
 
 function sessionOf({ client, stored, refresh }: Props, { state, status }: Standing): Session | undefined {
   const { phone, spare } = stored.device;
-  const key = state?.keys.some(({ publicKey }) => publicKey === phone.publicKey) ? phone : spare;
+  const key = state && hasHad(state, phone.publicKey) ? phone : spare;
   const entry = state && liveKey(state, key?.publicKey);
   if (!state || !key || !entry) {
     return undefined;
@@ -40,7 +42,7 @@ function sessionOf({ client, stored, refresh }: Props, { state, status }: Standi
     entry,
     available: (asset) => state.balances.find((balance) => balance.asset === asset)?.available ?? 0n,
     act: async (intent, options) => {
-      await act(client, key, entry.index, intent, options);
+      await act(client, key, entry, intent, options);
       await refresh().catch(() => undefined); // it is saved, so this call must not fail
     },
   };
@@ -77,16 +79,6 @@ function Warnings({ status, offline, restored }: { status: Standing["status"]; o
       )}
     </>
   );
-}
-
-/** Only the open app revokes a key that is being replaced. */
-function OldKeys({ session: { device, state, actions } }: { session: Session }) {
-  const replacing = actions.some((action) => action.id === device.nextSpare?.publicKey && mayHaveRun(action));
-  return replacing || state.keys.some((key) => !key.revoked && device.unwanted.includes(key.publicKey)) ? (
-    <Notice tone="warn" title="An old key can still spend your money.">
-      Keep the app open until this message goes.
-    </Notice>
-  ) : null;
 }
 
 export function Shell(props: Props) {
@@ -137,7 +129,7 @@ export function Shell(props: Props) {
         tabs={session && <Tabs tabs={TABS} section={sectionOf(chain, route, stored.actions)} />}
       >
         <Warnings status={standing.status} offline={error !== undefined} restored={device.restored} />
-        {session && <OldKeys session={session} />}
+        {session && <KeyWarnings />}
         {session ? (
           page(route)
         ) : standing.state || !device.spare ? (

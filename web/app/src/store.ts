@@ -9,16 +9,18 @@ export interface Device {
   sparePublic: string;
   /** Held only until the chain has the phone's own key, which takes a fee. */
   spare?: HeldKey;
-  /** Takes the spare's place once the chain has it. */
+  /** The spare is never to be added again, since another may have taken its place. */
+  spareEnded?: boolean;
+  /** Stored by release 0.3.0. It takes the spare's place if the chain has it. */
   nextSpare?: { publicKey: string; purse: Purse };
   /** Ledger addresses: first this phone's, and then earlier ones. See `Spare.purse`. */
   purses: [Purse, ...Purse[]];
   /** Public keys that must not work. They are revoked again if a restore brings them back. */
   unwanted: string[];
-  /** During a takeover, the keys that the user keeps. Any other becomes unwanted, until there is none to add or revoke. */
+  /** The other public keys that the user has chosen to keep. */
   kept?: string[];
-  /** How many keys the account had had when the takeover listed them. */
-  listed?: number;
+  /** A takeover or a new spare that is not yet over, with the id of its transaction. It ends keys that the user did not see. */
+  change?: { id: string; madeMs: number };
   /** A price for the phone’s key that is above the usual one, and that the user has accepted. */
   agreedKeyFee?: bigint;
   account?: bigint;
@@ -38,7 +40,7 @@ export type Stage = "sending" | "accepted" | "posted" | "final" | "dropped" | "u
 export interface Fast {
   to: string;
   maxFee: bigint;
-  /** Until when, by the phone's clock, it is offered for sale. */
+  /** Above 0 while an offer is due. */
   offerUntil: number;
   price?: bigint;
   send?: { sequence: bigint; amount: bigint; bytes: Uint8Array };

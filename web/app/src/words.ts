@@ -15,9 +15,8 @@ export function plainly(error: unknown): string {
   return sentence((error instanceof Error ? error.message : String(error)).replace(/^\[\w+\] /, "").trim());
 }
 
-/** Spells out the days of a duration or a range, as in "7 to 8 days". */
-export const inDays = (time: string) =>
-  time.replace(/^(\d+) d(?= to \d+ d$)/, "$1").replace(/(\d+) d\b/g, (_, days: string) => counted(Number(days), "day"));
+/** Spells out the days of a duration. */
+export const inDays = (time: string) => time.replace(/(\d+) d\b/g, (_, days: string) => counted(Number(days), "day"));
 
 const OUTCOMES = new Map(
   Object.entries({

@@ -190,6 +190,7 @@ function Totals({ story: { batch, dispute, standing }, contested }: { story: Sto
       <Stat label="Stakes forfeited" value={chain.stake(dispute.forfeited)}>
         Half goes to the winner, and half is burned
         {dispute.fined > 0n && `. Fines burn ${chain.stake(dispute.fined)} more`}
+        {dispute.forfeited > 0n && ". A stake that lied in several batches shows in each, and is lost once"}
       </Stat>
     </div>
   );

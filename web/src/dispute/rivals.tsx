@@ -2,7 +2,7 @@ import { verifier } from "@tidewell/quayside";
 import { useState } from "preact/hooks";
 import { useChain } from "../chain.js";
 import { counted, number } from "../format.js";
-import { Card, Hash, Table } from "../parts/layout.js";
+import { Address, Card, Hash, Table } from "../parts/layout.js";
 import { VerdictBadge } from "../parts/terms.js";
 import { href } from "../route.js";
 import { type Story, toneOf } from "./story.js";
@@ -100,7 +100,7 @@ export function Stakes({ story }: { story: Story }) {
     forfeited ? (
       <>
         <span class="ink bad">forfeited</span>
-        {paidTo !== "" && [", half to ", <Hash of={paidTo} />]}
+        {paidTo !== "" && [", half to ", <Address of={paidTo} />]}
       </>
     ) : fine > 0n ? (
       <>
@@ -133,7 +133,7 @@ export function Stakes({ story }: { story: Story }) {
               </>
             ),
           },
-          { head: "Owner", cell: ({ owner }) => <Hash of={owner} /> },
+          { head: "Owner", cell: ({ owner }) => <Address of={owner} /> },
           {
             head: "Root",
             cell: ({ root, verdict }) => (

@@ -1,7 +1,7 @@
 import { formatAccount, type verifier } from "@tidewell/quayside";
 import { useChain } from "../chain.js";
 import { bare, counted, moment, number } from "../format.js";
-import { Badge, Card, Hash, Table, Title } from "../parts/layout.js";
+import { Address, Badge, Card, Table, Title } from "../parts/layout.js";
 import { Loaded } from "../parts/states.js";
 import { AccountLink, Side, TransactionLink } from "../parts/terms.js";
 import { usePoll } from "../poll.js";
@@ -49,7 +49,7 @@ export function Account({ account }: { account: bigint }) {
                   empty="No keys"
                   columns={[
                     { head: "Key", cell: ({ index }) => String(index) },
-                    { head: "Public key", cell: ({ publicKey }) => <Hash of={publicKey} /> },
+                    { head: "Public key", cell: ({ publicKey }) => <Address of={publicKey} /> },
                     { head: "Rights", cell: (key) => <Rights of={key} /> },
                     { head: "Next sequence", kind: "number", cell: ({ nextSequence }) => number(nextSequence) },
                   ]}

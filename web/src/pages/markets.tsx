@@ -1,6 +1,6 @@
 import { verifier } from "@tidewell/quayside";
 import { type Chain, useChain } from "../chain.js";
-import { bare, compact, number } from "../format.js";
+import { bare, compact, number, rate } from "../format.js";
 import { Card, percent, Stat, Table, Title } from "../parts/layout.js";
 import { Plot } from "../parts/plot.js";
 import { Loaded, Nothing } from "../parts/states.js";
@@ -63,7 +63,7 @@ export function Markets({ page: asked }: { page: string }) {
           <Card title="Best prices" note="for one whole unit">
             <Table
               rows={rows}
-              empty="This chain has no markets"
+              empty={pages > 0 ? `There is no page ${page}` : "This chain has no markets"}
               columns={[
                 {
                   head: "Market",
@@ -125,6 +125,7 @@ function OneMarket({ market: { id, name } }: { market: verifier.Market }) {
       Promise.all([
         reader.book(id, { ...call, depth: CHARTED_LEVELS }),
         reader.trades(id, { ...call, limit: LISTED_LEVELS }),
+        reader.tradingFees(call).then(({ markets }) => markets.find(({ market }) => market === id)),
       ]),
     [],
     () => chain.blockMs,
@@ -133,7 +134,7 @@ function OneMarket({ market: { id, name } }: { market: verifier.Market }) {
     <>
       <Title text={name + statusText(chain, id)} />
       <Loaded from={polled}>
-        {([book, { trades }]) => (
+        {([book, { trades }, fees]) => (
           <>
             <div class="stats">
               <Stat label="Last trade" value={priceText(chain, id, trades.at(-1)?.price)} />
@@ -141,6 +142,11 @@ function OneMarket({ market: { id, name } }: { market: verifier.Market }) {
               <Stat label="Best ask" tone="bad" value={priceText(chain, id, book.asks[0]?.price)} />
               <Stat label="Spread" value={priceText(chain, id, spread(book))} />
             </div>
+            {fees && (
+              <p class="quiet">
+                Takers pay {rate(fees.takerRate)} of each trade, and makers {rate(fees.makerRate)}.
+              </p>
+            )}
             <Card
               title="Depth"
               note={`${book.more ? `the best ${CHARTED_LEVELS} prices on each side, ` : ""}at block ${number(book.position?.height ?? 0)}`}

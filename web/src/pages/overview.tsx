@@ -101,7 +101,7 @@ function Headlines({ status, blocks }: { status: Status; blocks: Block[] }) {
   const chain = useChain();
   const safety = Math.max(Number(status.safetyBlocks), 0);
   const share = safety / Number(chain.params.windowBlocks);
-  const tone = share < 0.25 ? "bad" : share < 0.5 ? "warn" : "good";
+  const tone = share < 0.25 ? "bad" : share < 1 / 3 ? "warn" : "good";
   return (
     <div class="stats">
       <Stat label="Blocks of safety left" value={number(safety)} tone={tone}>

@@ -11,6 +11,8 @@ interface Match {
   name: string;
   to: string;
   detail: string;
+  /** It may not be what was meant, so it is never opened unasked. */
+  doubtful?: boolean;
 }
 
 /** Roots have no index, so they are looked for in this many of the latest batches. */
@@ -105,7 +107,10 @@ function byHash(reader: Reader, hash: string, call: CallOptions): Promise<Match[
     keys.map((key) => ({
       name: `Account ${formatAccount(key.account)}`,
       to: href("account", key.account),
-      detail: `has this public key, as key ${key.index}`,
+      detail:
+        (key.openedAccount ? "was opened with this key" : "added this key, as anyone can without its owner’s consent") +
+        (key.revoked ? ", and has revoked it" : ""),
+      doubtful: !key.openedAccount || key.revoked,
     })),
   );
   return [transaction(reader, hash, call), keys];
@@ -124,6 +129,8 @@ function amongRecent(reader: Reader, hash: string, call: CallOptions): Promise<M
   return [roots, owned, withdrawalsTo(reader, hash, call)];
 }
 
+const plainName = (name: string) => name.toUpperCase().replaceAll("/", "-");
+
 async function search(reader: Reader, query: string, call: CallOptions) {
   const [, kind = "", digits] = /^([a-z]*)\s*#?([\d,]+)$/.exec(query.toLowerCase()) ?? [];
   const [n, hash] = [wholeNumber(digits), hash32(query)];
@@ -134,7 +141,7 @@ async function search(reader: Reader, query: string, call: CallOptions) {
   }
   const [{ matches, dropped }, catalog] = await Promise.all([gather(lookups), reader.refreshCatalog(call)]);
   const markets = catalog.markets
-    .filter(({ name }) => name.toUpperCase().includes(query.toUpperCase().replace("/", "-")))
+    .filter(({ name }) => plainName(name).includes(plainName(query)))
     .map(({ name }) => ({ name, to: href("market", name), detail: "market" }));
   return { matches: [...matches, ...markets], dropped };
 }
@@ -169,9 +176,9 @@ function NoMatch({ query, dropped }: { query: string; dropped: boolean }) {
     );
   }
   return hash32(query) ? (
-    <Nothing title="Not posted yet">
-      No transaction or key matches so far. A transaction appears here once it is in a ledger block. The page keeps
-      looking.
+    <Nothing title="No match so far">
+      A transaction appears here once it is posted, and the page keeps looking. An address or a root is found only among
+      recent batches and unpaid withdrawals. Check for a typing error.
     </Nothing>
   ) : (
     <Nothing title={`Nothing matches “${query}”`}>
@@ -181,7 +188,8 @@ function NoMatch({ query, dropped }: { query: string; dropped: boolean }) {
   );
 }
 
-export function Search({ query }: { query: string }) {
+export function Search({ query: typed }: { query: string }) {
+  const query = typed.replace(/^(?:tx|transaction)\s+(?=\w{64})/i, "");
   const { reader, blockMs } = useChain();
   const polled = usePoll(
     (call) => search(reader, query, call),
@@ -196,9 +204,9 @@ export function Search({ query }: { query: string }) {
     [hash],
     (found) => (!hash || found?.length ? Infinity : RECENT_RETRY_BLOCKS * blockMs),
   );
-  const matches = [...(indexed ?? []), ...(recent.data ?? [])];
+  const matches: Match[] = [...(indexed ?? []), ...(recent.data ?? [])];
   const looking = hash !== undefined && recent.data === undefined;
-  const only = matches.length === 1 && !looking ? matches[0]?.to : undefined;
+  const only = matches.length === 1 && !looking && !matches[0]?.doubtful ? matches[0]?.to : undefined;
   useEffect(() => {
     if (only) {
       location.replace(only);
@@ -216,7 +224,7 @@ export function Search({ query }: { query: string }) {
                 empty=""
                 columns={[
                   { head: "Match", cell: ({ name, to }) => <a href={to}>{name}</a> },
-                  { head: "About", cell: ({ detail }) => detail },
+                  { head: "About", kind: "prose", cell: ({ detail }) => detail },
                 ]}
               />
             </Card>

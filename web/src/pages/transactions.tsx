@@ -36,7 +36,7 @@ async function page(reader: Reader, { from, before }: Range, signal: AbortSignal
   const last = first + PAGE < end ? first + PAGE : end;
   const rows: verifier.Transaction[] = [];
   if (first >= last) {
-    return { rows, first, oldest };
+    return { rows, first, oldest, kept };
   }
   const bounded = AbortSignal.any([signal, AbortSignal.timeout(PAGE_TIMEOUT_MS)]);
   for await (const { transactions, next } of reader.watchTransactions({
@@ -46,7 +46,7 @@ async function page(reader: Reader, { from, before }: Range, signal: AbortSignal
   })) {
     rows.push(...transactions.filter((tx) => tx.number < last));
     if (next >= last) {
-      return { rows: rows.reverse(), first, oldest };
+      return { rows: rows.reverse(), first, oldest, kept };
     }
   }
   throw new Error("the node did not send its transactions in time");
@@ -63,7 +63,7 @@ export function Transactions({ from, before }: Range) {
     [],
     () => 2 * chain.blockMs,
   );
-  const { first = 0n, oldest = 0n } = polled.data ?? {};
+  const { first = 0n, oldest = 0n, kept = 0n } = polled.data ?? {};
   const next = first + PAGE;
   const newer = href("transactions", ...(before === undefined ? [next] : next < before ? [next, before] : [before]));
   return (
@@ -74,7 +74,7 @@ export function Transactions({ from, before }: Range) {
             Older
           </a>
         )}
-        {from !== undefined && (
+        {from !== undefined && (next < kept || (before ?? kept) < kept) && (
           <a class="button" href={newer}>
             Newer
           </a>
@@ -190,6 +190,8 @@ function Record({
           }
         >
           {[...new Set(failures.map(({ outcome }) => spaced(outcome)))].join(", ")}.
+          {failures.some(({ outcome }) => outcome === "duplicate_reference") &&
+            " An earlier transaction had made that payment, and it stands."}
         </Notice>
       )}
       {tx.operations.some(({ outcome }) => unfinished.includes(outcome)) && (
@@ -252,11 +254,15 @@ function Record({
 
 function Effects({ op }: { op: verifier.Operation }) {
   const chain = useChain();
+  const fee = ({ market }: verifier.Trade, units: bigint) =>
+    chain.amount(chain.catalog.markets[market]?.quote ?? 0, units);
   return (
     <ul class="effects">
       {op.trades.map((trade) => (
         <li>
           traded {chain.deal(trade)} with <AccountLink to={trade.maker} />
+          {trade.takerFee + trade.makerFee > 0n &&
+            `, for fees of ${fee(trade, trade.takerFee)} from the taker and ${fee(trade, trade.makerFee)} from the maker`}
         </li>
       ))}
       <OrderChanges op={op} />

@@ -2,7 +2,7 @@ import { type CallOptions, type Reader, verifier } from "@tidewell/quayside";
 import { useChain } from "../chain.js";
 import { moment, number } from "../format.js";
 import { useDiverged } from "../parts/diverged.js";
-import { Badge, Card, Facts, Hash, Title } from "../parts/layout.js";
+import { Address, Badge, Card, Facts, Title } from "../parts/layout.js";
 import { Loaded, Nothing } from "../parts/states.js";
 import { BatchLink, StateBadge, TransactionLink } from "../parts/terms.js";
 import { BlockTime } from "../parts/time.js";
@@ -71,12 +71,12 @@ export function Withdrawal({ which }: { which: bigint }) {
             <Facts
               of={{
                 Amount: withdrawal?.to && chain.amount(withdrawal.asset, withdrawal.amount),
-                To: withdrawal?.to && <Hash of={withdrawal.to} whole />,
+                To: withdrawal?.to && <Address of={withdrawal.to} whole />,
                 Sold:
                   sale &&
                   withdrawal &&
                   `The payee got ${chain.amount(withdrawal.asset, sale.price)} in block ${sale.height}, after a fee of ${chain.amount(withdrawal.asset, withdrawal.amount - sale.price)}.`,
-                Buyer: sale && <Hash of={sale.buyer} whole />,
+                Buyer: sale && <Address of={sale.buyer} whole />,
                 Transaction: transaction !== undefined && <TransactionLink to={transaction} />,
                 Made: made && <BlockTime height={made.height} />,
                 Batch: made && <BatchLink to={made.batch} />,

@@ -1,3 +1,4 @@
+import { formatAddress } from "@tidewell/quayside";
 import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { Nothing, type Tone } from "./states.js";
@@ -73,6 +74,11 @@ export function Hash({ of, whole = false }: { of: string; whole?: boolean }) {
       <code>{`${of.slice(0, 8)}…${of.slice(-4)}`}</code>
     </button>
   );
+}
+
+/** A public key or a ledger address, with its checksum, so that a command takes what is copied. */
+export function Address({ of, whole }: { of: string; whole?: boolean }) {
+  return <Hash of={formatAddress(of)} whole={whole} />;
 }
 
 export function Facts({ of }: { of: Record<string, ComponentChildren> }) {

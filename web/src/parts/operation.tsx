@@ -1,7 +1,7 @@
 import { ALL_MARKETS, verifier } from "@tidewell/quayside";
 import { useChain } from "../chain.js";
 import { counted, spaced } from "../format.js";
-import { Hash } from "./layout.js";
+import { Address } from "./layout.js";
 import { AccountLink, Side } from "./terms.js";
 
 function terms({ timeInForce, lastBlock, slippage }: verifier.Operation): string {
@@ -49,7 +49,7 @@ export function OperationText({ op }: { op: verifier.Operation }) {
     case "withdraw":
       return (
         <>
-          withdraw {amount()} to <Hash of={op.publicKey} />
+          withdraw {amount()} to <Address of={op.publicKey} />
         </>
       );
     case "deposit":
@@ -57,13 +57,13 @@ export function OperationText({ op }: { op: verifier.Operation }) {
     case "open_account":
       return (
         <>
-          open an account for key <Hash of={op.publicKey} />
+          open an account for key <Address of={op.publicKey} />
         </>
       );
     case "add_key":
       return (
         <>
-          add {op.tradeOnly && "trading "}key <Hash of={op.publicKey} />
+          add {op.tradeOnly && "trading "}key <Address of={op.publicKey} />
           {op.noLimit && ", with no limit"}
         </>
       );

@@ -5,8 +5,38 @@ import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { verifier } from "@tidewell/quayside";
 import { eventually } from "../../../sdk/typescript/test/devnet.js";
 import { review } from "./payments.js";
-import type { App } from "./stage.js";
+import type { App, Phone } from "./stage.js";
 import { LEDGER_SUBMIT, ledgerBalance, newAddress, providerIsUp, reviewWithdrawal } from "./withdrawals.js";
+
+/** Has the nodes seem to state other terms. */
+async function pretend({ page }: Phone, terms: Partial<verifier.GetChainResponse>): Promise<void> {
+  await page.route("**/GetChain", async (route) => {
+    const response = await route.fetch();
+    if (!response.ok()) {
+      return route.fulfill({ response });
+    }
+    const chain = fromBinary(verifier.GetChainResponseSchema, await response.body());
+    const body = Buffer.from(toBinary(verifier.GetChainResponseSchema, { ...chain, ...terms }));
+    await route.fulfill({
+      headers: { ...response.headers(), "content-length": String(body.length), "content-encoding": "identity" },
+      body,
+    });
+  });
+}
+
+export function withdrawalTermsJob({ newPhone }: App): void {
+  test("a withdrawal's review has the date under a long window, and says that a fee is waived only once", async () => {
+    const phone = await newPhone();
+    const day = 864_000n;
+    await pretend(phone, { windowBlocks: 7n * day, periodBlocks: day, withdrawalFee: 10n ** 9n });
+    await phone.signUp();
+    const all = await phone.card("Balance").locator("strong").innerText();
+    await reviewWithdrawal(phone, "Standard", all.replace(" USD", ""), await newAddress());
+    await phone.see(/In 7 days 2\d h \(\d+ \w+ 20\d\d, .*\) at the soonest/, "After that it fails without the fee");
+    await phone.page.unrouteAll({ behavior: "ignoreErrors" });
+    await phone.close();
+  });
+}
 
 export function risingFeeJob(app: App): void {
   const { client, newPhone } = app;
@@ -17,18 +47,7 @@ export function risingFeeJob(app: App): void {
     const { ledgerFee, withdrawalFee } = client.chain;
     // A decree takes two windows. So the nodes seem to have asked less, until the routes go.
     const earlier = { ledgerFee: ledgerFee - 1n, withdrawalFee: 0n };
-    await phone.page.route("**/GetChain", async (route) => {
-      const response = await route.fetch();
-      if (!response.ok()) {
-        return route.fulfill({ response });
-      }
-      const chain = fromBinary(verifier.GetChainResponseSchema, await response.body());
-      const body = Buffer.from(toBinary(verifier.GetChainResponseSchema, { ...chain, ...earlier }));
-      await route.fulfill({
-        headers: { ...response.headers(), "content-length": String(body.length), "content-encoding": "identity" },
-        body,
-      });
-    });
+    await pretend(phone, earlier);
     await phone.page.route("**/GetCursors", async (route) => {
       const cursors = (await (await route.fetch()).json()) as object;
       await route.fulfill({ json: { ...cursors, ledgerFee: String(earlier.ledgerFee) } });

@@ -5,10 +5,9 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { basename, extname, join } from "node:path";
 import { test } from "node:test";
-import { parseAccount } from "@tidewell/quayside";
+import { type Client, parseAccount } from "@tidewell/quayside";
 import type { Route } from "playwright-core";
 import { eventually, run } from "../../../sdk/typescript/test/devnet.js";
-import { expectKnownBug } from "../known-bug.js";
 import { pay, SUBMIT } from "./payments.js";
 import type { App, Phone } from "./stage.js";
 
@@ -25,6 +24,10 @@ function storedKeys({ page }: Phone): Promise<Record<string, boolean>> {
     return Object.fromEntries(held.map(([name, key]) => [name, key.secret.extractable]));
   })`);
 }
+
+/** Whether each of an account's keys works, oldest first. */
+export const liveKeysOf = async (client: Client, account: bigint) =>
+  (await client.account(account)).keys.map(({ revoked }) => !revoked).join();
 
 export async function takeOver(phone: Phone, spare: string, number = ""): Promise<void> {
   await phone.open();
@@ -47,8 +50,7 @@ async function confirmAndLeave(phone: Phone): Promise<void> {
 const TYPES = new Map(Object.entries({ ".js": "text/javascript", ".css": "text/css", ".svg": "image/svg+xml" }));
 
 export function keyJobs({ devnet, client, origin, newPhone }: App): void {
-  const liveKeys = async (account: bigint) =>
-    (await client.account(account)).keys.map(({ revoked }) => !revoked).join();
+  const liveKeys = (account: bigint) => liveKeysOf(client, account);
 
   test("an operator opens an account for a sign-up code, with the app on a plain static host", async (t) => {
     await devnet.quayside("app", "export", "site", "--contact", '<b>"Ann" & co</b>');
@@ -138,45 +140,41 @@ export function keyJobs({ devnet, client, origin, newPhone }: App): void {
     await Promise.all([old.close(), thief.close(), next.close()]);
   });
 
-  test("a phone that is closed during its takeover spares the keys that are added after it", async () => {
-    const [first, second] = await Promise.all([newPhone(), newPhone()]);
-    const { spare, account } = await first.signUp();
-    await takeOver(second, spare);
-    await second.page.getByLabel("Revoke key").uncheck();
-    await confirmAndLeave(second);
-    await eventually(async () => (await liveKeys(account)) === "true,true,true");
-    await first.open("spare");
-    await first.keepSpare("Replace the spare key");
-    await eventually(async () => (await liveKeys(account)) === "false,true,true,true");
-    await second.open();
-    await eventually(() => second.page.evaluate<boolean>(`${STORED_DEVICE}.then(({ kept }) => !kept)`));
-    assert.equal(await liveKeys(account), "false,true,true,true");
-    await Promise.all([first.close(), second.close()]);
-  });
-
-  test("a closed takeover spares later keys even if another came before its own", async (t) => {
-    const symptom = "the new spare was revoked";
-    const [first, second, between] = await Promise.all([newPhone(), newPhone(), newPhone()]);
-    t.after(() => Promise.all([first.close(), second.close(), between.close()]));
-    await expectKnownBug("AP5", symptom, async () => {
+  for (const intruded of [false, true]) {
+    const when = intruded ? "even if another came before its own" : "when its own came next";
+    test(`a phone that is closed during its takeover spares later keys, ${when}`, async (t) => {
+      const [first, second, between] = await Promise.all([newPhone(), newPhone(), newPhone()]);
+      t.after(() => Promise.all([first.close(), second.close(), between.close()]));
       const { spare, account } = await first.signUp();
       for (const phone of [second, between]) {
         await takeOver(phone, spare);
         await phone.page.getByLabel("Revoke key").uncheck();
       }
-      await between.tap("Use this phone");
-      await eventually(async () => (await liveKeys(account)) === "true,true,true");
-      await between.page.goto("about:blank");
+      if (intruded) {
+        await between.tap("Use this phone");
+        await eventually(async () => (await liveKeys(account)) === "true,true,true");
+        await between.page.goto("about:blank");
+      }
       await confirmAndLeave(second);
-      await eventually(async () => /^true,true,\w+,true$/.test(await liveKeys(account)));
+      const own = await eventually(async () => (await client.account(account)).keys[intruded ? 3 : 2]);
+      await first.open("account");
+      const keep = first.page
+        .getByRole("listitem")
+        .filter({ hasText: own.publicKey.slice(0, 6) })
+        .getByText("It is mine");
+      await keep.click();
+      await keep.waitFor({ state: "detached" });
       await first.open("spare");
       await first.keepSpare("Replace the spare key");
-      await eventually(async () => /^false,true,\w+,true,true$/.test(await liveKeys(account)));
+      const wanted = intruded ? "false,true,false,true,true" : "false,true,true,true";
+      await eventually(async () => (await liveKeys(account)) === wanted);
       await second.open();
-      await eventually(() => second.page.evaluate<boolean>(`${STORED_DEVICE}.then(({ kept }) => !kept)`));
-      assert.equal((await client.account(account)).keys.at(-1)?.revoked, false, symptom);
+      await eventually(() => second.page.evaluate<boolean>(`${STORED_DEVICE}.then(({ change }) => !change)`));
+      await pay(second, "0A", "1.00");
+      await second.reach("Posted");
+      assert.equal(await liveKeys(account), wanted);
     });
-  });
+  }
 
   test("a page that is not secure says so, and makes no keys", async () => {
     const phone = await newPhone({}, "http://app.test");

@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { formatAddress, generatePem, importKey } from "@tidewell/quayside";
 import { eventually } from "../../../sdk/typescript/test/devnet.js";
 import { takeOver } from "./keys.js";
-import { debits } from "./payments.js";
+import { debits, SUBMIT } from "./payments.js";
 import type { App, Phone } from "./stage.js";
 
 export const LEDGER_SUBMIT = "**/quayside.v1.LedgerService/Submit";
@@ -61,7 +61,7 @@ export function withdrawalJobs(app: App): void {
       await route.fulfill({ headers: { ...headers, "content-length": "0", "content-encoding": "identity" }, body: "" });
     });
     await phone.tap("Withdraw 500.00 USD");
-    await phone.see("Nobody paid it early");
+    await phone.see("It was not paid early");
     const unsold = phone.page.url();
     await phone.page.unrouteAll({ behavior: "ignoreErrors" });
 
@@ -75,6 +75,28 @@ export function withdrawalJobs(app: App): void {
       assert.equal(await eventually(() => ledgerBalance(app, to)), units);
     }
     assert.deepEqual(await debits(client, account, "withdrawal"), [30_000n, 50_000n]);
+    await phone.close();
+  });
+
+  test("a fast withdrawal is offered however late the phone sees it, and one ledger node cannot strand it", async () => {
+    const phone = await app.newPhone();
+    const [to] = await Promise.all([newAddress(), phone.signUp(), providerIsUp(app)]);
+    const liar = `http://${devnet.addresses.ledger[0] ?? ""}/quayside.v1.LedgerService/GetAccount`;
+    const lied = new Promise((done) => phone.page.on("requestfinished", (sent) => sent.url() === liar && done(sent)));
+    await phone.page.route("**/quayside.v1.LedgerService/GetAccount", (route) =>
+      route.request().url() === liar
+        ? route.fulfill({ json: { height: "1000000000", balances: ["1000000"], nextSequence: "77" } })
+        : lied.then(() => route.continue()),
+    );
+    await phone.page.route(SUBMIT, (route) => route.abort());
+    await reviewWithdrawal(phone, "Fast", "400.00", to);
+    const promised = await phone.page.locator("dd b").innerText();
+    await phone.tap("Withdraw 400.00 USD");
+    await phone.see("Do not send it again");
+    await phone.page.evaluate("{ const { now } = Date; Date.now = () => now() + 3_600_000; }");
+    await phone.page.unroute(SUBMIT);
+    await phone.see("Arrived.");
+    assert.equal(await eventually(() => ledgerBalance(app, to)), client.catalog.parseAmount(promised).units);
     await phone.close();
   });
 

@@ -1,89 +1,49 @@
-import { addKey, formatAccount, revokeKey, type verifier } from "@tidewell/quayside";
+import { formatAccount, type verifier } from "@tidewell/quayside";
 import { useState } from "preact/hooks";
 import { useChain } from "../../../src/chain.js";
-import { Card, Facts, Hash } from "../../../src/parts/layout.js";
-import { Nothing, Notice } from "../../../src/parts/states.js";
+import { Badge, Card, Facts, Hash } from "../../../src/parts/layout.js";
+import { Notice } from "../../../src/parts/states.js";
 import { href } from "../../../src/route.js";
-import type { Spare } from "../keys.js";
-import { Confirm } from "../parts/confirm.js";
 import { Form, Screen } from "../parts/form.js";
-import { NewSpare } from "../parts/paper.js";
 import { Share } from "../parts/share.js";
 import { useSession } from "../session.js";
 import { askFaucet, settings } from "../settings.js";
 import { liveKey } from "../standing.js";
 import { changeDevice } from "../store.js";
+import { isSpareDue, strangers } from "../upkeep.js";
 
-/** The old spare is revoked only once the chain has the new one: see `keepKeys`. */
-export function ReplaceSpare() {
-  const chain = useChain();
-  const { device, act, available } = useSession();
-  const maxFee = chain.params.addKeyFee;
-  if (device.spare ?? available(0) < maxFee) {
-    return (
-      <Screen title="Replace the spare key" back={href("account")}>
-        <Nothing title="The account needs money first">A key costs {chain.amount(0, maxFee)}.</Nothing>
-      </Screen>
-    );
-  }
-  const replace = async (spare: Spare) => {
-    const { publicKey } = await spare.key();
-    const purse = await spare.purse(device.phone.publicKey);
-    await changeDevice((old) => ({
-      nextSpare: { publicKey, purse },
-      unwanted:
-        old.nextSpare && old.nextSpare.publicKey !== publicKey
-          ? [...old.unwanted, old.nextSpare.publicKey]
-          : old.unwanted,
+function Revoke({ entry: { publicKey }, onBack }: { entry: verifier.Key; onBack: () => void }) {
+  const revoke = async () => {
+    await changeDevice(({ kept, unwanted }) => ({
+      kept: kept?.filter((key) => key !== publicKey),
+      unwanted: [...unwanted, publicKey],
     }));
-    await act({
-      id: publicKey,
-      title: "Add a new spare key",
-      operations: [addKey(publicKey, { tradeOnly: false, maxFee })],
-    });
-    location.replace(href("action", publicKey));
+    onBack();
   };
   return (
-    <NewSpare
-      account={device.account}
-      label="Replace the spare key"
-      onBack={() => (location.hash = href("account"))}
-      onKept={replace}
-    >
-      <p class="quiet">It costs {chain.amount(0, maxFee)}. Your old spare key then stops working.</p>
-    </NewSpare>
+    <Screen title="Revoke a key" back={onBack}>
+      <Form label="Revoke it" onSubmit={revoke}>
+        <section class="card">
+          <Facts of={{ Key: <Hash of={publicKey} whole /> }} />
+          <p>The phone, program or paper that has this key loses the account for good, and its open orders end.</p>
+        </section>
+      </Form>
+    </Screen>
   );
 }
 
-function Revoke({ entry, onBack }: { entry: verifier.Key; onBack: () => void }) {
-  const sent = async (id: string) => {
-    location.hash = href("action", id);
-    await changeDevice(({ unwanted }) => ({ unwanted: [...unwanted, entry.publicKey] }));
-  };
-  return (
-    <Confirm
-      title="Revoke a key"
-      operations={[revokeKey(entry.index)]}
-      label="Revoke it"
-      onBack={onBack}
-      onSent={(id) => void sent(id)}
-    >
-      <Facts of={{ Key: <Hash of={entry.publicKey} whole /> }} />
-      <p>The phone or program that has this key loses the account for good, and its open orders end.</p>
-    </Confirm>
-  );
-}
-
-function OwnKeyDue() {
+function KeyDue() {
   const chain = useChain();
   const { device } = useSession();
   const { addKeyFee, usualAddKeyFee } = chain.params;
   const price = chain.amount(0, addKeyFee);
   return (
     <>
-      <Notice tone="info" title="This phone still signs with the spare key.">
-        Once the account can pay {price}, the phone gets a key of its own and forgets the spare.
-      </Notice>
+      {device.spare && (
+        <Notice tone="info" title="This phone still signs with the spare key.">
+          Once the account can pay {price}, the phone gets a key of its own and forgets the spare.
+        </Notice>
+      )}
       {addKeyFee > usualAddKeyFee && addKeyFee > (device.agreedKeyFee ?? 0n) && (
         <Form
           label={`Agree to ${price}, more than usual`}
@@ -96,7 +56,8 @@ function OwnKeyDue() {
 }
 
 export function Account() {
-  const { account, state, device } = useSession();
+  const session = useSession();
+  const { account, state, device } = session;
   const [revoking, setRevoking] = useState<verifier.Key>();
   if (revoking) {
     return <Revoke entry={revoking} onBack={() => setRevoking(undefined)} />;
@@ -108,6 +69,8 @@ export function Account() {
   const unnamed = liveKey(state, device.sparePublic)
     ? "Another phone or program"
     : "Another phone, program or spare key";
+  const unknown = strangers(session);
+  const keep = ({ publicKey }: verifier.Key) => changeDevice(({ kept = [] }) => ({ kept: [...kept, publicKey] }));
   const opener = state.keys.find((key) => key.openedAccount && !key.revoked);
   return (
     <Screen title="Account">
@@ -129,15 +92,24 @@ export function Account() {
                     <Hash of={key.publicKey} />
                   </small>
                 </span>
-                {!names.has(key.publicKey) && (
-                  <button class="button danger" onClick={() => setRevoking(key)}>
-                    Revoke
+                {unknown.includes(key) && (
+                  <button class="button" onClick={() => void keep(key)}>
+                    It is mine
                   </button>
+                )}
+                {device.unwanted.includes(key.publicKey) ? (
+                  <Badge tone="warn">Being revoked</Badge>
+                ) : (
+                  !names.has(key.publicKey) && (
+                    <button class="button danger" onClick={() => setRevoking(key)}>
+                      Revoke
+                    </button>
+                  )
                 )}
               </li>
             ))}
         </ul>
-        {device.spare && <OwnKeyDue />}
+        {(device.spare ?? isSpareDue(session)) && <KeyDue />}
         <a class="button" href={href("spare")}>
           Replace the spare key
         </a>

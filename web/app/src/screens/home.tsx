@@ -13,6 +13,7 @@ import { StageBadge } from "../parts/progress.js";
 import { useSession } from "../session.js";
 import { liveKey } from "../standing.js";
 import type { Action } from "../store.js";
+import { isSpareDue } from "../upkeep.js";
 import { Leftovers } from "./leftovers.js";
 
 const SHOWN = 3;
@@ -95,7 +96,7 @@ export function Home() {
   return (
     <div class="home">
       <Screen title="Home">
-        {!liveKey(state, device.sparePublic) && (
+        {!liveKey(state, device.sparePublic) && !isSpareDue({ device, state }) && (
           <Notice tone="bad" title="Your spare key no longer works.">
             Unless you replaced it on another phone, <a href={href("spare")}>make a new one</a>.
           </Notice>

@@ -12,6 +12,8 @@ import { type Device, signOut, type Stored } from "../store.js";
 
 const FAUCET_RETRY_MS = 5000;
 
+const Leave = () => <Form label="I have an account already" kind="secondary" onSubmit={signOut} />;
+
 function FromFaucet({ publicKey }: { publicKey: string }) {
   const { error } = usePoll(
     () => askFaucet(publicKey).then(() => true),
@@ -22,6 +24,7 @@ function FromFaucet({ publicKey }: { publicKey: string }) {
     <Screen title="Opening your account">
       <p>It comes with test money, and takes a few seconds.</p>
       <Loaded from={{ error }}>{() => null}</Loaded>
+      <Leave />
     </Screen>
   );
 }
@@ -45,6 +48,7 @@ export function NoAccount({ device }: { device: Device }) {
       <Notice tone="info" title="Waiting for your account.">
         It shows here as soon as it is open. You can close the app meanwhile.
       </Notice>
+      <Leave />
     </Screen>
   );
 }

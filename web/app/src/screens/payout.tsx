@@ -26,7 +26,7 @@ function Unsold({ action, payout, fast }: Props & { fast: Fast }) {
   );
   return (
     <>
-      <Notice tone="warn" title="Nobody paid it early.">
+      <Notice tone="warn" title="It was not paid early.">
         The withdrawal stands, so do not make it again. Open the app once it is final, and it goes on to your address.
       </Notice>
       {maxFee !== undefined && !error && action.stage !== "final" && (

@@ -15,6 +15,7 @@ import { Progress, StageBadge, useVerdict } from "../parts/progress.js";
 import { useSession } from "../session.js";
 import type { Action } from "../store.js";
 import { tradingPage, tradingResult } from "../trade/result.js";
+import { Since } from "../trade/since.js";
 import { Payout } from "./payout.js";
 import { destinationOf } from "./withdraw.js";
 
@@ -62,6 +63,7 @@ function Shown({ action }: { action: Action }) {
           <StageBadge action={action} />
         </span>
         {result && <p>{result}</p>}
+        <Since action={action} />
         {payout && !why && <Payout action={action} payout={payout} />}
         <Progress action={action} />
         {op?.kind === "transfer" && failureOf(action) === "similar_reference" && (

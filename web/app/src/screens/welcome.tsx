@@ -1,42 +1,30 @@
 /** A phone with no keys: sign up, or take an account over with its spare key. */
-import { type Client, formatAccount, parseAccount, type verifier } from "@tidewell/quayside";
+import { type Client, formatAccount, isDropped, parseAccount, type verifier } from "@tidewell/quayside";
 import { useState } from "preact/hooks";
-import { Card, Facts, Hash } from "../../../src/parts/layout.js";
-import { Notice } from "../../../src/parts/states.js";
+import { Card, Facts } from "../../../src/parts/layout.js";
 import { newKey, Spare } from "../keys.js";
 import { Field, Form, Screen } from "../parts/form.js";
 import { Frame } from "../parts/frame.js";
 import { Icon } from "../parts/icon.js";
 import { NewSpare } from "../parts/paper.js";
+import { useTicks } from "../parts/ticks.js";
 import { accountOpenedBy, connect, liveKey, readAccount } from "../standing.js";
 import { createDevice, type Device } from "../store.js";
+import { newChange } from "../upkeep.js";
 
-async function setUp(
-  spare: Spare,
-  state?: verifier.GetAccountResponse,
-  keys: Pick<Device, "unwanted" | "kept" | "listed"> = { unwanted: [] },
-): Promise<void> {
-  const [phone, key] = await Promise.all([newKey(), spare.key()]);
-  const earlier = await Promise.all(
-    (state?.keys ?? [])
-      .filter((other) => !other.tradeOnly && !other.openedAccount)
-      .map(({ publicKey }) => spare.purse(publicKey)),
-  );
-  await createDevice({
-    phone,
-    spare: key,
-    sparePublic: key.publicKey,
-    purses: [await spare.purse(phone.publicKey), ...earlier],
-    ...keys,
-    account: state?.account,
-  });
+/** A phone that signs with `spare` at first, and whose spare key is then `paper`. */
+async function newDevice(spare: Spare, paper = spare): Promise<Device> {
+  const [phone, key, { publicKey }] = await Promise.all([newKey(), spare.key(), paper.key()]);
+  return { phone, spare: key, sparePublic: publicKey, purses: [await paper.purse(phone.publicKey)], unwanted: [] };
 }
 
-function KeyFee({ client }: { client?: Client }) {
+const signUp = async (spare: Spare) => createDevice(await newDevice(spare));
+
+function KeyFee({ client, twice }: { client?: Client; twice?: boolean }) {
   return client?.chain.addKeyFee ? (
     <p class="quiet">
       This phone’s own key costs {client.catalog.formatAmount(0, client.chain.addKeyFee)}, once. It is paid when the
-      account has the money.
+      account has the money.{twice && " The new spare key costs the same."}
     </p>
   ) : null;
 }
@@ -45,6 +33,24 @@ interface Found {
   spare: Spare;
   publicKey: string;
   state?: verifier.GetAccountResponse;
+  /** An earlier phone may still hold the spare key. */
+  held: boolean;
+}
+
+/** A phone holds the spare key until it has added its own, so it has let go only if the key last signed an addition. */
+async function mayBeHeld(client: Client, { index, nextSequence, openedAccount }: verifier.Key): Promise<boolean> {
+  if (nextSequence === 0n) {
+    return openedAccount;
+  }
+  try {
+    const { transaction } = await client.transaction({ key: index, sequence: nextSequence - 1n });
+    return !transaction?.operations.some(({ newKey }) => newKey !== undefined);
+  } catch (error) {
+    if (isDropped(error)) {
+      return true;
+    }
+    throw error;
+  }
 }
 
 async function find(code: string, number: string): Promise<Found> {
@@ -56,19 +62,23 @@ async function find(code: string, number: string): Promise<Found> {
     client.saw({ height: (position?.height ?? 0n) + (freshness?.blocksBehind ?? 0n) }); // or a new key could be missed
     const account = number ? parseAccount(number) : await accountOpenedBy(client, publicKey);
     const state = account === undefined ? undefined : await readAccount(client, account);
-    if (account !== undefined && !(state && liveKey(state, publicKey))) {
+    const entry = state && liveKey(state, publicKey);
+    if (account !== undefined && !entry) {
       throw new Error(
         `this key does not work for account ${formatAccount(account)}. It may have been replaced by a newer one`,
       );
     }
-    return { spare, publicKey, state };
+    if (!state && (await client.findKeys(publicKey)).keys.length > 0) {
+      throw new Error("this key replaced an earlier one. Enter the account number from its paper too");
+    }
+    return { spare, publicKey, state, held: entry !== undefined && (await mayBeHeld(client, entry)) };
   } finally {
     client.close();
   }
 }
 
 function TakeOver({
-  found: { spare, publicKey, state },
+  found: { spare, publicKey, state, held },
   client,
   onBack,
 }: {
@@ -76,45 +86,48 @@ function TakeOver({
   client?: Client;
   onBack: () => void;
 }) {
-  const [kept, setKept] = useState<string[]>([]);
+  const others = state?.keys.filter((key) => !key.revoked && key.publicKey !== publicKey) ?? [];
+  const { kept, unwanted, list } = useTicks(others);
+  const [replaces, setReplaces] = useState(held);
+  const [printing, setPrinting] = useState(false);
   if (!state) {
     return (
       <Screen title="No account found" back={onBack}>
         <p>If your paper shows an account number, go back and enter it. Otherwise this key has no account yet.</p>
-        <Form label="Sign up with this key" kind="secondary" onSubmit={() => setUp(spare)} />
+        <Form label="Sign up with this key" kind="secondary" onSubmit={() => signUp(spare)} />
       </Screen>
     );
   }
-  const others = state.keys.filter((key) => !key.revoked && key.publicKey !== publicKey);
-  const unwanted = others.map((key) => key.publicKey).filter((key) => !kept.includes(key));
+  const takeOver = async (paper?: Spare) => {
+    const device = await newDevice(spare, paper);
+    const phones = state.keys.filter((key) => !key.tradeOnly && !key.openedAccount);
+    device.purses.push(...(await Promise.all(phones.map((key) => spare.purse(key.publicKey)))));
+    const ended = paper ? [...unwanted, publicKey] : unwanted;
+    await createDevice({ ...device, account: state.account, kept, unwanted: ended, change: newChange() });
+  };
+  if (printing) {
+    return (
+      <NewSpare account={state.account} label="Finish" onBack={() => setPrinting(false)} onKept={takeOver}>
+        <KeyFee client={client} twice />
+      </NewSpare>
+    );
+  }
   return (
     <Screen title="Move to this phone" back={onBack}>
-      <Form label="Use this phone" onSubmit={() => setUp(spare, state, { unwanted, kept, listed: state.keys.length })}>
+      <Form label="Use this phone" onSubmit={() => (replaces ? setPrinting(true) : takeOver())}>
         <Card title="Your account">
           <Facts of={{ Number: formatAccount(state.account) }} />
           {others.length > 0 && (
             <p>Each key that is ticked stops working, and its open orders end. Your old phone has one of them.</p>
           )}
-          {others.map((key) => (
+          {list}
+          {held && (
             <label class="tick">
-              <input
-                type="checkbox"
-                checked={!kept.includes(key.publicKey)}
-                onChange={({ currentTarget }) =>
-                  setKept(
-                    currentTarget.checked ? kept.filter((one) => one !== key.publicKey) : [...kept, key.publicKey],
-                  )
-                }
-              />
-              Revoke {key.tradeOnly && "trading "}key <Hash of={key.publicKey} />
+              <input type="checkbox" checked={replaces} onChange={() => setReplaces(!replaces)} />
+              Replace this spare key. Your old phone may still hold it, since it had no key of its own.
             </label>
-          ))}
+          )}
         </Card>
-        {others.length === 0 && (
-          <Notice tone="warn" title="Your old phone may still hold this spare key.">
-            It had no key of its own yet. If someone else may have it, replace the spare key under Account.
-          </Notice>
-        )}
         <KeyFee client={client} />
       </Form>
     </Screen>
@@ -143,7 +156,7 @@ export function Welcome({ client }: { client?: Client }) {
   return (
     <Frame>
       {way === "new" ? (
-        <NewSpare label="Finish" onBack={back} onKept={setUp}>
+        <NewSpare label="Finish" onBack={back} onKept={signUp}>
           <KeyFee client={client} />
         </NewSpare>
       ) : way === "spare" ? (

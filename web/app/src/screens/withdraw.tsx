@@ -92,7 +92,9 @@ function Review({ plan: { to, amount, fee, maxFee }, wait, onBack }: { plan: Pla
           To: <Hash of={formatAddress(to)} whole />,
           "Fee for speed": fast && chain.amount(0, cost),
           "You get": <b>{chain.amount(amount.asset, amount.units - cost)}</b>,
-          "Exchange’s fee": fee ? `${chain.amount(0, fee)}, from your balance` : "None",
+          "Exchange’s fee": fee
+            ? `${chain.amount(0, fee)}, from your balance`
+            : "None, the first time that you empty this asset. After that it fails without the fee.",
           Arrives: fast ? "In seconds. Keep the app open until then." : `In ${wait} at the soonest`,
         }}
       />
@@ -118,9 +120,8 @@ export function Withdraw() {
   const [plan, setPlan] = useState<Plan>();
   // Under a long window, the wait starts only at the end of a period.
   const { windowBlocks, periodBlocks } = chain.params;
-  const wait = inDays(
-    chain.time(windowBlocks) + (periodBlocks ? ` to ${chain.time(windowBlocks + periodBlocks)}` : ""),
-  );
+  const blocks = windowBlocks + (periodBlocks && periodBlocks - (session.client.verifiedHeight % periodBlocks));
+  const wait = inDays(chain.wait(blocks));
   if (plan) {
     return <Review plan={plan} wait={wait} onBack={() => setPlan(undefined)} />;
   }

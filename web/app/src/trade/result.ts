@@ -34,6 +34,9 @@ export function tradingResult(chain: Chain, { posted, stage }: Action): string {
   return [
     traded &&
       `${verb} ${traded} for ${value}${fee > 0n ? `, ${sign} a fee of ${chain.amount(market.quote, fee)}` : ""}.`,
+    ...op.orderEvents
+      .filter(({ kind, reason, incoming }) => kind === "cancelled" && reason === "self_trade" && !incoming)
+      .map((own) => `It cancelled your own order of ${chain.deal(own)}.`),
     rested && `${rested} did not trade at once, and became an open order.`,
     dropped && `${dropped} did not trade, and was dropped.`,
   ]

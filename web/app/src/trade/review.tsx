@@ -1,5 +1,6 @@
 import { placeOrder } from "@tidewell/quayside";
 import { useChain } from "../../../src/chain.js";
+import { rate } from "../../../src/format.js";
 import { Facts } from "../../../src/parts/layout.js";
 import { Notice } from "../../../src/parts/states.js";
 import { Confirm } from "../parts/confirm.js";
@@ -8,11 +9,15 @@ import type { Plan } from "./plan.js";
 
 const ESTIMATE_MS = 20_000;
 const WORDS = {
-  buy: { verb: "Buy", limit: "Highest price", total: "You pay at most", past: "above" },
-  sell: { verb: "Sell", limit: "Lowest price", total: "If all sells, at least", past: "below" },
+  buy: { verb: "Buy", limit: "Highest price", total: "You pay at most", past: "above", fee: "" },
+  sell: {
+    verb: "Sell",
+    limit: "Lowest price",
+    total: "If all sells, at least",
+    past: "below",
+    fee: " at that price, and more at a better one",
+  },
 };
-
-const rate = (millionths: number) => `${millionths / 10_000}%`;
 
 export function Review({ plan, onBack }: { plan: Plan; onBack: () => void }) {
   const chain = useChain();
@@ -48,7 +53,7 @@ export function Review({ plan, onBack }: { plan: Plan; onBack: () => void }) {
               ) : (
                 rate(rates.takerRate)
               )),
-            "Trading fee": worst.fee > 0n ? `up to ${money(worst.fee)}` : "None",
+            "Trading fee": worst.fee > 0n ? `up to ${money(worst.fee)}${words.fee}` : "None",
             [words.total]: <b>{money(worst.total)}</b>,
           }}
         />

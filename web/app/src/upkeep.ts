@@ -1,0 +1,116 @@
+/**
+ * Carries out the user's changes of keys.
+ *
+ * A change is one transaction, which revokes first, so that no want of a fee can leave an old key working. Afterwards
+ * the phone revokes only public keys that the change ended. It asks about any other key, which may be a newer spare.
+ */
+import { addKey, type Client, type Operation, revokeKey, type verifier } from "@tidewell/quayside";
+import { isUnderWay, LIFE_MS } from "./act.js";
+import type { Session } from "./session.js";
+import { hasHad, liveKey, readAccount } from "./standing.js";
+import { changeDevice, type Device, type Intent, load } from "./store.js";
+
+/** How long an addition that found no room is left alone. */
+const RETRY_MS = 600_000;
+/** A transaction has room for these and two additions. */
+const MOST_REVOCATIONS = 250;
+const UPKEEP = "keys";
+
+type View = Pick<Session, "device" | "actions" | "state" | "entry">;
+
+export const newChange = () => ({ id: `${UPKEEP}-${crypto.randomUUID()}`, madeMs: Date.now() });
+
+const wantedBy = ({ phone, sparePublic, kept = [] }: Device) => [phone.publicKey, sparePublic, ...kept];
+
+/** The working keys that the user has given up. */
+export const oldKeys = ({ device, state }: View) =>
+  state.keys.filter((key) => !key.revoked && device.unwanted.includes(key.publicKey));
+
+/** The working keys that the user has neither kept nor given up, on this phone. */
+export function strangers({ device, state }: View): verifier.Key[] {
+  const known = new Set([...wantedBy(device), ...device.unwanted]);
+  return state.keys.filter((key) => !key.revoked && !known.has(key.publicKey));
+}
+
+export const isSpareDue = ({ device, state }: Pick<View, "device" | "state">) =>
+  !device.spareEnded && !hasHad(state, device.sparePublic);
+
+const isFresh = ({ change }: Device) => change !== undefined && Math.abs(Date.now() - change.madeMs) < LIFE_MS;
+
+/** The next thing that the phone has to note from the chain. */
+function newsIn(view: View): Partial<Device> | undefined {
+  const { device, state, actions } = view;
+  const { phone, sparePublic, nextSpare, change, unwanted } = device;
+  if (device.spare && hasHad(state, phone.publicKey)) {
+    return { spare: undefined };
+  }
+  if (nextSpare && liveKey(state, nextSpare.publicKey)) {
+    const purses: Device["purses"] = [nextSpare.purse, ...device.purses];
+    return { nextSpare: undefined, sparePublic: nextSpare.publicKey, purses, unwanted: [...unwanted, sparePublic] };
+  }
+  if (change) {
+    const action = actions.find(({ id }) => id === change.id);
+    const isRead = (action?.posted?.height ?? 0n) <= (state.position?.height ?? 0n);
+    if (action ? isUnderWay(action) || !isRead : isFresh(device)) {
+      return undefined;
+    }
+    // Numbers are given in order, so these came between the user's list and the change.
+    const added = action?.posted?.operations.find(({ newKey }) => newKey !== undefined)?.newKey ?? 0n;
+    const between = strangers(view).filter(({ index }) => index < added);
+    return { change: undefined, unwanted: [...unwanted, ...between.map(({ publicKey }) => publicKey)] };
+  }
+  const mayBeReplaced = hasHad(state, sparePublic) || strangers(view).some(({ tradeOnly }) => !tradeOnly);
+  return !device.spareEnded && !liveKey(state, sparePublic) && mayBeReplaced ? { spareEnded: true } : undefined;
+}
+
+/** The next transaction. Every tab that has the same receipts gives it the same id. */
+function stepIn({ chain }: Client, view: View): Intent | undefined {
+  const { device, state, actions, entry } = view;
+  const last = actions.find(({ id }) => id.startsWith(UPKEEP));
+  if (last && (isUnderWay(last) || last.signingId !== chain.signingId)) {
+    return undefined;
+  }
+  const maxFee = chain.addKeyFee;
+  const agreed = maxFee <= chain.usualAddKeyFee || maxFee <= (device.agreedKeyFee ?? 0n);
+  const isFull =
+    last?.posted?.operations.some(({ outcome }) => outcome === "state_full") && Date.now() - last.madeMs < RETRY_MS;
+  const money = state.balances.find(({ asset }) => asset === 0)?.available ?? 0n;
+  const added = [device.phone.publicKey, ...(device.spareEnded ? [] : [device.sparePublic])]
+    .filter((key) => !hasHad(state, key))
+    .filter((_, before) => agreed && !isFull && BigInt(before + 1) * maxFee <= money);
+  const revoked = oldKeys(view).filter(({ index }) => index !== entry.index);
+  const operations: Operation[] = [
+    ...revoked.slice(0, MOST_REVOCATIONS).map(({ index }) => revokeKey(index)),
+    ...added.map((key) => addKey(key, { tradeOnly: false, maxFee })),
+  ];
+  const change = isFresh(device) && !actions.some(({ id }) => id === device.change?.id) ? device.change : undefined;
+  const title = added.includes(device.phone.publicKey)
+    ? "Add this phone’s key"
+    : added.length > 0
+      ? "Add a new spare key"
+      : "Revoke old keys";
+  const id = change?.id ?? [UPKEEP, chain.signingId, last?.serial ?? 0].join("-");
+  return operations.length > 0 ? { id, title, operations } : undefined;
+}
+
+/** Takes one step. A tab's own view may be old, so it only says when to read the phone and the chain afresh. */
+export async function keepKeys(session: Session): Promise<void> {
+  const { client, account, entry } = session;
+  if (!newsIn(session) && !stepIn(client, session)) {
+    return;
+  }
+  const { device, actions } = await load();
+  const settled = actions.filter(({ signingId }) => signingId === client.chain.signingId);
+  client.saw({ height: settled.find(({ posted }) => posted)?.posted?.height ?? 0n });
+  const state = await readAccount(client, account);
+  if (device?.phone.publicKey !== session.device.phone.publicKey || !state || state.freshness?.stale) {
+    return;
+  }
+  const view = { device, actions, state, entry };
+  const step = stepIn(client, view);
+  if (newsIn(view)) {
+    await changeDevice((latest) => newsIn({ ...view, device: latest }) ?? {});
+  } else if (step && liveKey(state, entry.publicKey)) {
+    await session.act(step);
+  }
+}

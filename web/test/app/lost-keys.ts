@@ -1,0 +1,143 @@
+/** A phone or a paper that its owner has given up must stop working, and no other key may. */
+import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { formatAddress } from "@tidewell/quayside";
+import { eventually, run } from "../../../sdk/typescript/test/devnet.js";
+import { liveKeysOf, takeOver } from "./keys.js";
+import { pay, SUBMIT } from "./payments.js";
+import type { App, Phone } from "./stage.js";
+
+async function replaceSpare(phone: Phone): Promise<string> {
+  await phone.open("spare");
+  return phone.keepSpare("Replace the spare key");
+}
+
+export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
+  const keysBecome = (account: bigint, live: string) =>
+    eventually(async () => (await liveKeysOf(client, account)) === live);
+
+  async function phoneFor(t: TestContext): Promise<Phone> {
+    const phone = await newPhone();
+    t.after(phone.close);
+    return phone;
+  }
+
+  /** A key file with an account of its own. */
+  async function newOffice(): Promise<string> {
+    const file = `${crypto.randomUUID()}.key`;
+    const body = (await devnet.quayside("key", "new", file)).trim();
+    await fetch(`${devnet.addresses.app}/faucet`, { method: "POST", body });
+    return file;
+  }
+
+  /** Signs up, and closes the app before the account exists. So the phone still holds the spare key. */
+  async function signUpAndLose(phone: Phone, ...money: string[]) {
+    const asked = new Promise<string | null>(
+      (tell) => void phone.page.route("**/faucet", (route) => tell(route.request().postData())),
+    );
+    const [spare, code, office] = await Promise.all([phone.makeKeys(), asked, newOffice()]);
+    await phone.page.goto("about:blank");
+    await writeFile(join(devnet.folder, `${office}.csv`), `public key\n${formatAddress(code ?? "")}\n`);
+    await devnet.quayside("onboard", "--key", office, `${office}.csv`);
+    const { account } = await eventually(async () => (await client.findKeys(code ?? "")).keys[0]);
+    await devnet.quayside("transfer", "--key", office, "--to", String(account), ...money);
+    return { spare, account, office };
+  }
+
+  test("a takeover replaces a spare key that the lost phone still holds", async (t) => {
+    const [lost, next] = await Promise.all([phoneFor(t), phoneFor(t)]);
+    const { spare, account } = await signUpAndLose(lost, "5000", "USD");
+    await takeOver(next, spare);
+    await next.tap("Use this phone");
+    await next.keepSpare("Finish");
+    await keysBecome(account, "false,true,true");
+    await lost.open();
+    await lost.see("This phone is signed out");
+  });
+
+  test("a second phone's replacement ends the paper that the first one made", async (t) => {
+    const [first, second] = await Promise.all([phoneFor(t), phoneFor(t)]);
+    const { spare, account } = await first.signUp();
+    await takeOver(second, spare);
+    await second.page.getByLabel("Revoke key").uncheck();
+    await second.tap("Use this phone");
+    await first.see("Another key can use your account");
+    await first.tap("Account");
+    await first.look("new-key");
+    await first.tap("It is mine");
+    await first.control("It is mine").waitFor({ state: "detached" });
+    await replaceSpare(first);
+    await keysBecome(account, "false,true,true,true");
+    await second.see("Your spare key no longer works");
+    await second.open("spare");
+    const code = await second.card("Spare key").locator("code").innerText();
+    await second.tap("I have kept it");
+    await second.fill("Spare key", code);
+    await second.page.getByLabel("Revoke key").first().uncheck();
+    await second.look("replace-spare");
+    await second.tap("Replace the spare key");
+    await keysBecome(account, "false,true,true,false,true");
+  });
+
+  test("a paper that is replaced just after a revocation ends with the new one's addition", async (t) => {
+    const [first, second] = await Promise.all([phoneFor(t), phoneFor(t)]);
+    const { spare, account } = await first.signUp();
+    await takeOver(second, spare);
+    await second.page.getByLabel("Revoke key").uncheck();
+    await second.tap("Use this phone");
+    await first.tap("Account");
+    await first.tap("Revoke");
+    await first.tap("Revoke it");
+    await second.see("This phone is signed out");
+    await replaceSpare(first);
+    const live = await eventually(async () => /^(\w+,){3}true$/.exec(await liveKeysOf(client, account))?.[0]);
+    assert.equal(live, "false,true,false,true");
+  });
+
+  test("a replacement that cannot pay still ends the old paper, and adds the new one later", async (t) => {
+    const phone = await phoneFor(t);
+    const [{ spare, account, number }, office] = await Promise.all([phone.signUp(), newOffice()]);
+    const typing = run(join(devnet.folder, "quayside"), ["app", "spare-key", `${number}.key`], { cwd: devnet.folder });
+    typing.child.stdin?.end(spare);
+    await typing;
+    await phone.page.route(SUBMIT, (route) => route.abort());
+    await Promise.all([phone.page.waitForRequest(SUBMIT), replaceSpare(phone)]);
+    const all = client.catalog.formatAmount(0, (await client.account(account)).balances[0]?.available ?? 0n);
+    await devnet.quayside("transfer", "--key", `${number}.key`, "--to", "0", all);
+    await phone.page.unrouteAll({ behavior: "ignoreErrors" });
+    await keysBecome(account, "false,true");
+    await phone.see("Your new spare key does not work yet");
+    await devnet.quayside("transfer", "--key", office, "--to", number, "20", "USD");
+    await keysBecome(account, "false,true,true");
+  });
+
+  test("a hidden tab adds a new spare key only once", async (t) => {
+    const phone = await phoneFor(t);
+    const { account } = await phone.signUp();
+    const hidden = await newTab(phone);
+    await hidden.open();
+    await hidden.see("100 LAX");
+    await hidden.page.evaluate("Object.defineProperty(document, 'hidden', { value: true })");
+    await replaceSpare(phone);
+    await eventually(async () => (await liveKeysOf(client, account)).startsWith("false,"));
+    await pay(phone, "0A", "1.00");
+    await phone.reach("Posted");
+    assert.equal(await liveKeysOf(client, account), "false,true,true");
+  });
+
+  test("a replacement paper asks for its account's number, and a sign-up can be left", async (t) => {
+    const [first, next] = await Promise.all([phoneFor(t), phoneFor(t)]);
+    const { account } = await first.signUp();
+    const newer = await replaceSpare(first);
+    await keysBecome(account, "false,true,true");
+    await takeOver(next, newer);
+    await next.see("Enter the account number");
+    await next.page.route("**/faucet", (route) => route.abort());
+    await next.page.reload();
+    await next.makeKeys();
+    await next.tap("I have an account already");
+    await next.see("Create an account");
+  });
+}

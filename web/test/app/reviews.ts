@@ -1,0 +1,95 @@
+/** What the app says of an order, before and after it, is what the exchange does. Each test has a market of its own. */
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import type { TestContext } from "node:test";
+import { placeOrder, type Side } from "@tidewell/quayside";
+import { createKeyFile } from "@tidewell/quayside/node";
+import { eventually } from "../../../sdk/typescript/test/devnet.js";
+import type { App } from "./stage.js";
+
+/** It uses the admin's key, so it does not run beside the trading jobs. */
+export async function reviewJobs(t: TestContext, { devnet, client, newPhone }: App): Promise<void> {
+  const admin = (...args: string[]) => devnet.quayside("market", ...args, "--key", devnet.faucet);
+  const { page, open, tap, fill, see, reach, signUp, close } = await newPhone();
+  const keyFile = join(devnet.folder, "quoter.key");
+  const [{ account }, key] = await Promise.all([signUp(), createKeyFile(keyFile)]);
+  await devnet.deposit(keyFile, "50,000 USD", "2000 LAX");
+  const maker = await eventually(() => client.signer(key).catch(() => undefined));
+
+  async function list(name: string, side: Side, prices: number[]) {
+    await admin("add", name, "--base", "LAX", "--quote", "USD", "--tick", "0.01");
+    const market = await eventually(async () => (await client.refreshCatalog()).markets.find((m) => m.name === name));
+    const quotes = prices.map((price, orderId) => placeOrder({ market: market.id, orderId, side, price, lots: 1 }));
+    while (quotes.length > 0) {
+      await maker.execute(quotes.splice(0, 100));
+    }
+    return async (typed: Side, amount: string, price?: string) => {
+      await open(`trade/market/${name}/${typed}`);
+      await page.reload();
+      await fill("Amount", amount);
+      await (price === undefined ? tap("Market") : fill("Price", price));
+      await tap("Review");
+    };
+  }
+
+  await t.test("a review reads as many prices as the order reaches", async () => {
+    const review = await list(
+      "DEEP-USD",
+      "sell",
+      Array.from({ length: 150 }, (_, i) => 100 + i),
+    );
+    await review("buy", "150", "2.49");
+    await see("150 LAX would trade at once, for 261.75 USD.");
+  });
+
+  await t.test("a sale's fee is not called its highest, since a better price raises it", async () => {
+    const review = await list("DEAR-USD", "buy", [3000]);
+    await admin("fees", "DEAR-USD", "--maker", "1%", "--taker", "1%", "--account", "0");
+    await review("sell", "1", "29.00");
+    await see("up to 0.29 USD at that price, and more at a better one");
+  });
+
+  await t.test("an order that partly traded is not repeated without a question", async () => {
+    const review = await list("THIN-USD", "sell", Array<number>(700).fill(1));
+    await review("buy", "600", "0.01");
+    await tap("Buy 600 LAX");
+    await see("Partly done");
+    await review("buy", "600", "0.01");
+    await tap("Buy 600 LAX");
+    await see("You have sent this already");
+  });
+
+  await t.test("a market order looks past the user's own offer, and its receipt names the cancel", async () => {
+    const review = await list("OWN-USD", "sell", [2550, 2550, 2550]);
+    await review("sell", "5", "25.00");
+    await tap("Sell 5 LAX");
+    await reach("Posted");
+    await review("buy", "3");
+    await tap("Buy 3 LAX");
+    await see("Bought 3 LAX for 76.50 USD. It cancelled your own order of 5 LAX at 25.00 USD.");
+  });
+
+  await t.test("a cancel that is tapped offline is sent later", async () => {
+    const review = await list("AWAY-USD", "sell", []);
+    await review("sell", "6", "25.00");
+    await tap("Sell 6 LAX");
+    await reach("Posted");
+    await tap("Done");
+    await see(/^Cancel$/);
+    await page.context().setOffline(true);
+    await tap("Cancel");
+    await see("Do not send it again").finally(() => page.context().setOffline(false));
+    await see("Cancelled 6 LAX");
+    assert.deepEqual((await client.orders(account, { market: "AWAY-USD" })).orders, []);
+  });
+
+  await t.test("a receipt says what has since become of its open order", async () => {
+    const review = await list("SHUT-USD", "sell", []);
+    await review("sell", "7", "25.00");
+    await tap("Sell 7 LAX");
+    await reach("Posted");
+    await admin("close", "SHUT-USD");
+    await see("It is no longer open: its market closed.");
+  });
+  await close();
+}
