@@ -55,7 +55,7 @@ func TestOneCommandMovesTheFirstReleasesChainsWithTheirDataWhole(t *testing.T) {
 			require.Equal(t, was.Withdrawals, exit.Operations[0].Withdrawal.GetNumber())
 			require.Zero(t, c.references(0, "any").RulesEdition)
 			c.wantAnOldBatchDefended()
-			c.wantPaidThrough(was.Withdrawals)
+			c.wantPaidThrough(was)
 			dispute, err := c.client.Dispute(c.ctx, was.DuelBatch)
 			c.check(err)
 			require.Equal(t, was.DuelRoot, dispute.Batch.FinalRoot)

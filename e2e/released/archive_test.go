@@ -25,11 +25,13 @@ const (
 // memory is what the release had told its clients.
 type memory struct {
 	Blocks      map[uint64]string // by height: the hash, or "Gone"
+	Archived    map[uint64]string // some hashes from the second ledger node, if that has an archive
 	Answers     []answer
 	Proofs      []*client.BalanceProof
 	Unposted    []string // the ids of payments that were only accepted
 	LogID       uint64
 	Withdrawals uint64 // the last of them is not final
+	Sold        uint64 // how many of them the desk made and sold
 
 	DuelBatch uint64
 	DuelRoot  string // the true one

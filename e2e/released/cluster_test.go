@@ -184,7 +184,7 @@ func (c *cluster) read(method, request string) (answer any) {
 // passing names the fields that are not compared, alone or after their method or the field that holds them.
 // A field that a later release adds goes here too.
 var passing = []string{
-	"position", "freshness", "lagBlocks", "replayMs", "blocksToFinal", "filled", "orderEvents",
+	"position", "freshness", "lagBlocks", "replayMs", "blocksToFinal", "filled", "orderEvents", "gathered",
 	"GetTransaction.state", "GetStatement.next", "GetStatement.signingId", "ListBatches.finalBatch",
 	"trades.id", "trades.timeMs", "lines.fill", "ListTrades.more", "ListTrades.next", "GetWithdrawal.transaction",
 }

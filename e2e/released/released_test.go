@@ -2,8 +2,8 @@
 //
 // Each archive in testdata is a small cluster that the release of that name ran
 // until its power was cut, with the answers that it gave. write_test.go makes one.
-// Nothing in it can be rebuilt unnoticed: both ledger nodes have pruned the early
-// blocks, the last payments are only in the sequencers' logs, and the verifier
+// Nothing in it can be rebuilt unnoticed: both ledger nodes have pruned or archived
+// the early blocks, the last payments are only in the sequencers' logs, and the verifier
 // owes a move in a duel.
 package released
 
@@ -20,11 +20,15 @@ import (
 
 // wantBlocks starts each ledger node alone, so that it has only its own disk.
 func (c *cluster) wantBlocks(was *memory) {
-	for _, node := range c.Of(deploy.Ledger) {
+	for i, node := range c.Of(deploy.Ledger) {
 		c.check(node.Start())
-		for _, height := range slices.Sorted(maps.Keys(was.Blocks)) {
-			if got := c.blockID(node, height); got != was.Blocks[height] {
-				c.t.Errorf("%s has block %d as %s, and the release had %s", node.Name, height, got, was.Blocks[height])
+		blocks := maps.Clone(was.Blocks)
+		if i == 1 {
+			maps.Copy(blocks, was.Archived)
+		}
+		for _, height := range slices.Sorted(maps.Keys(blocks)) {
+			if got := c.blockID(node, height); got != blocks[height] {
+				c.t.Errorf("%s has block %d as %s, and the release had %s", node.Name, height, got, blocks[height])
 			}
 		}
 		node.Kill()
@@ -75,14 +79,14 @@ func (c *cluster) wantFinality(was *memory) {
 	if number := tx.Operations[0].Withdrawal.GetNumber(); number != was.Withdrawals {
 		c.t.Errorf("the next withdrawal is number %d, want %d", number, was.Withdrawals)
 	}
-	c.wantPaidThrough(was.Withdrawals)
+	c.wantPaidThrough(was)
 }
 
-func (c *cluster) wantPaidThrough(number uint64) {
-	c.check(c.client.WaitPaid(c.ctx, number, nil))
+func (c *cluster) wantPaidThrough(was *memory) {
+	c.check(c.client.WaitPaid(c.ctx, was.Withdrawals, nil))
 	paid, err := c.client.LedgerAccount(c.ctx, addressOf("payee"))
 	c.check(err)
-	if want := withdrawn * (number + 1); paid.Balances[usd] != want {
+	if want := withdrawn * (was.Withdrawals + 1 - was.Sold); paid.Balances[usd] != want {
 		c.t.Errorf("the payee has %d on the ledger, want %d", paid.Balances[usd], want)
 	}
 }

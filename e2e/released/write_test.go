@@ -23,6 +23,7 @@ import (
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/sequencer/replication"
 	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/ops/devnet"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
@@ -50,21 +51,23 @@ func TestWriteAnArchive(t *testing.T) {
 	}
 	run("init " + dir + " --devnet --no-tls --block-time " + devnettest.BlockTime.String() +
 		" --ledger 127.0.0.1:7100,127.0.0.1:7102 --sequencers 127.0.0.1:7200,127.0.0.1:7202,127.0.0.1:7204 --verifiers 127.0.0.1:7400")
-	c, was := open(t, dir, *release), &memory{Blocks: map[uint64]string{}}
-	c.configure(deploy.Ledger, "keep_blocks = 300")
-	c.configure(deploy.Verifier, "history_mib = 4") // small segments, so that some are sealed
+	c, was := open(t, dir, *release), &memory{Blocks: map[uint64]string{}, Archived: map[uint64]string{}}
+	c.configure(c.Of(deploy.Ledger)[0], "keep_blocks = 300")
+	c.configure(c.Of(deploy.Verifier)[0], "history_mib = 1\narchive = {location = 'archive'}") // small segments, so that some are archived
 	c.start(deploy.Ledger, deploy.Sequencer, deploy.Verifier)
 	lying, stopLying := context.WithCancel(c.ctx)
 	defer stopLying()
 	lost := c.liveTheEarlyDays(lying)
 	c.payTheClerksFiles(*release)
+	c.runReleased("backup %s", backupFile)
 	c.liveTheLastDay(was)
 	c.cutThePower(was)
 	stopLying()
 	<-lost
 	for _, pattern := range []string{
+		"ledger1/archive/*", "verifier0/archive/*",
 		"ledger1/data/checkpoint", "sequencer0/data/posted.checkpoint", "sequencer2/data/posted.checkpoint",
-		"verifier0/data/history/*.meta", "verifier0/data/replay/*/*.journal", "verifier0/data/replay/*/*.survey",
+		"verifier0/data/history/*.meta", "verifier0/data/replay/*/*.journal", "verifier*/data/replay/*/*.survey",
 	} {
 		if found, _ := filepath.Glob(filepath.Join(dir, pattern)); len(found) == 0 {
 			t.Errorf("the cluster has no %s", pattern)
@@ -76,13 +79,11 @@ func TestWriteAnArchive(t *testing.T) {
 	c.check(pack(dir, filepath.Join("testdata", cmp.Or(*releaseName, strings.Fields(run("version"))[1])+archiveSuffix), was))
 }
 
-func (c *cluster) configure(role deploy.Role, setting string) {
-	for _, node := range c.Of(role) {
-		path := filepath.Join(node.Home, "node.toml")
-		rest, err := os.ReadFile(path)
-		c.check(err)
-		c.check(os.WriteFile(path, append([]byte(setting+"\n"), rest...), 0o644))
-	}
+func (c *cluster) configure(node *devnet.Node, setting string) {
+	path := filepath.Join(node.Home, "node.toml")
+	rest, err := os.ReadFile(path)
+	c.check(err)
+	c.check(os.WriteFile(path, append([]byte(setting+"\n"), rest...), 0o644))
 }
 
 func (c *cluster) deposit(name string, asset uint16) {
@@ -107,13 +108,16 @@ func (c *cluster) liveTheEarlyDays(lying context.Context) (ended <-chan struct{}
 	payer := c.join("payer", usd)
 	c.do(seller, order(1, client.Sell, 100, 50), order(2, client.Sell, 101, 50), order(3, client.Sell, 150, 70))
 	c.do(buyer, order(1, client.Buy, 101, 60), order(2, client.Buy, 90, 5), client.OpenAccount(addressOf("opened")))
-	added := c.do(buyer, client.AddKey(addressOf("trader"), true), client.AddKey(addressOf("spare"), false))
+	trader := client.AddKey(addressOf("trader"), true)
+	trader.NoLimit = true
+	added := c.do(buyer, trader, client.AddKey(addressOf("spare"), false))
 	c.do(buyer, client.RevokeKey(added.Operations[1].GetNewKey()), client.Withdraw(addressOf("payee"), usd, withdrawn))
 	forced, err := c.client.Force(c.ctx, c.Faucet, keyOf("seller"), c.key("seller"), client.Cancel(laxUSD, 3))
 	c.check(err)
 	c.check(forced.Posted(c.ctx))
 	c.do(buyer, order(3, client.Sell, 101, 20))
 	lost := c.lie(lying, liar.WrongLastStep, cast.Prompt)
+	c.openTheDesk()
 
 	// Each payment is an entry of the sequencers' log, which takes a snapshot after some thousands.
 	for range replication.DefaultKeptEntries {
@@ -121,14 +125,28 @@ func (c *cluster) liveTheEarlyDays(lying context.Context) (ended <-chan struct{}
 		c.check(err)
 		c.check(sent.Accepted(c.ctx))
 	}
+	c.until("the verifier has archived some history", func(context.Context) bool {
+		var payments []client.Op
+		for cents := range uint64(200) {
+			payments = append(payments, client.Transfer(0, usd, 1+cents%3))
+		}
+		for range 10 {
+			_, err := busy.Send(c.ctx, payments...)
+			c.check(err)
+		}
+		c.do(busy, payments[0])
+		found, _ := filepath.Glob(filepath.Join(c.Dir, "verifier0/archive/*/*"))
+		return len(found) > 0
+	})
 	<-lost // or the next liar might still find the first fills fresh
 	ended = c.lie(lying, liar.WrongFill, cast.Slow)
 	c.do(payer, client.Withdraw(addressOf("payee"), usd, withdrawn))
 	c.check(c.client.WaitPaid(c.ctx, 1, nil))
-	c.until("the ledger has pruned", func(context.Context) bool {
+	c.until("one ledger node has pruned, and the other archived", func(context.Context) bool {
 		last := c.do(payer, client.Transfer(0, usd, 1))
 		c.until("a batch's time has passed", func(context.Context) bool { return c.height() > last.Height+30 })
-		return c.blockID(c.Of(deploy.Ledger)[0], 1) == "Gone" && c.blockID(c.Of(deploy.Ledger)[1], 1) == "Gone"
+		volumes, _ := filepath.Glob(filepath.Join(c.Dir, "ledger1/archive/*/*"))
+		return c.blockID(c.Of(deploy.Ledger)[0], 1) == "Gone" && len(volumes) > 0
 	})
 	return ended
 }
@@ -167,14 +185,16 @@ func (c *cluster) liveTheLastDay(was *memory) {
 	})
 	c.do(c.trader(), order(tradersOrder, client.Buy, 80, 4))
 	late := c.signer("late")
-	last := c.do(late, order(1, client.Buy, 101, 10), order(2, client.Buy, 95, 3), client.Withdraw(addressOf("payee"), usd, withdrawn))
-	was.Withdrawals, was.DuelBatch = last.Operations[2].Withdrawal.GetNumber()+1, last.Batch
+	last := c.do(late, order(1, client.Buy, 101, 10), order(2, client.Buy, 95, 3), client.Withdraw(addressOf("payee"), usd, withdrawn),
+		c.buyFromTheDesk(3))
+	c.sellAWithdrawal()
+	was.Withdrawals, was.Sold, was.DuelBatch = last.Operations[2].Withdrawal.GetNumber()+2, 1, last.Batch
 
 	ask := func(method, request string, args ...any) {
 		request = fmt.Sprintf(request, args...)
 		was.Answers = append(was.Answers, answer{method, request, c.read(method, request)})
 	}
-	for _, account := range []int{1, 2, 3, 4, 6} {
+	for _, account := range []uint64{1, 2, 3, 4, 6, c.key("desk").Account} {
 		ask("GetAccount", `{"account": %d}`, account)
 		ask("ListOrders", `{"account": %d}`, account)
 		ask("GetStatement", `{"account": %d, "limit": 100}`, account)
@@ -187,6 +207,9 @@ func (c *cluster) liveTheLastDay(was *memory) {
 	ask("GetTransaction", `{"id": %q}`, last.Id)
 	ask("GetTransaction", `{"id": %q}`, c.transaction(last.Number/2).Id)
 	ask("FindKeys", `{"public_key": %q}`, addressOf("spare"))
+	ask("GetKey", `{"index": %d}`, c.key("quoter").Index)
+	ask("ListTradingFees", `{}`)
+	ask("FindReferences", `{"account": %d, "references": ["Inv-0042"]}`, c.key("desk").Account)
 	ask("GetBook", `{"market": %d}`, laxUSD)
 	ask("ListTrades", `{"market": %d}`, laxUSD)
 	ask("GetWithdrawal", `{"number": 0}`)
@@ -264,6 +287,9 @@ func (c *cluster) cutThePower(was *memory) {
 		c.t.Fatal(err)
 	}
 	c.until("the move is on both disks", func(context.Context) bool { return c.height() > last+1 })
+	for height := uint64(1); height <= last; height += 1 + height/8 {
+		was.Archived[height] = c.blockID(c.Of(deploy.Ledger)[1], height)
+	}
 	c.Of(deploy.Ledger)[1].Pause() // the ledger halts, and the other node still serves
 	for height := uint64(1); height <= last; height++ {
 		if id := c.blockID(c.Of(deploy.Ledger)[0], height); id != "Gone" || height == 1 {
