@@ -25,8 +25,7 @@ func OpenAccountOnce(public Address) Op {
 // keysPerCall is the most that FindKeys takes.
 const keysPerCall = 512
 
-// Openers returns the entry of each public key that has opened an account. That is its [Client.OwnKey], or if
-// it has been revoked wherever it opened one, its entry in the oldest.
+// Openers returns the entry of each public key that has opened an account. That is in the first one, revoked or not.
 func (c *Client) Openers(ctx context.Context, keys []Address) (map[Address]*api.Key, error) {
 	found := map[Address]*api.Key{}
 	for some := range slices.Chunk(keys, keysPerCall) {
@@ -36,7 +35,7 @@ func (c *Client) Openers(ctx context.Context, keys []Address) (map[Address]*api.
 		}
 		_, err := c.findKey(ctx, request, "those keys work", func(key *api.Key) bool {
 			public, _ := AddressFromAPI(key.PublicKey) // nobody looks for the zero key
-			if best := found[public]; key.OpenedAccount && (best == nil || best.Revoked && !key.Revoked) {
+			if key.OpenedAccount && found[public] == nil {
 				found[public] = key
 			}
 			return false

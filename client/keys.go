@@ -15,24 +15,18 @@ var (
 	ErrRevoked = errors.New("the key was revoked")
 )
 
-// OwnKey returns the key-table entry of the oldest account that was opened with
-// this public key, and in which it still works.
+// OwnKey returns the key-table entry of the first account that was opened with this public key.
+// If the key was revoked there it fails, since a later account may be its thief's.
 //
 // It ignores accounts to which the key was only added. Anyone can add your public
 // key to their own account, and money sent there would be theirs to take.
 func (c *Client) OwnKey(ctx context.Context, public Address) (*api.Key, error) {
-	var revoked *api.Key
-	key, err := c.FindKey(ctx, public, func(key *api.Key) bool {
-		if key.OpenedAccount && key.Revoked {
-			revoked = key
-		}
-		return key.OpenedAccount && !key.Revoked
-	})
+	key, err := c.FindKey(ctx, public, (*api.Key).GetOpenedAccount)
 	switch {
+	case key.GetRevoked():
+		return nil, revokedOwner(public, key)
 	case key != nil || err != nil:
 		return key, err
-	case revoked != nil:
-		return nil, revokedOwner(public, revoked)
 	}
 	return nil, fmt.Errorf("%w was opened with key %s; open one with a deposit, or name the account that the key was added to", ErrNoAccount, public.Short())
 }

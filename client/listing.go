@@ -125,30 +125,36 @@ var errFixedCatalog = fmt.Errorf("%w: nothing can be listed or issued before edi
 
 // CloseMarkets closes markets for ever, and returns once their orders are all cancelled. One change removes up to 511.
 func (c *Client) CloseMarkets(ctx context.Context, admin ed25519.PrivateKey, markets ...uint16) (*api.Transaction, error) {
-	const mostRepeats = 32
-	for repeats := 1; ; repeats = min(4*repeats, mostRepeats) {
+	return closeInRounds(markets, func(markets []uint16, repeats int) (tx *api.Transaction, left []uint16, _ error) {
 		var changes []Listing
 		for _, market := range markets {
 			changes = append(changes, slices.Repeat([]Listing{{Action: CloseMarket, Number: market}}, repeats)...)
 		}
 		items, err := c.sendListings(ctx, admin, changes)
-		if err != nil && repeats > 1 {
-			return nil, fmt.Errorf("it is closed, and some orders remain; close it again: %s", err.Error())
-		} else if err != nil {
-			return nil, err
+		if err != nil {
+			return nil, nil, err
 		}
-		var tx *api.Transaction
-		var left []uint16
 		for i, market := range markets {
 			tx, err = c.listingOutcome(ctx, items[(i+1)*repeats-1])
 			if Unfinished(err) {
 				left = append(left, market)
 			} else if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 		}
-		if len(left) == 0 {
-			return tx, nil
+		return tx, left, nil
+	})
+}
+
+// closeInRounds repeats the close of the markets that have orders left, more often in each round.
+func closeInRounds(markets []uint16, round func(markets []uint16, repeats int) (*api.Transaction, []uint16, error)) (*api.Transaction, error) {
+	const mostRepeats = 32
+	for repeats := 1; ; repeats = min(4*repeats, mostRepeats) {
+		tx, left, err := round(markets, repeats)
+		if err != nil && repeats > 1 {
+			return nil, fmt.Errorf("%w: it is closed, and some orders may remain; close it again: %s", ErrUnknown, err.Error())
+		} else if err != nil || len(left) == 0 {
+			return tx, err
 		}
 		markets = left
 	}

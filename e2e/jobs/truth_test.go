@@ -76,8 +76,10 @@ func (w *world) depositsForOtherKeys(t *testing.T) {
 	w.run(t, 8, "statement --key 3.key", "QUAYSIDE_ACCOUNT is set")
 	t.Setenv("QUAYSIDE_KEY", "3.key")
 	w.run(t, 0, "balance", "Account 2D,")
-	check(t, os.Unsetenv("QUAYSIDE_ACCOUNT"))
+	w.run(t, 2, deposit+"trader.key --open --account 2", "together")
 	w.run(t, 0, deposit+"trader.key --open", fmt.Sprintf("into account %s.", client.FormatAccount(uint64(w.accounts))))
+	check(t, os.Unsetenv("QUAYSIDE_ACCOUNT"))
+	w.run(t, 2, deposit+"trader.key", "--account 2", "--open") // its thief could have opened that
 }
 
 func (w *world) additionsToAProof(t *testing.T) {

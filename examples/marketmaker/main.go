@@ -204,12 +204,19 @@ func (m *maker) watchProvisional(ctx context.Context) error {
 				if tx.Account != *account && fill.MakerAccount != *account {
 					continue // the feed sends whole transactions
 				}
-				m.last[fill.Market].Store(fill.Price)
+				m.follow(fill.Market, fill.Price)
 				m.print("provisional", fill.Market, fill.Lots, fill.Price)
 			}
 		}
 	}
 	return nil
+}
+
+// follow quotes around a fill's price from now on. The account may also trade in markets that this program does not quote.
+func (m *maker) follow(market uint32, price uint64) {
+	if int(market) < len(m.last) {
+		m.last[market].Store(price)
+	}
 }
 
 // watchBooks follows a market that moves past the quotes, which would otherwise be refused for crossing it.

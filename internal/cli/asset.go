@@ -110,7 +110,7 @@ func (assetAddCmd) Help() string {
 }
 
 func (a assetAddCmd) Run(ctx context.Context, out *Output) error {
-	return a.add(ctx, out, amount.Point, a.Issuer, func(added *founding.Additions) error {
+	return a.add(ctx, out, amount.Typed, a.Issuer, func(added *founding.Additions) error {
 		return added.Add(founding.Row{Name: a.Symbol, Decimals: a.Decimals, Supply: a.Supply})
 	})
 }

@@ -38,7 +38,7 @@ func (marketAddCmd) Help() string {
 }
 
 func (m marketAddCmd) Run(ctx context.Context, out *Output) error {
-	return m.add(ctx, out, amount.Point, client.Address{}, func(added *founding.Additions) error {
+	return m.add(ctx, out, amount.Typed, client.Address{}, func(added *founding.Additions) error {
 		return added.Add(founding.Row{Name: m.Name, Base: m.Base, Quote: m.Quote, Lot: m.Lot, Tick: m.Tick})
 	})
 }

@@ -54,10 +54,10 @@ type depositCmd struct {
 	amountArg
 	Key     string  `required:"" env:"QUAYSIDE_KEY" type:"path" help:"Your key file."`
 	From    string  `type:"path" help:"The key file whose ledger address pays. By default, your own."`
-	Account *uint64 `type:"account" help:"The account to credit. By default, $$QUAYSIDE_ACCOUNT if your key is in it, or the one that your key opened, or else a new one."`
+	Account *uint64 `type:"account" xor:"account" help:"The account to credit. By default, $$QUAYSIDE_ACCOUNT if your key is in it, or the one that your key opened, or else a new one."`
 	// It lets a key that a stranger has added to an account open its own; that was not measured. It is off because
 	// a trading key would get full rights over the money. Use it only for a key that is yours alone. See journal/bugs/U4-deposit-for-the-wrong-owner.md.
-	Open bool `help:"Open an account for the key although it has been added to another. The key then has full rights over this money."`
+	Open bool `xor:"account" help:"Use or open the key's own account, although the key was first added to another. The key then has full rights over this money."`
 }
 
 func (depositCmd) Help() string {
@@ -77,7 +77,7 @@ func (d depositCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
-		if d.Account == nil {
+		if d.Account == nil && !d.Open {
 			if d.Account, err = accountFromEnvironment(ctx, c, client.AddressOf(key)); err != nil {
 				return err
 			}
@@ -112,21 +112,24 @@ func (d depositCmd) Run(ctx context.Context, out *Output) error {
 	})
 }
 
-// checkOwner refuses to open an account unasked for a key that was given limited rights elsewhere, or has lost them.
+// checkOwner refuses to guess the account of a key that was first given rights in another's. Its thief could have opened one since.
 func (d depositCmd) checkOwner(ctx context.Context, c *client.Client, public client.Address) error {
-	if _, err := c.OwnKey(ctx, public); !errors.Is(err, client.ErrNoAccount) || errors.Is(err, client.ErrRevoked) {
+	switch _, err := c.OwnKey(ctx, public); {
+	case err != nil && (!errors.Is(err, client.ErrNoAccount) || errors.Is(err, client.ErrRevoked)):
 		return err
-	} else if d.Open {
+	case d.Open:
 		return nil
-	} else if err := catchUp(ctx, c, whereKeyWorks(public)); err != nil {
+	case err != nil:
+		if err := catchUp(ctx, c, whereKeyWorks(public)); err != nil {
+			return err
+		}
+	}
+	first, err := c.FindKey(ctx, public, func(*api.Key) bool { return true })
+	if first == nil || first.OpenedAccount {
 		return err
 	}
-	added, err := c.FindKey(ctx, public, func(key *api.Key) bool { return !key.OpenedAccount })
-	if added == nil {
-		return err
-	}
-	return usage(fmt.Errorf("nothing was sent: key %s has no account of its own, and was once added to account %s. If you know that account to be yours, "+
-		"give --account %[2]s. To open one that the key fully controls, add --open", public.Short(), client.FormatAccount(added.Account)))
+	return usage(fmt.Errorf("nothing was sent: key %s was first added to account %s. If you know that account to be yours, "+
+		"give --account %[2]s. For one that the key fully controls, add --open", public.Short(), client.FormatAccount(first.Account)))
 }
 
 // accountFromEnvironment returns the account that the key's other commands act for, or nil if none is set.

@@ -60,7 +60,7 @@ func (s statementCmd) Run(ctx context.Context, out *Output) error {
 		}
 		var summary statement.Summary
 		export := func(w io.Writer) (err error) {
-			summary, err = statement.Write(w, account, c, span.Before, whole(c, pages, span.Before))
+			summary, err = statement.Write(w, account, c, span.Before, whole(c, pages, span))
 			return err
 		}
 		if s.Out == "" {
@@ -100,13 +100,17 @@ func (s statementCmd) checkHistory(c *client.Client) error {
 }
 
 // whole refuses a statement that may lack its first or last lines, which would add up all the same.
-func whole(c *client.Client, pages iter.Seq2[*api.GetStatementResponse, error], before time.Time) iter.Seq2[*api.GetStatementResponse, error] {
+func whole(c *client.Client, pages iter.Seq2[*api.GetStatementResponse, error], span client.Span) iter.Seq2[*api.GetStatementResponse, error] {
 	return func(yield func(*api.GetStatementResponse, error) bool) {
 		for page, err := range pages {
-			if err == nil && page.Partial {
+			switch {
+			case err != nil:
+			case page.Partial:
 				err = exitError{fmt.Errorf("no verifier keeps history before transaction %d, so earlier entries may be missing; "+
 					"for a statement that opens there, add %s", page.From, placeRead(c, page.From).flags()), exitShortHistory}
-			} else if err == nil && !before.IsZero() && page.TimeMs < before.UnixMilli() {
+			case !span.Since.IsZero() && page.TimeMs < span.Since.UnixMilli():
+				err = fmt.Errorf("the verifier's last block is of %s, so the opening balances are not known yet; wait, or give an earlier --since", formatTime(page.TimeMs))
+			case !span.Before.IsZero() && page.TimeMs < span.Before.UnixMilli():
 				err = fmt.Errorf("the verifier's last block is of %s, so later entries could be missing; wait, or leave out --before", formatTime(page.TimeMs))
 			}
 			if !yield(page, err) {

@@ -45,3 +45,15 @@ func TestAStatementTakesABareNumberOnAChainThatWasNeverRestored(t *testing.T) {
 	refuse(t, "goes with --from", statementWith("--signing-id "+id)...)
 	refuse(t, "--signing-id", statementWith("--from 5 --signing-id 12")...)
 }
+
+func TestAStatementDoesNotOpenInTheFuture(t *testing.T) { // CL152
+	foundWithVerifier(t, wholeHistory{}, 0)
+	refuse(t, "opening balances are not known yet", statementWith("--since 2200-01")...)
+	require.NoFileExists(t, "s.csv")
+}
+
+type wholeHistory struct{ quietAccount }
+
+func (wholeHistory) GetStatement(context.Context, *api.GetStatementRequest) (*api.GetStatementResponse, error) {
+	return &api.GetStatementResponse{Position: &api.Position{}, From: 9, Next: 9, TimeMs: 1}, nil
+}

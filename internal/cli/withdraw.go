@@ -115,6 +115,8 @@ func patienceFor(w *api.GetWithdrawalResponse, window uint64) uint64 {
 func stillPending(c *client.Client, number uint64, err error) error {
 	if err == nil {
 		return nil
+	} else if errors.Is(err, client.ErrRestored) {
+		return fmt.Errorf("the withdrawal may have been lost, and its number given to another, so look for it in your statement: %w", err)
 	}
 	return fmt.Errorf("the withdrawal stands, so do not make it again; see `%s`: %w", withdrawalCommand(c, number), err)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/client"
 )
 
 func TestAWithdrawalWithNoRecordIsNotSaidToLackABacker(t *testing.T) {
@@ -15,4 +16,9 @@ func TestAWithdrawalWithNoRecordIsNotSaidToLackABacker(t *testing.T) {
 	w.Partial = true
 	require.Greater(t, patienceFor(w, window), uint64(window), "it stays posted for all of its root's window")
 	require.Contains(t, withdrawalState(nil, w), "no verifier keeps its record")
+}
+
+func TestAWithdrawalIsNotSaidToStandAfterARestore(t *testing.T) { // CL152
+	require.ErrorContains(t, stillPending(7, client.ErrRestored), "may have been lost")
+	require.ErrorContains(t, stillPending(7, client.ErrUnknown), "stands")
 }

@@ -5,34 +5,55 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"iter"
+	"slices"
 	"time"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 )
 
-// patience is how long a silent node can delay a sender.
+// patience is how long a silent node can delay a sender, once more have answered than may lie.
 const patience = 300 * time.Millisecond
 
 // RefusedBlocks is how long the ledger must refuse a transaction before that is
 // believed. A node a block behind can refuse what the others would take.
 const RefusedBlocks = 3
 
-// Tip returns the highest signed block that the nodes show at once, or 0.
+// promptly yields the answers of the nodes that do not lag far behind the others, however long the line to them is.
+func promptly[T any](ctx context.Context, c *Client, ask func(context.Context, node) (T, error)) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		var impatient <-chan time.Time
+		answers, heard := askAll(ctx, c, ask), 0
+		for range c.nodes {
+			select {
+			case a := <-answers:
+				if a.err != nil {
+					continue
+				} else if !yield(a.value) {
+					return
+				}
+				if heard++; heard > c.faulty() && impatient == nil {
+					impatient = time.After(patience)
+				}
+			case <-impatient:
+				return
+			}
+		}
+	}
+}
+
+// Tip returns the highest signed block that the nodes show promptly, or 0.
 func (c *Client) Tip(ctx context.Context) (height uint64) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := askAll(ctx, c, func(ctx context.Context, n node) ([]byte, error) {
+	commits := slices.Collect(promptly(ctx, c, func(ctx context.Context, n node) ([]byte, error) {
 		status, err := n.signed.GetStatus(ctx, &api.LedgerGetStatusRequest{})
 		if err != nil {
 			return nil, err
 		}
 		return status.Commit, c.Eras.KeepUp(ctx, n.signed, status)
-	})
-	var commits [][]byte
-	for range c.nodes {
-		commits = append(commits, (<-answers).value)
-	}
+	}))
 	for _, commit := range commits { // only now, when every node has had its say on the eras
 		signed, _ := c.Eras.List().Commit(commit) // a false one shows no block
 		height = max(height, signed)
@@ -46,23 +67,14 @@ func (c *Client) Tip(ctx context.Context) (height uint64) {
 // Offer sends tx to every node. It returns a refusal if there was one and no node took tx.
 // Neither result is proof: offer it again each block, until an [Outline] has it.
 func (c *Client) Offer(ctx context.Context, tx []byte) (refusal *api.LedgerRefusal) {
-	answers := askAll(ctx, c, func(ctx context.Context, n node) (*api.LedgerSubmitResponse, error) {
+	answers := promptly(ctx, c, func(ctx context.Context, n node) (*api.LedgerSubmitResponse, error) {
 		return n.pinned.Submit(ctx, &api.LedgerSubmitRequest{Transactions: [][]byte{tx}})
 	})
-	impatient := time.After(patience)
-	for range c.nodes {
-		select {
-		case a := <-answers:
-			if a.err != nil {
-				continue
-			}
-			if len(a.value.Refusals) == 0 {
-				return nil
-			}
-			refusal = a.value.Refusals[0]
-		case <-impatient:
-			return refusal
+	for told := range answers {
+		if len(told.Refusals) == 0 {
+			return nil
 		}
+		refusal = told.Refusals[0]
 	}
 	return refusal
 }

@@ -80,11 +80,7 @@ func grouped(text string) string {
 
 // Parse reads what was typed at the command line, where the decimal mark is a point.
 func (s Step) Parse(text string) (uint64, error) {
-	if twoReadings(text) && strings.Contains(text, ".") && s.places < 3 {
-		return 0, fmt.Errorf("%q is ambiguous, since there is no third decimal here: write %s, or leave out the last digit",
-			text, strings.ReplaceAll(text, ".", ""))
-	}
-	return (&Notation{Mark: Point}).Parse(text, s)
+	return (&Notation{Mark: Typed}).Parse(text, s)
 }
 
 // count returns how many steps whole.fraction is. Both are digits.

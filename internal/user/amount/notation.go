@@ -16,6 +16,8 @@ type Mark byte
 const (
 	Point Mark = '.'
 	Comma Mark = ','
+	// Typed is the point of a command line, which its user has not stated. So 5.000 is refused where there is no third decimal.
+	Typed Mark = 't'
 )
 
 func (m Mark) String() string { return map[Mark]string{Point: "point", Comma: "comma"}[m] }
@@ -51,6 +53,13 @@ var scientific = regexp.MustCompile(`^[\d.,]+[eE][-+]?\d+$`)
 
 // Parse returns how many steps text is.
 func (n *Notation) Parse(text string, step Step) (uint64, error) {
+	if n.Mark == Typed {
+		if twoReadings(text) && strings.Contains(text, ".") && step.places < 3 {
+			return 0, fmt.Errorf("%q is ambiguous, since there is no third decimal here: write %s, or leave out the last digit",
+				text, strings.ReplaceAll(text, ".", ""))
+		}
+		return (&Notation{Mark: Point}).Parse(text, step)
+	}
 	if len(text) > longest {
 		return 0, fmt.Errorf("%.20q... is too long for a number", text)
 	}

@@ -45,6 +45,13 @@ async def test_what_a_stale_node_has_not_found_is_looked_for_on_another(stage):
     assert (await client.account(3)).position.height == 8
 
 
+async def test_an_account_opened_for_a_key_after_its_revocation_is_not_its_own(stage):
+    first = {"index": 2, "account": 2, "opened_account": True, "revoked": True}
+    both = v.FindKeysResponse(keys=[first, {"index": 9, "account": 7, "opened_account": True}])
+    with pytest.raises(q.NoAccountError, match="revoked"):
+        await stage.signer(await stage.node(FindKeys=lambda _: both))
+
+
 @pytest.mark.parametrize(("stale", "told"), [(False, q.NoAccountError), (True, q.NodeError)])
 async def test_only_a_current_verifier_can_say_that_a_key_has_no_account_of_its_own(stage, stale, told):
     strangers = v.FindKeysResponse(keys=[{"index": 7, "account": 66}], freshness={"stale": stale})

@@ -134,6 +134,10 @@ async function entryOf(publicKey: string, account: Whole | undefined, find: Find
       if (!key.revoked && wanted(key)) {
         return key;
       }
+      if (account === undefined && key.openedAccount) {
+        // A later account may be its thief's.
+        throw new NoAccountError(`key ${publicKey} opened account ${key.account}, and was revoked; name the account`);
+      }
       from = key.index + 1n;
     }
     more = page.more;

@@ -228,6 +228,16 @@ test("a new client signs under the newest id, whatever a stale or a foreign sequ
   assert.deepEqual(signedFor, [restoredId(2)]);
 });
 
+test("an account that was opened for a key after its revocation is not its own", async (t) => {
+  const keys = [
+    entry,
+    { index: 2n, account: 2n, openedAccount: true, revoked: true },
+    { index: 9n, account: 7n, openedAccount: true },
+  ];
+  const { client } = await scripted(t, { verifier: { findKeys: () => ({ keys }) } });
+  await assert.rejects(client.signer(key), { name: "NoAccountError" });
+});
+
 test("only a current verifier can say that a key has no account", async (t) => {
   for (const [stale, name] of [
     [true, "ConnectError"],

@@ -34,13 +34,13 @@ export async function carryFast(client: Client, device: Device, action: Action):
   const { sale, paid } = await client.withdrawal(payout.number);
   if (sale ?? paid) {
     await advance(action, { paid, fast: { ...fast, price: sale?.price } });
-  } else if (fast.offerUntil > 0) {
+  } else if (fast.offering) {
     const maxFee = { asset: payout.asset, units: fast.maxFee };
     const sold =
       action.stage !== "final"
         ? await client.sellWithdrawal(signerOf(purse), payout.number, { maxFee, timeoutMs: Infinity }).catch(unsold)
         : undefined;
-    await advance(action, { fast: { ...fast, price: sold?.price, offerUntil: 0 } });
+    await advance(action, { fast: { ...fast, price: sold?.price, offering: false } });
   }
 }
 
@@ -77,5 +77,5 @@ export async function fastAfterRestore(client: Client, action: Action): Promise<
   if (fast?.send && purse && (await ledgerAccount(client, purse)).next > fast.send.sequence) {
     return fast;
   }
-  return fast && { to: fast.to, maxFee: fast.maxFee, offerUntil: 0 };
+  return fast && { to: fast.to, maxFee: fast.maxFee };
 }

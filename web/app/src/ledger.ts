@@ -92,8 +92,6 @@ export async function signSend(client: Client, from: HeldKey, sequence: bigint, 
 /** Offers a signed send, and returns the words of any refusal. Offering it again is always safe. */
 export async function submitSend(client: Client, bytes: Uint8Array): Promise<string | undefined> {
   const request = { transactions: [base64.encode(bytes)] };
-  const [words] = await call(client, "Submit", request, (told) => [
-    told.refusals?.[0]?.message,
-  ]);
+  const [words] = await call(client, "Submit", request, (told) => [told.refusals?.[0]?.message]);
   return words;
 }

@@ -40,8 +40,8 @@ export type Stage = "sending" | "accepted" | "posted" | "final" | "dropped" | "u
 export interface Fast {
   to: string;
   maxFee: bigint;
-  /** Above 0 while an offer is due. */
-  offerUntil: number;
+  /** It is yet to be offered for sale. */
+  offering?: boolean;
   price?: bigint;
   send?: { sequence: bigint; amount: bigint; bytes: Uint8Array };
   delivered?: boolean;

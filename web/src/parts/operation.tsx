@@ -114,7 +114,7 @@ export function OperationText({ op }: { op: verifier.Operation }) {
     case "revoke_public_key":
       return (
         <>
-          {spaced(op.kind)} <Hash of={op.publicKey} />
+          {spaced(op.kind)} <Address of={op.publicKey} />
         </>
       );
     default:

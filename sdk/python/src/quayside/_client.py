@@ -164,6 +164,8 @@ class Client(Reader):
             for entry in page.keys:
                 if not entry.revoked and (entry.opened_account if account is None else entry.account == account):
                     return entry
+                if account is None and entry.opened_account:  # a later account may be its thief's
+                    raise NoAccountError(f"key {public_key} was revoked in account {entry.account}; name the account")
                 start = entry.index + 1
             if not page.more:
                 break

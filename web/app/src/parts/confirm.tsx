@@ -4,7 +4,7 @@ import { moment } from "../../../src/format.js";
 import { Notice } from "../../../src/parts/states.js";
 import { usePoll } from "../../../src/poll.js";
 import { href } from "../../../src/route.js";
-import { LIFE_MS, TwinError } from "../act.js";
+import { TwinError } from "../act.js";
 import { doneElsewhere, type Repeated } from "../elsewhere.js";
 import { useSession } from "../session.js";
 import type { Action, Fast, Intent } from "../store.js";
@@ -41,7 +41,7 @@ export function Confirm({ title, operations, fast, label, onBack, onSent, childr
         setSince(latest);
         throw new Error("tick the box if you mean to do it a second time");
       }
-      await act({ id, title, operations, fast: fast && { ...fast, offerUntil: Date.now() + LIFE_MS } }, { besides });
+      await act({ id, title, operations, fast: fast && { ...fast, offering: true } }, { besides });
     } catch (error) {
       setSigning(false);
       if (!(error instanceof TwinError) || error.twin.id === twin?.id) {

@@ -3,7 +3,6 @@ import type { verifier } from "@tidewell/quayside";
 import { useChain } from "../../../src/chain.js";
 import { Notice } from "../../../src/parts/states.js";
 import { usePoll } from "../../../src/poll.js";
-import { LIFE_MS } from "../act.js";
 import { Form } from "../parts/form.js";
 import { useSession } from "../session.js";
 import { type Action, advance, type Fast } from "../store.js";
@@ -33,7 +32,7 @@ function Unsold({ action, payout, fast }: Props & { fast: Fast }) {
         <Form
           label={`Try again, for ${chain.amount(0, maxFee + chain.params.ledgerFee)}`}
           kind="secondary"
-          onSubmit={() => advance(action, { fast: { ...fast, maxFee, offerUntil: Date.now() + LIFE_MS } })}
+          onSubmit={() => advance(action, { fast: { ...fast, maxFee, offering: true } })}
         />
       )}
     </>
@@ -62,7 +61,7 @@ export function Payout({ action, payout }: Props) {
     );
   }
   const advanced = fast.price !== undefined || paid;
-  return advanced || fast.offerUntil > 0 ? (
+  return advanced || fast.offering ? (
     <Notice tone="info" title="Keep the app open.">
       {advanced
         ? "The money is on the ledger, and is being sent on to your address."
