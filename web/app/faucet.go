@@ -12,7 +12,7 @@ import (
 	"github.com/tidewell/quayside/internal/user/amount"
 )
 
-// FaucetPath takes a POST whose body is a public key in hex.
+// FaucetPath takes a POST whose body is a public key in hex. With "?once", a key that has an account gets nothing.
 const FaucetPath = "/faucet"
 
 const (
@@ -26,9 +26,12 @@ var gifts = []string{"10000", "100"}
 // Faucet deposits test money from payer into the account that a key opened, or opens one. It is only for a devnet.
 func Faucet(c *client.Client, payer ed25519.PrivateKey) http.Handler {
 	var turn sync.Mutex // the payer has one nonce
-	give := func(ctx context.Context, owner client.Address) error {
+	give := func(ctx context.Context, owner client.Address, once bool) error {
 		turn.Lock()
 		defer turn.Unlock()
+		if opened, err := c.Openers(ctx, []client.Address{owner}); err != nil || once && len(opened) > 0 {
+			return err
+		}
 		assets := c.Genesis().Assets
 		for i, asset := range assets[:min(len(assets), len(gifts))] {
 			units, err := amount.Unit(asset.Decimals).Parse(gifts[i])
@@ -50,7 +53,7 @@ func Faucet(c *client.Client, payer ed25519.PrivateKey) http.Handler {
 		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), faucetPatience)
 		defer cancel()
-		if err := give(ctx, owner); err != nil {
+		if err := give(ctx, owner, r.URL.Query().Has("once")); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
 	})

@@ -230,7 +230,7 @@ test("a new client signs under the newest id, whatever a stale or a foreign sequ
 
 test("an account that was opened for a key after its revocation is not its own", async (t) => {
   const keys = [
-    entry,
+    { index: 1n, account: 3n, publicKey: key.publicKey },
     { index: 2n, account: 2n, openedAccount: true, revoked: true },
     { index: 9n, account: 7n, openedAccount: true },
   ];

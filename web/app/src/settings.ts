@@ -16,8 +16,8 @@ export const settings = JSON.parse(
 ) as Settings;
 
 /** Has a devnet's faucet fund the account that a key opened, or open one. */
-export async function askFaucet(publicKey: string): Promise<void> {
-  const answer = await fetch("faucet", { method: "POST", body: publicKey });
+export async function askFaucet(publicKey: string, { once = false } = {}): Promise<void> {
+  const answer = await fetch(once ? "faucet?once" : "faucet", { method: "POST", body: publicKey });
   if (!answer.ok) {
     throw new Error(`the faucet gave no test money: ${await answer.text()}`);
   }

@@ -176,6 +176,16 @@ export function keyJobs({ devnet, client, origin, newPhone }: App): void {
     });
   }
 
+  test("a sign-up that asks again draws the faucet once", async () => {
+    const phone = await newPhone();
+    const [asked, { account }] = await Promise.all([phone.page.waitForRequest("**/faucet*"), phone.signUp()]);
+    await phone.page.request.fetch(asked);
+    await pay(phone, "0A", "1.00");
+    await phone.reach("Posted");
+    assert.equal((await client.account(account)).balances[1]?.available, 100n);
+    await phone.close();
+  });
+
   test("a page that is not secure says so, and makes no keys", async () => {
     const phone = await newPhone({}, "http://app.test");
     await phone.page.route("**", async (route) => {

@@ -35,7 +35,7 @@ export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
   /** Signs up, and closes the app before the account exists. So the phone still holds the spare key. */
   async function signUpAndLose(phone: Phone, ...money: string[]) {
     const asked = new Promise<string | null>(
-      (tell) => void phone.page.route("**/faucet", (route) => tell(route.request().postData())),
+      (tell) => void phone.page.route("**/faucet*", (route) => tell(route.request().postData())),
     );
     const [spare, code, office] = await Promise.all([phone.makeKeys(), asked, newOffice()]);
     await phone.page.goto("about:blank");
@@ -134,7 +134,7 @@ export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
     await keysBecome(account, "false,true,true");
     await takeOver(next, newer);
     await next.see("Enter the account number");
-    await next.page.route("**/faucet", (route) => route.abort());
+    await next.page.route("**/faucet*", (route) => route.abort());
     await next.page.reload();
     await next.makeKeys();
     await next.tap("I have an account already");

@@ -16,7 +16,7 @@ const Leave = () => <Form label="I have an account already" kind="secondary" onS
 
 function FromFaucet({ publicKey }: { publicKey: string }) {
   const { error } = usePoll(
-    () => askFaucet(publicKey).then(() => true),
+    () => askFaucet(publicKey, { once: true }).then(() => true),
     [],
     (given) => (given ? Infinity : FAUCET_RETRY_MS),
   );
