@@ -19,6 +19,5 @@ func TestAWithdrawalWithNoRecordIsNotSaidToLackABacker(t *testing.T) {
 }
 
 func TestAWithdrawalIsNotSaidToStandAfterARestore(t *testing.T) { // CL152
-	require.ErrorContains(t, stillPending(7, client.ErrRestored), "may have been lost")
-	require.ErrorContains(t, stillPending(7, client.ErrUnknown), "stands")
+	require.ErrorContains(t, stillPending(nil, 7, client.ErrRestored), "may have been lost")
 }

@@ -4,7 +4,7 @@
  * A change is one transaction, which revokes first, so that no want of a fee can leave an old key working. Afterwards
  * the phone revokes only public keys that the change ended. It asks about any other key, which may be a newer spare.
  */
-import { addKey, type Client, type Operation, revokeKey, type verifier } from "@tidewell/quayside";
+import { addKey, type Client, type Operation, revokeKey, setKeys, type verifier } from "@tidewell/quayside";
 import { isUnderWay, LIFE_MS } from "./act.js";
 import type { Session } from "./session.js";
 import { hasHad, liveKey, readAccount } from "./standing.js";
@@ -14,6 +14,7 @@ import { changeDevice, type Device, type Intent, load } from "./store.js";
 const RETRY_MS = 600_000;
 /** A transaction has room for these and two additions. */
 const MOST_REVOCATIONS = 250;
+const MOST_KEPT = 61;
 const UPKEEP = "keys";
 
 type View = Pick<Session, "device" | "actions" | "state" | "entry">;
@@ -75,15 +76,24 @@ function stepIn({ chain }: Client, view: View): Intent | undefined {
   const isFull =
     last?.posted?.operations.some(({ outcome }) => outcome === "state_full") && Date.now() - last.madeMs < RETRY_MS;
   const money = state.balances.find(({ asset }) => asset === 0)?.available ?? 0n;
+  const change = isFresh(device) && !actions.some(({ id }) => id === device.change?.id) ? device.change : undefined;
+  const kept = state.keys.filter((key) => !key.revoked && wantedBy(device).includes(key.publicKey));
+  // From edition 3 a change names the end state, and its first key that the account cannot pay for may be free.
+  const atOnce = change !== undefined && chain.rulesEdition >= 3 && kept.length <= MOST_KEPT;
   const added = [device.phone.publicKey, ...(device.spareEnded ? [] : [device.sparePublic])]
     .filter((key) => !hasHad(state, key))
-    .filter((_, before) => agreed && !isFull && BigInt(before + 1) * maxFee <= money);
+    .filter((_, before) => agreed && !isFull && BigInt(atOnce ? before : before + 1) * maxFee <= money);
   const revoked = oldKeys(view).filter(({ index }) => index !== entry.index);
-  const operations: Operation[] = [
-    ...revoked.slice(0, MOST_REVOCATIONS).map(({ index }) => revokeKey(index)),
-    ...added.map((key) => addKey(key, { tradeOnly: false, maxFee })),
-  ];
-  const change = isFresh(device) && !actions.some(({ id }) => id === device.change?.id) ? device.change : undefined;
+  const hasOwn = added.includes(device.phone.publicKey) || kept.some(({ index }) => index === entry.index);
+  const operations: Operation[] = atOnce
+    ? setKeys([
+        ...(hasOwn ? kept : [entry, ...kept]).map(({ publicKey, index }) => ({ publicKey, key: index })),
+        ...added.map((publicKey) => ({ publicKey, add: true, maxFee })),
+      ])
+    : [
+        ...revoked.slice(0, MOST_REVOCATIONS).map(({ index }) => revokeKey(index)),
+        ...added.map((key) => addKey(key, { tradeOnly: false, maxFee })),
+      ];
   const title = added.includes(device.phone.publicKey)
     ? "Add this phone’s key"
     : added.length > 0

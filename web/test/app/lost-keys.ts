@@ -57,6 +57,16 @@ export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
     await lost.see("This phone is signed out");
   });
 
+  test("a takeover ends a held spare key even if the account has credits and nothing for a fee", async (t) => {
+    const [lost, next] = await Promise.all([phoneFor(t), phoneFor(t)]);
+    const { spare, account } = await signUpAndLose(lost, "40", "LAX");
+    await takeOver(next, spare);
+    await next.tap("Use this phone");
+    await next.keepSpare("Finish");
+    await keysBecome(account, "false,true");
+    await next.see("40 LAX", "Your new spare key does not work yet");
+  });
+
   test("a second phone's replacement ends the paper that the first one made", async (t) => {
     const [first, second] = await Promise.all([phoneFor(t), phoneFor(t)]);
     const { spare, account } = await first.signUp();
@@ -107,10 +117,12 @@ export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
     const all = client.catalog.formatAmount(0, (await client.account(account)).balances[0]?.available ?? 0n);
     await devnet.quayside("transfer", "--key", `${number}.key`, "--to", "0", all);
     await phone.page.unrouteAll({ behavior: "ignoreErrors" });
-    await keysBecome(account, "false,true");
+    await keysBecome(account, "false,true,true"); // one key is free
+    await replaceSpare(phone);
+    await keysBecome(account, "false,true,false");
     await phone.see("Your new spare key does not work yet");
     await devnet.quayside("transfer", "--key", office, "--to", number, "20", "USD");
-    await keysBecome(account, "false,true,true");
+    await keysBecome(account, "false,true,false,true");
   });
 
   test("a hidden tab adds a new spare key only once", async (t) => {

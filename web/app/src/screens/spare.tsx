@@ -54,9 +54,7 @@ export function ReplaceSpare() {
       <p class="quiet">It costs {chain.amount(0, fee)}. Your old spare key then stops working.</p>
       {available(0) < fee && (
         <Notice tone="warn" title="The account cannot pay that yet.">
-          {device.spare
-            ? "The old key works until it can."
-            : "The old key stops now, and the new one starts when it can. Do not lose this phone meanwhile."}
+          The new key may then work only once it can. Keep this phone and the old paper safe while the app says so.
         </Notice>
       )}
     </NewSpare>
