@@ -97,6 +97,8 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [python-client](python-client.md) | How does one client serve asyncio and blocking programs, and where was it slow? |
 | | [paying-once](paying-once.md) | How is each row of a file paid once, whatever happens to the run? |
 | | [aliases](aliases.md) | How do the rules refuse a second spelling, and how does `pay` ask about one row? |
+| | [invoices](invoices.md) | What is one invoice, in all five programs? |
+| | [end-states](end-states.md) | How does an owner end keys and grants, whatever has happened since it looked? |
 | | [phone-app](phone-app.md) | How does a phone pay once through reloads, and outlive its own loss? |
 | | [explorer](explorer.md) | How are 200 rivals shown at a glance? |
 | | [phone-trading](phone-trading.md) | Where does a phone's book come from, and who writes its statement? |

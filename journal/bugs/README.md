@@ -9,6 +9,16 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [ER112](ER112-a-deep-rollback-of-a-pruned-ledger.md) | a pruned ledger that goes back far may leave no state to rebuild the exchange from | open |
+| [ER114](ER114-homes-that-predate-the-chain.md) | Homes that were copied before the chain began can found it again | open |
+| [GM113](GM113-a-full-pool-keeps-a-forced-exit-out.md) | a full pool keeps a forced exit out cheaply, when a block takes few | open |
+| [GM114](GM114-a-throttle-signs-no-amount.md) | a throttle that lands just after a decree raises the bond locks the new one | open |
+| [LV114](LV114-a-look-up-by-number-names-no-history.md) | a program's look-up by number names no history | open |
+| [RU104](RU104-a-market-buy-overflowed-at-its-own-price.md) | a market buy overflowed at its own price | open |
+| [RU105](RU105-a-payer-signed-no-highest-fee.md) | a payer signed no highest fee | open |
+| [RU106](RU106-an-unseen-addition-outlasts-a-revocation.md) | an addition that no node reports outlasts its key's revocation | open |
+| [SQ113](SQ113-an-order-that-expired-starved-a-cancel-all.md) | a stranger's order that expired starved a maker's cancel-all | open |
+| [SQ116](SQ116-a-lost-payment-is-called-posted-for-seconds.md) | For some seconds after a quick restore, a lost payment is still called posted | open |
 | [UP87](UP87-a-half-signed-act-blocks-finishing.md) | a half-signed act keeps its signers from finishing a block | fixed |
 | [GM91](GM91-false-deeds-stop-sales.md) | false deeds stop every sale for a window | open |
 | [CL20](CL20-a-hashed-reference-in-capitals.md) | a paid file was paid again once its references were in capitals | partly fixed |
@@ -37,6 +47,88 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [AP11](AP11-a-sign-up-drew-the-faucet-twice.md) | a sign-up on a slow devnet drew the faucet twice | fixed |
+| [CL100](CL100-python-made-other-aliases.md) | Python made other aliases than Go and TypeScript | fixed |
+| [CL101](CL101-a-with-block-hid-a-dropped-payment.md) | Leaving a Python `with` block hid a dropped payment | fixed |
+| [CL102](CL102-feeds-never-caught-up.md) | a feed that fell behind never caught up | fixed |
+| [CL103](CL103-a-timeout-ended-a-python-feed.md) | one timed-out wait ended a Python feed in silence | fixed |
+| [CL104](CL104-short-timeouts-stayed-with-a-frozen-node.md) | with a short timeout, Python and TypeScript never left a frozen node | fixed |
+| [CL105](CL105-feeds-missed-a-new-market.md) | two feeds did not find a newly listed market | fixed |
+| [CL150](CL150-a-thiefs-account-passed-for-a-keys-own.md) | an account that a thief had opened passed for a key's own | fixed |
+| [CL151](CL151-a-long-line-hid-the-ledgers-answers.md) | on a long line, a forced cancel that lost its nonce was never sent again | fixed |
+| [CL152](CL152-small-untruths-of-listings-and-statements.md) | a supply was misread for ever, a close was called unsent, and a statement opened in the future | fixed |
+| [ER100](ER100-a-restore-gave-up-archived-blocks.md) | a restore gave up final blocks that the archive had | fixed |
+| [ER101](ER101-zeros-passed-for-a-backups-end.md) | a zeroed sector passed for the end of a backup | fixed |
+| [ER102](ER102-backup-replaced-another-chains.md) | `backup` replaced the backup of another chain, and depended on its working folder | fixed |
+| [ER103](ER103-an-archives-faults-were-misjudged.md) | a proxy's page passed for the store's answer, and a bad sector for an outage | fixed |
+| [ER104](ER104-a-lossy-act-on-a-pruned-ledger-ended-the-exchange.md) | a lossy act on a pruned ledger ended the exchange | fixed |
+| [ER105](ER105-an-emptied-verifier-lost-its-archive.md) | an emptied verifier forgot or disowned its whole archive | fixed |
+| [ER106](ER106-one-lost-volume-blocked-other-history.md) | one lost volume, or one silent lender, blocked other history too | fixed |
+| [ER107](ER107-a-rollback-revived-a-stolen-posting-key.md) | a rollback gave posting back to a stolen key | fixed |
+| [ER108](ER108-empty-machines-founded-the-chain-again.md) | Empty machines founded the chain again, and a backup that was unpacked by hand went on with no act | fixed |
+| [ER109](ER109-a-restore-left-files-to-root.md) | after the guide's restore, ledger nodes could not start | fixed |
+| [ER110](ER110-going-on-without-a-lost-key-failed.md) | "Go on without a lost key" failed as written | fixed |
+| [ER111](ER111-configure-undid-settings.md) | `configure` undid settings, and stopped at a lost home | fixed |
+| [ER115](ER115-a-stuck-verifier-halted-the-ledger.md) | one stuck verifier halted the ledger without limit | fixed |
+| [GM100](GM100-leave-let-a-false-root-win.md) | `leave` had a bond, and let a false root become final | fixed |
+| [GM101](GM101-safety-left-out-open-windows.md) | "Blocks of safety left" left out open windows, and decrees | fixed |
+| [GM102](GM102-a-bad-sector-stopped-a-challenger.md) | one unreadable sector stopped a challenger at every start | fixed |
+| [GM103](GM103-remove-retired-the-only-defender.md) | `configure --remove` retired the only challenger that could defend | fixed |
+| [GM104](GM104-a-killed-challenger-forgot-surveys.md) | a challenger that was killed forgot surveys that it owed | fixed |
+| [GM105](GM105-a-restart-reset-safety.md) | a restart gave a node that was cut off a full window of safety | fixed |
+| [GM106](GM106-a-held-batch-showed-the-old-window.md) | a batch that was sealed during a hold was told of by the old window | fixed |
+| [GM107](GM107-a-lagging-challenger-paid-nothing.md) | a challenger whose replay was a batch behind paid no withdrawal | fixed |
+| [GM108](GM108-a-slow-ledger-paid-nothing.md) | While every block was slow, withdrawals were paid only by luck | fixed |
+| [GM109](GM109-a-forced-exit-was-cheap-to-keep-out.md) | Under a long window, deposits at the plain fee kept a forced exit out | fixed |
+| [GM110](GM110-a-throttle-locked-more-than-the-limit.md) | a returning challenger locked ten times its `--stake` | fixed |
+| [GM111](GM111-a-strangers-throttle-was-renewed.md) | a challenger paid for a stranger's throttle, on a chain under the safe limit | fixed |
+| [GM112](GM112-a-standby-locked-a-second-bond.md) | a new standby locked a second bond | fixed |
+| [GM115](GM115-leave-paid-its-fee-twice.md) | `leave` that was repeated within a block paid its fee twice | fixed |
+| [LV100](LV100-the-checker-resumed-a-book-with-no-height.md) | the checker resumed a book with no height | fixed |
+| [LV101](LV101-a-feed-of-blocks-copied-every-book.md) | a feed of blocks copied every book | fixed |
+| [LV102](LV102-answers-were-charged-only-once-encoded.md) | Answers were charged only once they were encoded | fixed |
+| [LV103](LV103-resuming-readers-filled-a-relay.md) | Resuming readers filled a relay's memory | fixed |
+| [LV104](LV104-slow-readers-held-every-backfill.md) | Slow readers held every backfill | fixed |
+| [LV105](LV105-a-source-could-swell-a-relay.md) | a faulty source could swell a relay | fixed |
+| [LV106](LV106-a-stale-nodes-refusal-was-final.md) | a stale node's refusal was final | fixed |
+| [LV107](LV107-a-pause-in-a-stop-reset-requests.md) | a pause during a stop reset requests | fixed |
+| [LV108](LV108-advice-excused-a-node-that-was-not-ready.md) | Advice excused a node that was not ready | fixed |
+| [LV109](LV109-status-misjudged-a-frozen-leader.md) | `status` misjudged a frozen leader | fixed |
+| [LV110](LV110-a-provider-with-no-ledger-quoted.md) | a provider that reached no ledger node went on quoting | fixed |
+| [LV111](LV111-a-go-feed-failed-across-two-gaps.md) | a Go feed failed, though the verifiers together had all history | fixed |
+| [LV112](LV112-one-old-verifier-failed-dated-reads.md) | one old verifier failed half of all dated reads | fixed |
+| [LV113](LV113-a-saved-number-named-another-after-a-restore.md) | a saved number named another's withdrawal after a restore | fixed |
+| [PA100](PA100-a-shared-invoice-number-was-paid-twice.md) | the app paid an invoice twice if its number had served another payee | fixed |
+| [PA101](PA101-a-statement-lost-a-shared-invoice.md) | a statement could not be matched to a long invoice number that payees shared | fixed |
+| [PA102](PA102-two-files-shared-one-payment.md) | two files both said `paid` of one payment | fixed |
+| [PA103](PA103-a-forced-payment-was-repeated-within-a-block.md) | a forced payment that was repeated within a block ran twice | fixed |
+| [PA104](PA104-totals-hid-wrong-sums-and-payees.md) | a wrong total passed, and a payee called Total was dropped | fixed |
+| [PA105](PA105-sound-files-were-refused.md) | a postal address of two lines, or an accounting zero, got a file refused | fixed |
+| [PA106](PA106-pay-misjudged-a-restored-chain.md) | `pay` misjudged accounts and keys on a restored chain | fixed |
+| [PA107](PA107-the-journal-lost-its-link.md) | `pay`'s journal kept neither its mode nor a link to it | fixed |
+| [PA108](PA108-requests-and-parts-of-invoices.md) | a paid request stayed unpaid, and the rest of an invoice could not be paid | fixed |
+| [PA109](PA109-a-new-phone-repeated-the-old-ones-orders.md) | a new phone repeated the old one's withdrawal or order with no question | fixed |
+| [PA110](PA110-libraries-paid-an-unchecked-address.md) | the libraries paid an address in lower case with a wrong digit | fixed |
+| [RU100](RU100-a-limit-missed-a-grant-that-still-waited.md) | a limit missed a grant that still waited | fixed |
+| [RU101](RU101-a-revocation-missed-a-key-that-waited-to-be-added.md) | a revocation missed a key that waited to be added | fixed |
+| [RU102](RU102-a-limit-failed-for-ever-after-a-close.md) | after a market closed, a limit always failed, yet renewed the budget | fixed |
+| [RU103](RU103-a-cancel-that-did-nothing-exited-with-0.md) | a cancel or a revocation that did nothing exited with 0 | fixed |
+| [SQ100](SQ100-an-order-in-a-new-market-voided-a-frame.md) | an order in a newly listed market voided a whole frame of others' payments | fixed |
+| [SQ101](SQ101-a-skipped-frame-stranded-its-keys.md) | after a skipped frame, all that its keys sent was posted with no effect | fixed |
+| [SQ102](SQ102-a-stolen-gateway-key-voided-posted-payments.md) | a stolen gateway key could void others' posted payments | fixed |
+| [SQ103](SQ103-a-change-of-sequencers-passed-one-that-was-open.md) | a change of sequencers lost payments if the admin could not reach one | fixed |
+| [SQ104](SQ104-feeds-cost-the-sequencers-their-leader.md) | Readers' feeds cost the sequencers one election after another | fixed |
+| [SQ105](SQ105-a-leader-that-could-not-be-dialled-kept-the-lead.md) | a leader that could not be dialled kept the lead | fixed |
+| [SQ106](SQ106-a-frozen-follower-stranded-payments.md) | a follower with a frozen disk took payments, and never said that they were posted | fixed |
+| [SQ107](SQ107-a-frozen-leader-of-five-kept-the-lead.md) | Of five sequencers, a frozen leader kept the lead if another was down | fixed |
+| [SQ108](SQ108-the-hold-ended-while-cancels-waited.md) | the hold after an outage ended while cancels still waited, or never began | fixed |
+| [SQ109](SQ109-a-cut-off-follower-gave-an-old-height.md) | a follower that had lost the ledger gave an old height to count from | fixed |
+| [SQ110](SQ110-an-early-transaction-got-no-wait-after-a-gap.md) | an early transaction got no wait if its key had that gap before | fixed |
+| [SQ111](SQ111-forgotten-connections-stopped-posting.md) | Silently lost connections stopped posting for up to 18 s | fixed |
+| [SQ112](SQ112-unfilled-orders-shut-everybody-out.md) | one key's fill-or-kill orders had everybody refused for 20 s | fixed |
+| [SQ114](SQ114-a-lagging-follower-never-rebuilt-its-feed.md) | a follower that stayed a block behind never rebuilt its provisional feed | fixed |
+| [SQ115](SQ115-a-stalled-tls-reader-held-up-a-stop.md) | Under TLS a stalled reader kept a node from stopping for 9 s | fixed |
+| [SQ117](SQ117-a-leader-that-committed-nothing-counted-as-open.md) | a leader that could commit nothing counted as open | fixed |
 | [AP10](AP10-one-ledger-node-could-strand-a-fast-withdrawal.md) | one ledger node could strand a fast withdrawal, and a late phone never offered one | fixed |
 | [AP7](AP7-lost-phones-and-old-papers-still-spent.md) | a lost phone or a replaced paper key went on spending | fixed |
 | [AP8](AP8-a-recovering-phone-was-trapped-in-sign-up.md) | a recovering phone was trapped in sign-up, while the lost one stayed live | fixed |
