@@ -47,3 +47,11 @@ func TestEmptyMachinesNeitherFoundAChainAgainNorCutItsBackup(t *testing.T) { // 
 	s.refuses("--give-up-backup", append(restore, "early.tar")...)
 	s.run(append(restore, "ledger.tar")...)
 }
+
+func TestConfigureTakesNoSilentLedgerForUnchanged(t *testing.T) { // ER117
+	t.Parallel()
+	s := laidOut(t)
+	s.run("configure", "cluster", "--add-ledger", hosts(t, 1))
+	s.refuses("nothing shows whether ledger5", "configure", "cluster", "--remove", "ledger5")
+	s.run("configure", "cluster", "--remove", "ledger5", "--offline")
+}

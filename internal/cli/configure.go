@@ -3,9 +3,12 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/health"
 	"github.com/tidewell/quayside/internal/user/network"
@@ -23,6 +26,7 @@ type configureCmd struct {
 	CloseSequencers bool              `xor:"group" help:"Have the sequencers accept nothing more once they are restarted, and post the rest."`
 	Sequencers      []string          `xor:"group" placeholder:"HOST" help:"Replace the closed sequencers with a new group, of any size."`
 	Remove          []string          `placeholder:"NODE" help:"Take nodes out of every list. A ledger node must have left the validators by decree."`
+	Offline         bool              `help:"Go on though the ledger does not answer in time. It then learns of no change of validators."`
 }
 
 func (configureCmd) Help() string {
@@ -31,7 +35,7 @@ func (configureCmd) Help() string {
 }
 
 // askEras is how long configure waits for ledger nodes, which may all be down.
-const askEras = 2 * time.Second
+const askEras = 5 * time.Second
 
 func (c configureCmd) Run(ctx context.Context, out *Output) error {
 	if c.ReadsOnly && len(c.AddVerifiers) == 0 {
@@ -58,7 +62,9 @@ func (c configureCmd) Run(ctx context.Context, out *Output) error {
 	defer up.Close()
 	asking, cancel := context.WithTimeout(ctx, askEras)
 	defer cancel()
-	up.Statuses(asking)
+	if err := c.checkHeard(n, up.Statuses(asking), out); err != nil {
+		return err
+	}
 	nodes, err := deploy.Configure(c.Dir, n, deploy.Changes{
 		Moves: c.Move, Remove: c.Remove, CloseSequencers: c.CloseSequencers, Eras: up.Eras.List(),
 		ReadsOnly: c.ReadsOnly,
@@ -78,4 +84,22 @@ func (c configureCmd) Run(ctx context.Context, out *Output) error {
 		addresses[node.Name] = node.Client.Address
 	}
 	return out.Result(addresses, "Wrote each node's addresses and certificate afresh.\n%s", strings.TrimRight(listHomes(nodes), "\n"))
+}
+
+// checkHeard refuses to take a silent ledger's validators for unchanged. One that has never run, or refuses connections, holds up only a removal.
+func (c configureCmd) checkHeard(n *network.Network, statuses []ledgerclient.NodeStatus, out *Output) error {
+	if slices.ContainsFunc(statuses, func(s ledgerclient.NodeStatus) bool { return s.Err == nil }) {
+		return nil
+	}
+	for name := range deploy.Listed(n, deploy.Ledger) {
+		if slices.Contains(c.Remove, name) && !c.Offline {
+			return fmt.Errorf("no ledger node answers, so nothing shows whether %s is still a validator; try again, or add --offline if you are sure that it is not", name)
+		}
+	}
+	slow := slices.ContainsFunc(statuses, func(s ledgerclient.NodeStatus) bool { return errors.Is(s.Err, context.DeadlineExceeded) })
+	if slow && !c.Offline && deploy.HasBegun(c.Dir, n) {
+		return fmt.Errorf("no ledger node answered within %v, so a change of validators could be missed; try again, or add --offline", askEras)
+	}
+	out.Progress("No ledger node answers. If the validators have changed, run `quayside configure %s` again once one does.", c.Dir)
+	return nil
 }

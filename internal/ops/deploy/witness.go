@@ -50,3 +50,13 @@ func Attest(ctx context.Context, dir string, n *network.Network, up *ledgerclien
 	}
 	return failure
 }
+
+// HasBegun reports whether a home in dir has been told that the chain has made a block.
+func HasBegun(dir string, n *network.Network) bool {
+	for name := range Listed(n, Ledger) {
+		if _, err := os.Stat(filepath.Join(dir, name, home.WitnessFile)); err == nil {
+			return true
+		}
+	}
+	return false
+}

@@ -15,6 +15,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
 // tries of one read ride out a closed connection. More would make a store that is down pass for a slow one.
@@ -78,6 +80,8 @@ func (b *bucket) get(ctx context.Context, key string, offset, size int64) (io.Re
 		return nil, fs.ErrNotExist
 	case refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return nil, errShort
+	case refusal.StatusCode == http.StatusInternalServerError && refusal.Code == minio.InternalError: // as after it has lost a disk; storing it again does no harm
+		return nil, fmt.Errorf("%w: the store cannot read it", disk.ErrDamaged)
 	}
 	return body, err
 }

@@ -53,3 +53,10 @@ func TestAStoreMayTakeLongToConfirmAnUpload(t *testing.T) { // ER103
 	a.Patience = patience
 	put(t, a, "file", noise(page))
 }
+
+func TestAnObjectThatTheStoreCannotReadIsDamaged(t *testing.T) { // ER103
+	a := behind(t, func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "<Error><Code>InternalError</Code></Error>", http.StatusInternalServerError)
+	})
+	require.ErrorIs(t, a.Probe(t.Context(), archive.File{Name: "file", Size: page}), archive.ErrDamaged)
+}

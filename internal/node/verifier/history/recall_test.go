@@ -60,10 +60,8 @@ func TestAnEmptiedNodePrefersItsOwnArchiveToALenders(t *testing.T) { // ER105
 	t.Parallel()
 	c, own := newChain(t, 20), newFolder(t)
 	lender := c.keeper(t, newFolder(t), 0)
-	for _, b := range c.blocks { // all at once, so that its volumes differ
-		add(t, lender.Store, copyOf(b))
-	}
-	require.NoError(t, lender.tend())
+	lender.archiver.library.Fanout = 2 // so that its files differ
+	require.NoError(t, lender.follow(c.blocks).tend())
 	require.NoError(t, c.keeper(t, own, 0, lender).follow(c.blocks).tend())
 
 	k := c.keeper(t, own, 16, gone{lender}).follow(c.blocks[16:])
@@ -74,7 +72,9 @@ func TestAnEmptiedNodePrefersItsOwnArchiveToALenders(t *testing.T) { // ER105
 func TestALostVolumeHidesNothingElseFromAReaderOrABorrower(t *testing.T) { // ER106
 	t.Parallel()
 	c, folder := newChain(t, 20), newFolder(t)
-	lender := c.keeper(t, folder, 0).follow(c.blocks)
+	lender := c.keeper(t, folder, 0)
+	lender.archiver.library.Fanout = 64 // so that no directory says which volume has an id
+	lender.follow(c.blocks)
 	hide(t, folder, "0/[5-7]-*-0-0.*")
 	lender.linger()
 	lost := lender.Gaps()

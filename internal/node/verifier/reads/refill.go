@@ -130,10 +130,15 @@ func (r *refiller) run(ctx context.Context) error {
 	if errors.Is(err, errFilled) {
 		h.Log.Info("history is refilled", "from_block", h.History.View().Start().Height+1)
 		err = nil
-	} else if !errors.Is(err, ledgerclient.ErrPruned) {
+	} else if !errors.Is(err, ledgerclient.ErrPruned) || !allPrune(h.Up.Statuses(ctx)) {
 		return err
 	}
 	return errors.Join(err, disk.RemoveAll(r.Path))
+}
+
+// allPrune reports whether a block that no node gives is gone for good. A node that is away, or whose archive is, may have it.
+func allPrune(nodes []ledgerclient.NodeStatus) bool {
+	return !slices.ContainsFunc(nodes, func(n ledgerclient.NodeStatus) bool { return n.Err != nil || n.Status.KeepsAll })
 }
 
 // target returns the last block of the gaps, or 0 if none is left.
@@ -280,7 +285,8 @@ func (r *refiller) record(ctx context.Context, b *replica.Block, decided []*api.
 // become final since. A node that started from a snapshot never knew how they began.
 func (r *refiller) decidedLater(ctx context.Context, base *ledger.State) (told []*api.GetDisputeResponse, _ error) {
 	last := min(base.Sealed(), r.historian.Ledger.Get().Floor)
-	if base.Final().Batch >= last {
+	// A period is decided a week later, by a root from past the gap. The check of the trusted roots gets there, and tells its story then.
+	if base.Final().Batch >= last || base.Game().Params().IsLong() && r.historian.trusted.Load() >= last {
 		return nil, nil
 	}
 	ahead, err := ledger.Unmarshal(r.Genesis, base.Marshal())

@@ -81,6 +81,7 @@ func TestALostVolumeIsReplacedInsideItsDirectory(t *testing.T) {
 	require.ErrorIs(t, m.Mend(ctx), archive.ErrMissing)
 	require.Equal(t, segmentlog.Spans{span}, m.Archived().Damaged)
 
+	m.branchLinks++ // so that the new volume is another file, as a refill's is
 	require.NoError(t, m.Add(ctx, span, records))
 	require.NoError(t, m.Mend(ctx))
 	require.Empty(t, m.Archived().Damaged)
