@@ -31,6 +31,7 @@ type actCmd struct {
 	GiveUpArchive bool `help:"Accept the loss of any blocks that the node's archive should have, and cannot give."`
 	GiveUpBackup  bool `help:"Accept the loss of blocks that a later backup had."`
 	Pruned        bool `help:"Draft though this node has pruned blocks that the verifiers would need, since another node has them."`
+	Revoke        *int `placeholder:"N" help:"Accept an act that ends N keys and offices again, though this node's verifiers list others."`
 
 	Replace    map[string]string `placeholder:"OLD=NEW" help:"Give a validator's seat and addresses to a new key, which must sign too."`
 	Add        []genesis.Address `placeholder:"HEX" help:"Make this key a validator. It must sign too."`
@@ -54,7 +55,7 @@ func (actCmd) Help() string {
 
 func (c actCmd) options(out *Output) (act.Options, error) {
 	o := act.Options{
-		Lossy: c.Lossy, FromGenesis: c.FromGenesis, GiveUpArchive: c.GiveUpArchive, GiveUpBackup: c.GiveUpBackup, Pruned: c.Pruned,
+		Lossy: c.Lossy, FromGenesis: c.FromGenesis, GiveUpArchive: c.GiveUpArchive, GiveUpBackup: c.GiveUpBackup, Pruned: c.Pruned, Revoke: c.Revoke,
 		Backup: c.Backup, Input: os.Stdin, Add: c.Add, Remove: c.Remove, PostingKey: c.PostingKey,
 		Challengers: c.Challenger, Replace: map[genesis.Address]genesis.Address{}, Say: out.Progress,
 	}
@@ -177,7 +178,7 @@ func (c actCmd) report(out *Output, signed act.Outcome) error {
 		next = "Start the nodes."
 	}
 	if a.Kind == era.Restore {
-		next += "\nSequencers and verifiers rebuild by themselves. Tell users to check their payments, and to revoke again any key that they revoked after the cut."
+		next += "\nSequencers and verifiers rebuild by themselves. Tell users to check their payments, and any key that they revoked or limited after the cut."
 	}
 	result := map[string]any{"signed": true, "number": a.Number, "kind": a.Kind, "cut": a.Cut.Height, "votes": max(signed.Signatures, len(a.Votes)), "complete": signed.Lacks == nil}
 	return out.Result(result, "Signed act %d. %s", a.Number, next)

@@ -50,6 +50,8 @@ const (
 	MaxActs = 256
 	// MaxMove bounds [Act.Move], in bytes.
 	MaxMove = 256 << 10
+	// MaxRevoked bounds [Act.Revoked] and [Act.Vacated].
+	MaxRevoked = 1 << 14
 	// MaxNumber is the most that a signing id has room for. As milliseconds since 1970 it is past the year 10,000.
 	MaxNumber = 1<<48 - 1
 )
@@ -71,8 +73,24 @@ type Act struct {
 	Cut      Cut             `json:"cut,omitzero"`
 	Operator genesis.Address `json:"operator,omitzero"` // the key that posts chunks
 	Move     []byte          `json:"move,omitempty"`    // how the ledger leaves the first releases' rules
+	// Revoked are the exchange's keys that were revoked in the blocks which a [Restore] gives up.
+	Revoked []Revocation `json:"revoked,omitempty"`
+	// Vacated are the assets whose issuers those blocks replaced. [AdminOffice] stands for the admin.
+	Vacated []uint16 `json:"vacated,omitempty"`
 
 	Votes []Vote `json:"votes,omitempty"` // in any order
+}
+
+// AdminOffice is the number of the one asset that can have no issuer.
+const AdminOffice = genesis.BondAsset
+
+// EndsRights reports whether the act revokes a key or vacates an office.
+func (a *Act) EndsRights() bool { return len(a.Revoked)+len(a.Vacated) > 0 }
+
+// Revocation ends a key of the exchange, provided that its account then has another with full rights: Keeper, which its owner kept.
+type Revocation struct {
+	Key    uint32 `json:"key"`
+	Keeper uint32 `json:"keeper"`
 }
 
 // Cut is the last block that an act keeps.
@@ -180,6 +198,8 @@ func (a *Act) checkForm() error {
 		return fmt.Errorf("its number %d or its cut %d is 2^48 or more", a.Number, a.Cut.Height)
 	case len(a.Move) > MaxMove:
 		return fmt.Errorf("its move has %d bytes, and may have %d", len(a.Move), MaxMove)
+	case max(len(a.Revoked), len(a.Vacated)) > MaxRevoked || a.EndsRights() && a.Kind != Restore:
+		return fmt.Errorf("it ends %d keys and %d offices; only a restore may, and at most %d of each", len(a.Revoked), len(a.Vacated), MaxRevoked)
 	case a.Kind == Change && (a.Cut != Cut{} || a.Operator != genesis.Address{} || len(a.Move) > 0):
 		return fmt.Errorf("a %v names only the validators", a.Kind)
 	case a.Kind != Change && !a.Operator.Usable():

@@ -26,6 +26,9 @@ type head struct {
 	Operator      genesis.Address
 }
 
+// revokes is set in the kind of an act whose text ends with revocations and offices. Any other reads as it did before edition 3.
+const revokes Kind = 1 << 7
+
 func appendValue(dst []byte, value any) []byte {
 	dst, err := binary.Append(dst, le, value)
 	if err != nil {
@@ -39,8 +42,12 @@ func appendList[T any](dst []byte, list []T) []byte {
 }
 
 func (a *Act) appendText(dst []byte) []byte {
-	dst = appendValue(dst, head{a.Kind, a.Chain, a.Number, a.Parent, a.Nonce, a.Cut, a.Operator})
-	return appendList(appendList(dst, a.Validators), a.Move)
+	h := head{a.Kind, a.Chain, a.Number, a.Parent, a.Nonce, a.Cut, a.Operator}
+	var revoked []byte
+	if a.EndsRights() {
+		h.Kind, revoked = h.Kind|revokes, appendList(appendList(nil, a.Revoked), a.Vacated)
+	}
+	return append(appendList(appendList(appendValue(dst, h), a.Validators), a.Move), revoked...)
 }
 
 // Encode returns a run of acts with their votes.
@@ -134,6 +141,11 @@ func (r *reader) acts() (acts []Act) {
 		a := Act{Kind: h.Kind, Chain: h.Chain, Number: h.Number, Parent: h.Parent, Nonce: h.Nonce, Cut: h.Cut, Operator: h.Operator}
 		a.Validators = readList[genesis.Address](r, genesis.MaxValidators)
 		a.Move = readList[byte](r, MaxMove)
+		if a.Kind&revokes != 0 {
+			a.Kind, a.Revoked = a.Kind&^revokes, readList[Revocation](r, MaxRevoked)
+			a.Vacated = readList[uint16](r, MaxRevoked)
+			r.bad = r.bad || !a.EndsRights()
+		}
 		a.Votes = readList[Vote](r, 2*genesis.MaxValidators)
 		acts = append(acts, a)
 	}

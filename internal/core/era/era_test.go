@@ -239,6 +239,7 @@ func FuzzHandover(f *testing.F) {
 	want, err := l.Extend(honest)
 	require.NoError(f, err)
 	f.Add(honest.Encode())
+	f.Add(era.Handover{Acts: []era.Act{{Kind: era.Restore, Revoked: []era.Revocation{{Key: 1}}, Vacated: []uint16{2}}}}.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		h, err := era.DecodeHandover(data)
 		if err != nil {

@@ -38,6 +38,9 @@ type Changes struct {
 	Keys, Orders, Outbox uint64
 	// Width is how many times its span the work of a [Turn] may be. It only rises.
 	Width uint64
+
+	// From edition 3, after a restore: 1 + a key that its lost blocks revoked, and 1 + one that the same account kept.
+	Revoke, Keeper uint64
 }
 
 const changeSize = 1 + 8

@@ -80,6 +80,8 @@ func (s *State) CheckAct(run []era.Act) error {
 	switch unproved := s.unproved(); {
 	case a.Kind == era.Change:
 		return fmt.Errorf("%w: only a decree changes the validators of a running ledger", ErrMalformed)
+	case a.EndsRights() && !s.CarriesRevocations():
+		return fmt.Errorf("%w: an act can revoke keys only from edition %d of the rules", ErrMalformed, frame.EndStateEdition)
 	case a.Cut.Height != s.height || a.Cut.State != s.Hash():
 		return fmt.Errorf("%w: the act follows block %d with state %s, and this is block %d with %s",
 			ErrOtherHistory, a.Cut.Height, a.Cut.State.Short(), s.height, s.Hash().Short())
@@ -128,6 +130,7 @@ func (s *State) commitAct(b *Act, e *Effects) {
 	if a.Kind == era.Restore {
 		s.skip = skip{To: s.skipOf(b.Run), Height: e.Height}
 		s.settle(s.game.Void(), e)
+		s.vacate(a.Vacated)
 	}
 	s.move(a, e)
 }

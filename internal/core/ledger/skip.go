@@ -175,6 +175,7 @@ func (s *State) requeue(e *Effects) {
 	if len(kept) > 0 || !s.Paused() {
 		s.queueReopening(e)
 	}
+	s.queueRevocations(e)
 	for _, item := range kept {
 		e.Inbox = append(e.Inbox, s.inbox.add(max(item.Due+1, s.inbox.lastDue()), item.Kind, item.Bytes))
 	}

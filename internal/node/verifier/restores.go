@@ -2,11 +2,19 @@ package verifier
 
 import (
 	"encoding/json"
+	"math"
 	"net/http"
+	"slices"
 	"strconv"
+	"time"
 
+	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/node/verifier/replica"
 	"github.com/tidewell/quayside/internal/sys/net/budget"
 )
 
@@ -18,6 +26,9 @@ func (n *node) serveRestores(w http.ResponseWriter, _ *http.Request) {
 	}
 	writeJSON(w, told)
 }
+
+// A node tells of a loss once it has taken no block for two block times, or for stillness.
+const stillness = 3 * time.Second
 
 // lossTeller tells those who are about to restore the ledger what only a reader can still know.
 type lossTeller struct {
@@ -31,21 +42,47 @@ func (n lossTeller) serve(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "cut must be the number of a block", http.StatusBadRequest)
 		return
 	}
-	done, err := n.turns.Take(r.Context())
-	if err != nil {
-		return // the caller has left
-	}
-	defer done()
 	h := n.Head.Get()
 	if h == nil {
 		http.Error(w, "this node is starting", http.StatusServiceUnavailable)
 		return
 	}
-	told := ledgerclient.Loss{Chain: n.ID, Height: h.Height, PostingKey: h.PostingKey, GoesOnFrom: h.Height}
+	// The answer reads every key, which would hold up replay. It is of use only once that has stopped.
+	if n.Head.AwaitUntil(r.Context(), time.Now().Add(min(2*n.Genesis.BlockTime(), stillness)), func(now *replica.Head) bool { return now.Height > h.Height }) != nil {
+		http.Error(w, "this node is still taking blocks", http.StatusServiceUnavailable)
+		return
+	}
+	done, err := n.turns.Take(r.Context())
+	if err != nil {
+		return // the caller has left
+	}
+	defer done()
+	told := ledgerclient.Loss{Chain: n.ID, Height: h.Height, PostingKey: h.PostingKey, GoesOnFrom: h.Height, Officers: ledger.Officers(h.Catalog)}
 	if told.Height > cut {
 		told.GoesOnFrom = follow.KeptBefore(n.Genesis, n.Data, cut)
+		n.Engine.Read(func(_ uint64, store *state.Store) { told.Revoked = revokedAfter(exchange.NewView(store), cut) })
 	}
 	writeJSON(w, told)
+}
+
+// revokedAfter pairs each key with the oldest of full rights that its account has kept, which is the likeliest to be there at the cut.
+func revokedAfter(v exchange.View, cut uint64) (revoked []era.Revocation) {
+	keepers := map[uint64]uint32{}
+	for _, index := range slices.Backward(v.RevokedAfter(cut)) {
+		key, _ := v.Key(index)
+		if _, known := keepers[key.Account]; !known {
+			for _, other := range v.Keys(key.Account, math.MaxInt) {
+				if !other.Revoked && !other.TradeOnly {
+					keepers[key.Account] = uint32(other.Index)
+					break
+				}
+			}
+		}
+		if revoked = append(revoked, era.Revocation{Key: uint32(index), Keeper: keepers[key.Account]}); len(revoked) == era.MaxRevoked {
+			break
+		}
+	}
+	return revoked
 }
 
 func writeJSON(w http.ResponseWriter, told any) {

@@ -32,6 +32,8 @@ type Options struct {
 	GiveUpBackup bool
 	// Pruned says that some other node has what verifiers need of the blocks that the drafter has pruned.
 	Pruned bool
+	// Revoke, if set, accepts an act that ends so many keys and offices again, whatever the verifiers say. A drafter that is given 0 revokes none.
+	Revoke *int
 	// Backup is a tar archive to put in place first, or "-" for Input.
 	Backup string
 	Input  io.Reader
@@ -314,6 +316,7 @@ func (s *signer) draft(ctx context.Context, o Options, mayLose error, pruned uin
 	if o.PostingKey != (genesis.Address{}) {
 		a.Operator = o.PostingKey
 	}
+	s.endRights(a, o)
 	a.Move, err = o.Move.draft(s.State())
 	return d, err
 }

@@ -102,6 +102,7 @@ func (s *signer) demands(c validator.Checked, o Options) (demands []demand, _ er
 	if err := s.checkPostingKey(a, o); err != nil {
 		return nil, err
 	}
+	demands = append(demands, s.rightsDemands(a, o)...)
 	if last := s.BackedUp(); last > a.Cut.Height && !o.GiveUpBackup {
 		demands = append(demands, demand{
 			fmt.Sprintf("A backup was made that has the blocks up to %d. Restore that instead. If it is lost, type lost", last), "lost",
@@ -128,6 +129,12 @@ func (s *signer) describe(c validator.Checked, o Options) {
 		o.say("  It loses nothing. What users have signed stays good.")
 	} else {
 		o.say("  It gives up any later blocks, with their trades, payments, deposits, payouts, new accounts, revocations and decrees.")
+		if len(a.Revoked) > 0 {
+			o.say("  But it revokes again %d keys that a verifier saw revoked, of at most %d.", len(a.Revoked), era.MaxRevoked)
+		}
+		if len(a.Vacated) > 0 {
+			o.say("  A verifier saw the admin (0) or the issuers of these assets replaced: %v. Nobody holds those offices until a new decree.", a.Vacated)
+		}
 		o.say("  No disk or backup that has those blocks can be used afterwards.")
 		o.say("  Nothing that was signed before it counts again. New accounts get numbers that no lost block can have reached.")
 		o.say("  Those follow from the signers' clocks. This machine's says %s.", date(s.Now()))

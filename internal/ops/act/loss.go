@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/sys/net/call"
 )
@@ -58,4 +59,47 @@ func (s *signer) checkPostingKey(a *era.Act, o Options) error {
 		}
 	}
 	return nil
+}
+
+// endedRights returns the keys that the furthest survivor saw revoked after the cut, and the offices that it saw change hands.
+// A home that has not reached the cut judges those by its own last block, and so may name more.
+func (s *signer) endedRights(cut uint64) (revoked []era.Revocation, vacated []uint16) {
+	furthest := ledgerclient.Loss{Height: cut}
+	for _, v := range s.survivors {
+		if v.Height > furthest.Height {
+			furthest = v.Loss
+		}
+	}
+	own := ledger.Officers(s.State().Catalog())
+	for office, key := range furthest.Officers {
+		if office < len(own) && own[office] != key && own[office] != (genesis.Address{}) || office >= len(own) && s.State().Height() < cut {
+			vacated = append(vacated, uint16(office))
+		}
+	}
+	return furthest.Revoked, vacated
+}
+
+// endRights has a draft end again what the lost blocks had ended.
+func (s *signer) endRights(a *era.Act, o Options) {
+	revoked, vacated := s.endedRights(a.Cut.Height)
+	if s.State().CarriesRevocations() && (o.Revoke == nil || *o.Revoke > 0) {
+		a.Revoked, a.Vacated = revoked, vacated
+	} else if len(vacated) > 0 {
+		o.say("The lost blocks replaced the admin or an issuer, and this act gives the old key its rights back. Enact those decrees again at once.")
+	}
+}
+
+// rightsDemands has the owner agree to a draft that ends other rights than this home's verifiers have said.
+func (s *signer) rightsDemands(a *era.Act, o Options) []demand {
+	revoked, vacated := s.endedRights(a.Cut.Height)
+	atCut, count := s.State().Height() == a.Cut.Height, len(a.Revoked)+len(a.Vacated)
+	if !atCut {
+		vacated = slices.DeleteFunc(vacated, func(office uint16) bool { return !slices.Contains(a.Vacated, office) })
+	}
+	if slices.Equal(revoked, a.Revoked) && slices.Equal(vacated, a.Vacated) || atCut && !s.State().CarriesRevocations() || o.Revoke != nil && *o.Revoke == count {
+		return nil
+	}
+	why := fmt.Sprintf("the draft ends %d keys and offices again, and this node's verifiers list %d, or others", count, len(revoked)+len(vacated))
+	question := fmt.Sprintf("Start any verifier that is down, and draft anew: %s. To sign all the same, type the draft's count", why)
+	return []demand{{question, fmt.Sprint(count), fmt.Sprintf("--revoke %d (%s)", count, why)}}
 }

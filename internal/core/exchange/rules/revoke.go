@@ -27,11 +27,28 @@ func (x *exchange) today() uint32 { return get[terms](x.host, termsIndex).day(x.
 
 // endKey revokes one of the signer's account. It keeps the key's bytes, so frames that it signed stay authentic.
 func (x *exchange) endKey(index uint64, key *keyCell) {
+	x.markRevoked(index, key)
+	x.host.recordKey(index, key)
+}
+
+func (x *exchange) markRevoked(index uint64, key *keyCell) {
 	key.revoked = true
 	x.host.editKeyNote(index).revokedOn = 1 + x.today()
 	x.endOrders(key, ByRevocation)
 	x.host.Store(keyRegion|index, raw(key))
-	x.host.recordKey(index, key)
+}
+
+// revokeAgain repeats a revocation that a restore has lost. It never locks an owner out: the keeper must have full rights
+// on the same account. It is no operation, and so has no event.
+func (x *exchange) revokeAgain(index, keeper uint64) {
+	if !x.hasKey(keeper) || index == keeper {
+		return
+	}
+	var key keyCell
+	x.host.Load(keyRegion|keeper, raw(&key))
+	if x.account = key.account; !key.tradeOnly && x.isLive(keeper, &key) && x.loadLiveKey(index, &key) {
+		x.markRevoked(index, &key)
+	}
 }
 
 func (x *exchange) revokeKey(index uint64) Outcome {

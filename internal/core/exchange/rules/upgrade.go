@@ -27,6 +27,9 @@ func (x *exchange) upgradeFrame(data []byte) Verdict {
 	x.skipTo(item.NextNumber)
 	x.amend(&item.Changes)
 	x.widen(item.Width)
+	if item.Revoke != 0 {
+		x.revokeAgain(item.Revoke-1, item.Keeper-1)
+	}
 	var entry frame.Entry
 	x.host.recordTx(&entry, NoAccount, Executed, 0)
 	return Applied

@@ -20,12 +20,15 @@ const (
 	orderRoom
 	outboxRoom
 	width
+	revoked
+	keeper
 )
 
 const maxRoom = 1 << 30
 
 func (x *Exchange) change(changes []byte) {
 	room := &x.terms.Room
+	var lost uint64 // 1 + a key
 	for change := range slices.Chunk(changes, changeBytes) {
 		switch value := binary.LittleEndian.Uint64(change[1:]); change[0] {
 		case nextNumber:
@@ -47,10 +50,24 @@ func (x *Exchange) change(changes []byte) {
 			room.Outbox = max(room.Outbox, min(value, maxRoom))
 		case width:
 			x.terms.Width = max(x.terms.Width, min(value, maxWidth))
+		case revoked:
+			lost = value
+		case keeper:
+			x.revokeAgain(lost-1, value-1)
 		}
 	}
 	for i := range x.used.markets {
 		m := &x.used.markets[i]
 		m.limit = max(m.limit, min(room.Orders/uint64(x.foundingMarkets), maxShare))
+	}
+}
+
+func (x *Exchange) revokeAgain(index, kept uint64) {
+	if x.terms.Edition < 3 || index == kept || x.Signer(index) == nil || x.Signer(kept) == nil {
+		return
+	}
+	if key, other := x.Keys[index], x.Keys[kept]; key.Account == other.Account && !key.Revoked && !other.Revoked && !other.TradeOnly {
+		x.markRevoked(index)
+		x.endOrders(index)
 	}
 }
