@@ -32,8 +32,21 @@ func TestEmptyMachinesNeitherFoundAChainAgainNorCutItsBackup(t *testing.T) { // 
 	devnettest.Parallel(t)
 	s := foundSplit(t, nil, 1)
 	s.backUp("early.tar")
+	ledgers := func(do string) {
+		for _, n := range s.Of(deploy.Ledger) {
+			n.Stop()
+		}
+		s.shell("cd machines; for n in ledger?; do %s; done", do)
+		s.start(s.Of(deploy.Ledger)...)
+	}
+	ledgers("cp -a $n/data $n/image")
 	s.pay().finish()
 	s.backUp("ledger.tar")
+	s.shell("cp cluster/ledger0/witness.bin later.bin")
+	ledgers("rm -r $n/data; mv $n/image $n/data; cp ../later.bin $n/witness.bin")
+	s.status(7, "rolled back")
+	s.run("backup", "rolled-back.tar")
+	s.shell("cmp cluster/ledger0/witness.bin later.bin")
 	for _, n := range s.Nodes {
 		n.Kill()
 		s.shell("rm -r machines/%[1]s; cp -a cluster/%[1]s machines", n.Name)

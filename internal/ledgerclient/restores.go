@@ -54,6 +54,8 @@ type Loss struct {
 	PostingKey genesis.Address `json:"posting_key"`
 	// GoesOnFrom is the block of the last state that it would keep. It needs every block after that.
 	GoesOnFrom uint64 `json:"goes_on_from"`
+	// GivesSnapshots says that other nodes could then start from its state.
+	GivesSnapshots bool `json:"gives_snapshots"`
 	// Revoked has the keys that the later blocks revoked, the oldest first, and may have some that were revoked before.
 	Revoked []era.Revocation `json:"revoked,omitempty"`
 	// Officers are as [ledger.Officers] gives them, at the verifier's last block.

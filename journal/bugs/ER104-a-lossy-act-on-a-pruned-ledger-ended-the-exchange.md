@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** A keepsake was made every six windows, and pruning may keep one. Nothing took history back, and `act` never looked at pruning.
 
-**Fix.** Where the ledger prunes, a keepsake is due whenever the final state has moved by half a window, and the newest six all stay. The folder that was set aside lends its history up to the cut. A drafter that has pruned refuses unless a listed verifier says that it has a state to go on from.
+**Fix.** Where the ledger prunes, a keepsake is due whenever the final state has moved by half a window, and the newest six all stay. The folder that was set aside lends its history up to the cut. A drafter that has pruned refuses unless a listed verifier says that it has a state to go on from. A model tester of the fix found that a challenger's counted, which no other node can fetch; it no longer does.
 
 **Weighed, and not built.** Salvaging the final state from the files that were set aside. That state is past the cut as soon as one batch has become final in the lost blocks, and its older images are deleted by then.
 

@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** Nothing in a home said that its chain had begun, or had been backed up, and nothing in a backup said that it was one.
 
-**Fix.** `configure` and `backup` put a signed header and the backup's last block in each ledger node's home, and the guide runs `configure` after the first start. A node weighs that header like a reader's. `act` wants `--give-up-backup` for an earlier cut. A backup holds the mark of a restored home.
+**Fix.** `configure` and `backup` put a signed header and the backup's last block in each ledger node's home, and the guide runs `configure` after the first start. A node weighs that header like a reader's. `act` wants `--give-up-backup` for an earlier cut. A model tester of the fix found that a backup of a rolled-back ledger lowered both; only a restore does now. A backup holds the mark of a restored home.
 
 **Weighed, and not built.** Refusing to found a chain whose genesis is old. It would stop a chain that was laid out well before its launch, and not one that is lost young.
 

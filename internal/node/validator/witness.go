@@ -20,9 +20,9 @@ var witnessFormat = disk.Format{Name: "witness", Version: 1}
 type Witness struct {
 	// Header is a signed one, which the node weighs as if a reader had shown it.
 	Header []byte
-	// BackedUp is the last block of the last backup, and SigningID that of its history.
-	BackedUp  uint64
-	SigningID frame.ChainID
+	// Height is that header's, and BackedUp the highest of any backup. Neither falls while the signing id stays.
+	Height, BackedUp uint64
+	SigningID        frame.ChainID
 }
 
 // ReadWitness returns a folder's, which is zero if it has none.
@@ -49,7 +49,7 @@ func (n *node) hearWitness() (err error) {
 	return n.weigh(n.verify(&api.LedgerShowHeaderRequest{SignedHeader: n.witness.Header}))
 }
 
-// BackedUp returns the last block of the last backup that the home has been told of, or 0 if a restore has followed that.
+// BackedUp returns the highest block of any backup that the home has been told of, or 0 if a restore has followed that.
 func (s *Stopped) BackedUp() uint64 {
 	if s.Newest.SigningID.Follows(s.n.witness.SigningID, s.n.id) {
 		return 0

@@ -78,6 +78,15 @@ func TestAChallengerOutlivesALossyRestoreOfALedgerThatPrunes(t *testing.T) { // 
 	_, err := act.All(t.Context(), []string{node.Home}, o)
 	require.ErrorContains(t, err, "could not be rebuilt", "nobody has said that it has a state")
 	o.Challengers = []string{p.config.Listen}
+	restart := func(noReads bool) {
+		p.stop()
+		p.config.NoReads = noReads
+		p.launch().until("it has opened its state", func(s *status) bool { return s.Position != nil })
+	}
+	restart(true)
+	_, err = act.All(t.Context(), []string{node.Home}, o)
+	require.ErrorContains(t, err, "could not be rebuilt", "nobody could fetch that state")
+	restart(false)
 	cut := must(act.All(t.Context(), []string{node.Home}, o)).Cut.Height
 	w.ledger.StartAll()
 	p.until("it has gone on, with all its history", func(s *status) bool {

@@ -57,7 +57,7 @@ func (n lossTeller) serve(w http.ResponseWriter, r *http.Request) {
 		return // the caller has left
 	}
 	defer done()
-	told := ledgerclient.Loss{Chain: n.ID, Height: h.Height, PostingKey: h.PostingKey, GoesOnFrom: h.Height, Officers: ledger.Officers(h.Catalog)}
+	told := ledgerclient.Loss{Chain: n.ID, Height: h.Height, PostingKey: h.PostingKey, GoesOnFrom: h.Height, GivesSnapshots: n.service != nil, Officers: ledger.Officers(h.Catalog)}
 	if told.Height > cut {
 		told.GoesOnFrom = follow.KeptBefore(n.Genesis, n.Data, cut)
 		n.Engine.Read(func(_ uint64, store *state.Store) { told.Revoked = revokedAfter(exchange.NewView(store), cut) })

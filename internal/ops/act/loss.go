@@ -43,11 +43,11 @@ func (s *signer) askSurvivors(ctx context.Context, cut uint64, o Options) {
 
 // checkFollowed refuses a restore after which nobody could rebuild the exchange, since the blocks through pruned are gone.
 func (s *signer) checkFollowed(pruned uint64, o Options) error {
-	if pruned == 0 || o.Pruned || slices.ContainsFunc(s.survivors, func(v survivor) bool { return v.GoesOnFrom >= pruned }) {
+	if pruned == 0 || o.Pruned || slices.ContainsFunc(s.survivors, func(v survivor) bool { return v.GivesSnapshots && v.GoesOnFrom >= pruned }) {
 		return nil
 	}
-	return fmt.Errorf("%w: the blocks up to %d are pruned here, and no listed verifier that is up has a state between those and the cut, so the exchange could not be rebuilt. "+
-		"Start the verifiers, or find a later disk or a whole backup. If another ledger node or verifier has what is needed, add --pruned", ErrNotAgreed, pruned)
+	return fmt.Errorf("%w: the blocks up to %d are pruned here, and no listed verifier that is up and serves reads has a state between those and the cut, so the exchange could not be rebuilt. "+
+		"Start the verifiers, have a challenger serve reads and list it under `snapshot`, or find a later disk or a whole backup. If another ledger node or verifier has what is needed, add --pruned", ErrNotAgreed, pruned)
 }
 
 // checkPostingKey refuses to bring back a key that lost blocks replaced, perhaps since it was stolen, unless the owner has named it.

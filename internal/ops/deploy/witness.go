@@ -17,7 +17,7 @@ import (
 const witnessPatience = 30 * time.Second
 
 // Attest gives each ledger node's home in dir a [validator.Witness] of the last block that up has seen, and of a backup
-// that ends at backedUp unless that is 0. If up has seen none, the homes get the witness that one of them has.
+// that ends at backedUp unless that is 0. If up has seen none that is later, the homes get the witness that one of them has.
 func Attest(ctx context.Context, dir string, n *network.Network, up *ledgerclient.Client, backedUp uint64) (failure error) {
 	var homes []string
 	var w validator.Witness
@@ -31,18 +31,20 @@ func Attest(ctx context.Context, dir string, n *network.Network, up *ledgerclien
 			w, _ = validator.ReadWitness(at) // a damaged one is replaced
 		}
 	}
-	if tip := up.Tip().Height; tip > 0 && len(homes) > 0 {
+	tip := up.Tip().Height
+	if id := up.Eras.List().Newest().SigningID; tip > 0 && (w.Header == nil || id.Follows(w.SigningID, n.Genesis.ID())) {
+		w = validator.Witness{SigningID: id}
+	}
+	if tip > w.Height && len(homes) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, witnessPatience)
 		defer cancel()
 		b, err := up.Block(ctx, tip)
 		if err != nil {
 			return err
 		}
-		w.Header = b.SignedHeader()
+		w.Header, w.Height = b.SignedHeader(), tip
 	}
-	if backedUp > 0 {
-		w.BackedUp, w.SigningID = backedUp, up.Eras.List().Newest().SigningID
-	}
+	w.BackedUp = max(w.BackedUp, backedUp)
 	for _, dir := range homes {
 		if w.Header != nil { // the handovers show who signed it
 			failure = errors.Join(failure, home.SaveHandovers(dir, up.Eras.List()), w.Save(dir))
