@@ -255,15 +255,7 @@ func (c *cursor) op(op *Op) (more bool) {
 		op.LastBlock = c.block()
 	case RemoveEnded:
 		maxFlags, op.Kind = tagFlags, OpKind(tag&^tagMore)
-		if op.Kind >= RevokePublicKey {
-			c.endState(op)
-		}
-		if op.Kind <= CollectFees {
-			op.Market = c.number()
-		}
-		if op.Kind == RemoveEnded {
-			op.Account, op.OrderID = c.uvarint(), c.uvarint32()
-		}
+		c.wholeTagged(op)
 	default:
 		c.fail(flawKind)
 	}
@@ -280,6 +272,19 @@ func (c *cursor) op(op *Op) (more bool) {
 		c.fail(flawFlags)
 	}
 	return tag&tagMore != 0 && c.flaw == flawNone
+}
+
+// wholeTagged decodes the fields of an operation that shares kind 15.
+func (c *cursor) wholeTagged(op *Op) {
+	if op.Kind >= RevokePublicKey {
+		c.endState(op)
+	}
+	if op.Kind <= CollectFees {
+		op.Market = c.number()
+	}
+	if op.Kind == RemoveEnded {
+		op.Account, op.OrderID = c.uvarint(), c.uvarint32()
+	}
 }
 
 func (c *cursor) addKey(op *Op, flags byte) (maxFlags byte) {

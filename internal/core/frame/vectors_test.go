@@ -209,25 +209,13 @@ func buildVectors() vectors {
 		sign("a forced cancel with a dated number", frame.DomainForced, 7, frame.Dated+500, 560, frame.Op{Kind: frame.CancelAll, Market: frame.AllMarkets}),
 	}
 
-	v.Edition3 = []txVector{
-		sign("a highest fee for a reference", sequenced, 7, 7, 0,
-			frame.Op{Kind: frame.Transfer, Asset: 1000, Account: 300, Amount: 5, Reference: frame.NewReference("INV-7"), Capped: true}),
-		sign("these keys and no others", sequenced, 7, 8, 0, frame.Op{Kind: frame.KeepKey, PublicKey: public, Key: 300},
-			frame.Op{Kind: frame.KeepKey, PublicKey: public, OrAdd: true, MaxFee: 200}, frame.Op{Kind: frame.RevokeOtherKeys}),
-		sign("revocations of a public key and of grants", sequenced, 7, 9, 0,
-			frame.Op{Kind: frame.RevokePublicKey, PublicKey: public}, frame.Op{Kind: frame.RevokeGrants, Key: 300}),
-	}
+	v.Edition3 = edition3Vectors(public, func(name string, n uint64, ops ...frame.Op) txVector { return sign(name, sequenced, 7, n, 0, ops...) })
 
 	aliased := transfer
 	aliased.Reference, aliased.Aliases = frame.NewReference("Inv 2027/07"), aliasesOf("INV2027-7", "INV202707")
 	aliased.Aliases.After = 300
 	v.Edition2 = append(v.Edition2, sign("a reference with aliases", sequenced, 7, 2, 0, aliased))
-	for _, texts := range [][]string{
-		{"INV-1001", "INV1001"}, {"Inv 2027/07", "INV2027-7", "INV202707"}, {"01,002.50", "1-2-50", "0100250", "10025"}, {"00123", "123", "00123"},
-		{"Straße ẞ ０７", "STRASSESS7", "STRASSESS07"}, {"İzmir, März", "IZMIRMARZ"}, {"οδός ٠٧", "ΟΔΟΣ٠٧"}, {"三月 1-0-2", "三月1--2", "三月102"}, {"--", ""},
-	} {
-		v.Aliases = append(v.Aliases, aliasVector{texts[0], texts[1:], listAliases(aliasesOf(texts[1:]...))})
-	}
+	v.Aliases = aliasVectors()
 
 	v.Frame = frameOf(v.Transactions[:3], public)
 	return v
@@ -294,4 +282,25 @@ var ordersWithOptions = []frame.Op{
 	{Kind: frame.PlaceOrder, TimeInForce: frame.FillOrKill, Market: 3, OrderID: 3, Price: 1300, Lots: 30, AtMarket: true},
 	{Kind: frame.PlaceOrder, TimeInForce: frame.PostOnly, Market: 3, OrderID: 4, Price: 1240, Lots: 30, LastBlock: 900},
 	{Kind: frame.Replace, Market: 3, OrderID: 4, Price: 1241, Lots: 30, LastBlock: 1<<32 - 1},
+}
+
+func aliasVectors() (all []aliasVector) {
+	for _, texts := range [][]string{
+		{"INV-1001", "INV1001"}, {"Inv 2027/07", "INV2027-7", "INV202707"}, {"01,002.50", "1-2-50", "0100250", "10025"}, {"00123", "123", "00123"},
+		{"Straße ẞ ０７", "STRASSESS7", "STRASSESS07"}, {"İzmir, März", "IZMIRMARZ"}, {"οδός ٠٧", "ΟΔΟΣ٠٧"}, {"三月 1-0-2", "三月1--2", "三月102"}, {"--", ""},
+	} {
+		all = append(all, aliasVector{texts[0], texts[1:], listAliases(aliasesOf(texts[1:]...))})
+	}
+	return all
+}
+
+func edition3Vectors(public [32]byte, sign func(string, uint64, ...frame.Op) txVector) []txVector {
+	return []txVector{
+		sign("a highest fee for a reference", 7,
+			frame.Op{Kind: frame.Transfer, Asset: 1000, Account: 300, Amount: 5, Reference: frame.NewReference("INV-7"), Capped: true}),
+		sign("these keys and no others", 8, frame.Op{Kind: frame.KeepKey, PublicKey: public, Key: 300},
+			frame.Op{Kind: frame.KeepKey, PublicKey: public, OrAdd: true, MaxFee: 200}, frame.Op{Kind: frame.RevokeOtherKeys}),
+		sign("revocations of a public key and of grants", 9,
+			frame.Op{Kind: frame.RevokePublicKey, PublicKey: public}, frame.Op{Kind: frame.RevokeGrants, Key: 300}),
+	}
 }

@@ -136,7 +136,8 @@ func (r *reader) number(o *op) uint16 {
 	return number
 }
 
-func (r *reader) op() (o op, more bool) {
+// tag reads an operation's, after its prefixes.
+func (r *reader) tag(o *op) byte {
 	tag := r.take(1)[0]
 	if o.capped = tag == cappedTag; o.capped {
 		o.fees, tag = r.varint(), r.take(1)[0]
@@ -144,6 +145,11 @@ func (r *reader) op() (o op, more bool) {
 	if tag == wideTag {
 		o.wide, r.high, tag = true, r.take(1), r.take(1)[0]
 	}
+	return tag
+}
+
+func (r *reader) op() (o op, more bool) {
+	tag := r.tag(&o)
 	o.kind, o.flags = tag&0x0f, tag&0x70
 	allowed := byte(0)
 	switch o.kind {
