@@ -75,6 +75,8 @@ type hub struct {
 	provisional provisional
 	readers     readers
 	health      health
+	tip         atomic.Uint64 // the ledger's last block, as far as the source has said
+	heard       clock.Signal  // it has said so again
 	warmed      chan struct{} // closed once it has the blocks from just before its start, if it can get them
 	// The sequencers have a pin of their own, since only a verifier's word ends a history.
 	pin, sequencersPin call.SigningPin

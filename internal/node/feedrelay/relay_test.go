@@ -330,3 +330,15 @@ func TestAStalledRelayDeniesNoMarket(t *testing.T) { // LV106
 	v.ask(`{"subscribe": ["trades/2", "provisional/best/2/instant", "trade/2"]}`)
 	require.Equal(t, []string{"unavailable", "unavailable", "no_such_channel"}, []string{v.next().Code, v.next().Code, v.next().Code})
 }
+
+func TestARelayThatIsOneBlockBehindDeniesNoMarket(t *testing.T) { // LV3
+	t.Parallel()
+	s := newSource(t)
+	s.patience = time.Second
+	v := s.startRelay(t, 0).visit()
+	s.change(func() { s.tip = 3 })
+	seen := s.post(&api.WatchBlocksResponse{Freshness: &api.Freshness{BlocksBehind: 1}})
+	v.until(func(m *api.RelayMessage) bool { return m.Height == seen })
+	v.ask(`{"subscribe": ["provisional/best/2/instant"]}`)
+	require.Equal(t, "unavailable", v.next().Code)
+}

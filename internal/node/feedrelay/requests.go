@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -100,20 +101,38 @@ func (h *hub) serveRequest(r *reader, request *api.RelayRequest) {
 	waiting, cancel := context.WithTimeout(r.life, cmp.Or(h.cfg.patience, behindPatience))
 	h.posted.await(waiting, request.GetAfter())
 	cancel()
+	catchUp := sync.OnceValue(func() uint64 { return h.catchUp(r.life) })
 	for _, name := range request.Subscribe {
 		if r.awaitRoom() != nil {
 			return
 		}
-		if why, ok := errors.AsType[*refused](h.subscribe(r, name, request.After)); ok {
+		if why, ok := errors.AsType[*refused](h.subscribe(r, name, request.After, catchUp)); ok {
 			r.send(why.message(name))
 		}
 	}
 }
 
-func (h *hub) subscribe(r *reader, name string, after *uint64) error {
+// catchUp waits for the source's next word, and then for the last block of which that knew. It returns the block that it waited for.
+func (h *hub) catchUp(ctx context.Context) (tip uint64) {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(h.cfg.patience, behindPatience))
+	defer cancel()
+	select {
+	case <-h.heard.Next():
+		tip = h.tip.Load()
+	case <-ctx.Done():
+		return h.posted.head() + 1
+	}
+	h.posted.await(ctx, tip)
+	return tip
+}
+
+func (h *hub) subscribe(r *reader, name string, after *uint64, catchUp func() uint64) error {
 	c, err := r.channel(name)
 	if err == nil && !c.kind.ofAccount() {
 		err = h.checkMarket(c.number, after)
+		if why, ok := errors.AsType[*refused](err); ok && why.code == noSuchChannel { // the block that lists it may be on its way
+			err = h.checkMarket(c.number, new(catchUp()))
+		}
 	}
 	switch {
 	case err != nil:

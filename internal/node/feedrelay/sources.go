@@ -130,6 +130,8 @@ func (h *hub) followVerifier(ctx context.Context, address string) error {
 		if stall == "" && h.posted.booksInStep() {
 			h.note(&h.health.posted, "")
 		}
+		h.tip.Store(n.height + n.last().Freshness.GetBlocksBehind())
+		h.heard.Notify()
 		if stall != "" && (time.Since(moved) > stuckAfter || time.Since(current) > staleAfter) {
 			return errors.New(stall)
 		}

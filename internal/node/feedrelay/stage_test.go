@@ -47,6 +47,7 @@ type script struct {
 	signingID    frame.ChainID
 	blocks       [][]*api.WatchBlocksResponse // from block 1
 	oldest       uint64                       // it lacks the blocks up to this
+	tip          uint64                       // of the ledger, if that is past its blocks
 	levels       []*api.WatchLevelsResponse
 	down, frozen bool
 	backfills    int
@@ -167,7 +168,7 @@ func (s *source) WatchBlocks(ctx context.Context, r *api.WatchBlocksRequest, str
 			}
 			hasState = hasState || atHead
 		}
-		return errors.Join(err, stream.Send(&api.WatchBlocksResponse{Height: sent}))
+		return errors.Join(err, stream.Send(&api.WatchBlocksResponse{Height: sent, Freshness: &api.Freshness{BlocksBehind: max(now.tip, sent) - sent}}))
 	})
 }
 
