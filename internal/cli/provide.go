@@ -22,7 +22,7 @@ type provideCmd struct {
 	Limit    []string `required:"" sep:"none" placeholder:"AMOUNT" help:"The most to have advanced at any time, such as '250,000 USD'. Give one for each asset to buy."`
 	Largest  []string `sep:"none" placeholder:"AMOUNT" help:"The most to pay for one withdrawal of an asset. By default, its limit."`
 	Fee      string   `default:"0.2%" help:"The share of each withdrawal to keep."`
-	FlatFee  []string `sep:"none" placeholder:"AMOUNT" help:"What to keep besides, of each withdrawal of an asset. By default, two ledger fees for the first asset, and 0 for others."`
+	FlatFee  []string `sep:"none" placeholder:"AMOUNT" help:"What to keep besides, of each withdrawal of an asset. By default, two ledger fees and any tip for the first asset, and 0 for others."`
 	tipFlag
 	Listen string `default:"127.0.0.1:7500" help:"Where to serve /readyz and /metrics. Clients do not use it."`
 	supervisedFlag

@@ -15,7 +15,7 @@ import (
 // Policy is a provider's price and limits. Its maps are by asset, in the smallest units.
 type Policy struct {
 	Rate    uint32            // the fee, in millionths of the amount
-	FlatFee map[uint16]uint64 // on top. The bond asset's is by default what the ledger charges for a purchase of one sale.
+	FlatFee map[uint16]uint64 // on top. The bond asset's is by default what the ledger charges for a purchase of one sale, with its tip.
 	Limit   map[uint16]uint64 // the most that is advanced at any time. Other assets are not bought.
 	Largest map[uint16]uint64 // the most that is paid for one withdrawal; by default, the limit
 }
@@ -26,6 +26,7 @@ type outlook struct {
 	basis     merkle.Hash
 	signingID frame.ChainID
 	ledgerFee uint64
+	tip       uint64
 	maxSales  int                         // that fit one transaction
 	unsold    map[uint64]frame.Withdrawal // of those that it was asked about
 
@@ -53,7 +54,7 @@ func (p Policy) terms(o *outlook) saleboard.Terms {
 	for asset, limit := range p.Limit {
 		flat, stated := p.FlatFee[asset]
 		if !stated && asset == genesis.BondAsset {
-			flat = ledger.PurchaseFee(o.ledgerFee, 1)
+			flat = ledger.PurchaseFee(o.ledgerFee, 1) + o.tip
 		}
 		t.Assets[asset] = saleboard.Asset{FlatFee: flat, Most: min(cmp.Or(p.Largest[asset], limit), p.spendable(o, asset, 1))}
 	}

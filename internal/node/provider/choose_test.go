@@ -78,3 +78,10 @@ func TestAPurchaseIsNeverTooLong(t *testing.T) {
 	}
 	require.Len(t, p.choose(o, offers).Sales, o.maxSales)
 }
+
+func TestTheDefaultFlatFeeCoversTheTip(t *testing.T) { // LV115
+	p, o := plenty()
+	o.tip = 100
+	covered := o.post(usd, 870)
+	require.Equal(t, []ledger.Sale{covered}, p.choose(o, []ledger.Sale{covered, o.post(usd, 871)}).Sales)
+}

@@ -222,7 +222,7 @@ func (p *provider) look(ctx context.Context, numbers []uint64) (*outlook, error)
 		return nil, fmt.Errorf("its own verifier, %s: %w", p.Verifier, err)
 	}
 	o := &outlook{
-		height: told.Height, ledgerFee: told.LedgerFee, sequence: told.NextSequence,
+		height: told.Height, ledgerFee: told.LedgerFee, tip: p.Tip, sequence: told.NextSequence,
 		maxSales: min(ledger.MaxSales, (p.Genesis.Limits.TxBytes-purchaseOverhead)/wallet.SaleSize),
 		unsold:   map[uint64]frame.Withdrawal{}, balance: map[uint16]uint64{}, advanced: map[uint16]uint64{},
 	}
