@@ -41,3 +41,15 @@ func TestACrashEndsTheProcessThoughNothingReadsItsLog(t *testing.T) {
 		require.NoError(t, writer.Close())
 	}
 }
+
+func TestACrashAfterAPaymentDoesNotSayThatNothingWasSent(t *testing.T) {
+	const child = "QUAYSIDE_TEST_CRASH"
+	if os.Getenv(child) != "" {
+		new(Output).mayMove()
+		go panic("a bug")
+		select {}
+	}
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	command.Env = append(os.Environ(), child+"=1")
+	require.ErrorContains(t, command.Run(), "signal: aborted")
+}

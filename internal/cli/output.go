@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -79,6 +80,9 @@ func (o *Output) moving(call func() error) error {
 
 func (o *Output) mayMove() {
 	signal.Ignore(syscall.SIGPIPE) // a closed pipe must not turn a payment into a failure
+	// Go ends a panic with 2, which says that nothing was sent. It must end by a signal instead, and dump no key.
+	_ = syscall.Setrlimit(syscall.RLIMIT_CORE, new(syscall.Rlimit)) // any process may lower it
+	debug.SetTraceback("crash")
 	o.sent.Store(true)
 }
 

@@ -111,7 +111,7 @@ func agreed[T proto.Message](ctx context.Context, c *Client, ask func(context.Co
 		problem error
 	)
 	for {
-		need := min(len(c.nodes), c.faulty()+1) // an answer may have brought a new era
+		need := c.witnesses() // an answer may have brought a new era
 		select {
 		case a := <-answers:
 			var encoded []byte

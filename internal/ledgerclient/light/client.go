@@ -56,7 +56,7 @@ func New(g *genesis.Genesis, http connect.HTTPClient, addresses []string) (*Clie
 		}
 		c.nodes = append(c.nodes, node{
 			url:    url,
-			signed: apiconnect.NewLedgerServiceClient(http, url, call.Bounded(MaxAnswerBytes)),
+			signed: apiconnect.NewLedgerServiceClient(call.ShortErrors(http), url, call.Bounded(MaxAnswerBytes)),
 			pinned: apiconnect.NewLedgerServiceClient(pinned, url, call.Bounded(MaxAnswerBytes)),
 		})
 	}
@@ -65,6 +65,13 @@ func New(g *genesis.Genesis, http connect.HTTPClient, addresses []string) (*Clie
 
 // faulty returns how many validators may lie without harm.
 func (c *Client) faulty() int { return c.Eras.List().Newest().Validators.Faulty() }
+
+// witnesses returns how many of the listed nodes must say a thing. Each entry beyond the validators' number may be a
+// liar's second name. More than a quorum cannot be asked for, since the others may be retired or down.
+func (c *Client) witnesses() int {
+	set := c.Eras.List().Newest().Validators
+	return min(len(c.nodes), set.Faulty()+1+max(len(c.nodes)-len(set), 0), set.Quorum())
+}
 
 // OutnumbersLiars reports whether the client knows enough nodes for what they agree on to be true.
 func (c *Client) OutnumbersLiars() bool { return len(c.nodes) > c.faulty() }

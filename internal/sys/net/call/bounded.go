@@ -17,7 +17,8 @@ const maxParts = 1 << 19
 // decoded. It asks for no compression, by which a small one could grow too.
 func Bounded(maxBytes int) connect.ClientOption {
 	return connect.WithClientOptions(
-		connect.WithReadMaxBytes(maxBytes), connect.WithAcceptCompression("gzip", nil, nil), connect.WithCodec(countingCodec{}))
+		connect.WithReadMaxBytes(maxBytes), connect.WithAcceptCompression("gzip", nil, nil), connect.WithCodec(countingCodec{}),
+		connect.WithInterceptors(ownFaults{}))
 }
 
 type countingCodec struct{}

@@ -19,7 +19,7 @@ var ErrOtherChain = errors.New("it serves another chain")
 // Pin returns a client that fails every call whose answer does not name chain.
 // Each answer is checked, since the node behind an address can change at any time.
 func Pin(client connect.HTTPClient, chain frame.ChainID) connect.HTTPClient {
-	return pinned{client, chain.String()}
+	return pinned{ShortErrors(client), chain.String()}
 }
 
 type pinned struct {

@@ -24,9 +24,17 @@ type SigningPin struct {
 	// Seed, if set, gives this pin the id that it keeps, and learns nothing from this one.
 	Seed *SigningPin
 
-	mu   sync.Mutex
-	id   *frame.ChainID // the latest that was met
-	kept bool
+	mu       sync.Mutex
+	id       *frame.ChainID // the latest that was met
+	kept     bool
+	restored error
+}
+
+// Restored returns the [ErrRestored] that the pin has met, or nil.
+func (p *SigningPin) Restored() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.restored
 }
 
 // Seen returns the newest id that an answer has named, or else the chain's.
@@ -79,8 +87,9 @@ func (p *SigningPin) meet(told frame.ChainID, move, keep bool) error {
 	case !told.Follows(*p.id, p.Chain):
 		return fmt.Errorf("its signing id is %s, so it has not yet seen the restore that began %s", told, p.id)
 	case p.kept:
-		return fmt.Errorf("%w: its signing id is now %s, so what was signed under %s and is not posted never will be. "+
+		p.restored = fmt.Errorf("%w: its signing id is now %s, so what was signed under %s and is not posted never will be. "+
 			"Connect anew, and check what is still there before you send anything again", ErrRestored, told, p.id)
+		return p.restored
 	}
 	if move {
 		p.id, p.kept = &told, p.kept || keep
