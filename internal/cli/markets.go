@@ -32,6 +32,7 @@ func (m marketsCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented { // an earlier release's chain has none
 			return err
 		}
+		warnIfStale(out, trading.GetFreshness())
 		const percent = frame.FeeScale / 100
 		rates := map[int]string{}
 		for _, m := range trading.GetMarkets() {

@@ -18,6 +18,8 @@ type Additions struct {
 	amounts  amount.Assets
 	notation *amount.Notation
 	issuer   genesis.Address
+	// fromFile passes over closed markets and the genesis's assets too, since a file keeps its old rows.
+	fromFile bool
 }
 
 // AddTo starts from a catalog. Issuer is that of every new asset.
@@ -27,6 +29,7 @@ func AddTo(catalog genesis.Catalog, mark amount.Mark, issuer genesis.Address) *A
 
 // ReadFile adds the rows of a file in the form that [ReadCatalog] takes, and returns the headings that it passed over.
 func (a *Additions) ReadFile(path string) (unread []string, _ error) {
+	a.fromFile = true
 	markets, unread, err := readRows(path, a.Add)
 	if err != nil {
 		return nil, err
@@ -58,7 +61,9 @@ func (a *Additions) Add(r Row) error {
 	if !capped {
 		asset.Supply = genesis.MaxSupply
 	}
-	if slices.Contains(a.catalog.Assets, asset) {
+	founded := asset
+	founded.Issuer = genesis.Address{}
+	if slices.Contains(a.catalog.Assets, asset) || a.fromFile && slices.Contains(a.catalog.Assets, founded) {
 		return nil
 	}
 	return a.take(genesis.Listing{Action: frame.ListAsset, Number: uint16(len(a.catalog.Assets)), Asset: asset})
@@ -72,9 +77,9 @@ func (a *Additions) addMarket(r Row) error {
 	if err != nil {
 		return err
 	}
-	halted := market
-	halted.Status = frame.Halted
-	if slices.Contains(a.catalog.Markets, market) || slices.Contains(a.catalog.Markets, halted) {
+	halted, closed := market, market
+	halted.Status, closed.Status = frame.Halted, frame.Closed
+	if slices.Contains(a.catalog.Markets, market) || slices.Contains(a.catalog.Markets, halted) || a.fromFile && slices.Contains(a.catalog.Markets, closed) {
 		return nil
 	}
 	return a.take(genesis.Listing{Action: frame.ListMarket, Number: uint16(len(a.catalog.Markets)), Market: market})
