@@ -26,14 +26,22 @@ func PayUnlessSimilar(to uint64, asset uint16, amount uint64, reference string, 
 	op := Pay(to, asset, amount, reference)
 	if CheckLetters(reference) != nil {
 		op.Aliases.Count = unknownAliases
-	} else if op.HasReference() {
+	} else if op.HasReference() && op.Aliases.Count != untidyReference {
 		op.Aliases.Count, op.Aliases.After = uint8(copy(op.Aliases.Names[:], AliasesOf(InvoiceOf(reference, to)))), after
 	}
 	return op
 }
 
-// unknownAliases is the count of an operation whose aliases could not be made. No signer sends it.
-const unknownAliases = frame.MaxAliases + 1
+// No operation has these counts of aliases. They mark one that no signer sends.
+const (
+	unknownAliases = frame.MaxAliases + 1 + iota
+	untidyReference
+)
+
+var unsendable = map[uint8]error{
+	unknownAliases:  errUnknownLetter,
+	untidyReference: errors.New("the reference has odd spaces or marks that cannot be seen, so a command would post another; use TidyReference"),
+}
 
 var errUnknownLetter = errors.New("the reference has a character that is not in Unicode " + unicode.Version + ", so its other spellings are unknown; leave that out")
 

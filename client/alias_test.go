@@ -33,6 +33,10 @@ func TestAliasesAreThoseOfThePublishedVectors(t *testing.T) {
 func TestInvoicesAreThoseOfTheSharedCases(t *testing.T) {
 	for _, want := range cases.Load().Invoices {
 		op := PayUnlessSimilar(want.Payee, 0, 1, want.Typed, 0)
+		if want.Tidy != "" {
+			require.Equal(t, want.Tidy, TidyReference(want.Typed))
+			require.ErrorContains(t, shop.checkOps([]Op{Pay(want.Payee, 0, 1, want.Typed)}), want.Refused)
+		}
 		if want.Refused != "" {
 			require.ErrorContains(t, shop.checkOps([]Op{op}), want.Refused)
 			continue

@@ -97,6 +97,8 @@ type Client struct {
 	close context.CancelCauseFunc
 
 	height atomic.Uint64 // the highest ledger block that a verifier or the ledger has named
+	// sure is the highest that rests on more than one answer to a read.
+	sure atomic.Uint64
 	// fed counts the transactions that feeds have covered. A message can hold part of a block, which height does not show.
 	fed atomic.Uint64
 	// reported is the highest in which the sequencers say that they posted. It may be false, so calls that go past them do not wait for it.
@@ -179,6 +181,7 @@ func AddressOf(key ed25519.PrivateKey) Address { return keyfile.Public(key) }
 // saw makes later reads include the block at height.
 func (c *Client) saw(height uint64) {
 	c.readPin.Keep()
+	raise(&c.sure, height)
 	raise(&c.height, height)
 }
 

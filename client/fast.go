@@ -45,6 +45,9 @@ func (c *Client) QuoteWithdrawal(ctx context.Context, asset uint16, amount, maxF
 	if err != nil {
 		return nil, err
 	}
+	if told.Freshness.GetStale() { // its quotes do not lapse
+		return nil, fmt.Errorf("%w: no verifier is current: %s", ErrNoQuote, told.Freshness.Reason)
+	}
 	// The price is what gets signed, so the limit must not rest on a verifier's arithmetic.
 	quotes := slices.DeleteFunc(told.Quotes, func(q *api.WithdrawalQuote) bool { return q.Price == 0 || q.Price > amount || q.Fee != amount-q.Price })
 	if len(quotes) == 0 {
@@ -108,7 +111,7 @@ func (c *Client) SellWithdrawal(ctx context.Context, payee ed25519.PrivateKey, n
 	if err != nil {
 		return nil, err
 	}
-	seller := seller{Client: c, payee: payee, signingID: signingID, maxFee: maxFee, approve: approve}
+	seller := seller{Client: c, payee: payee, signingID: signingID, maxFee: maxFee, approve: approve, again: true}
 	return seller.sell(ctx, wallet.Sale{Number: number, To: AddressOf(payee), Asset: uint16(w.GetAsset()), Amount: w.GetAmount()})
 }
 
@@ -129,6 +132,7 @@ type seller struct {
 	maxFee    uint64
 	approve   func(*api.WithdrawalQuote) error
 	agreed    uint64 // the last price approved
+	again     bool   // an earlier offer may still be open
 }
 
 func (s *seller) agreeTo(quote *api.WithdrawalQuote) error {
@@ -152,6 +156,8 @@ func (s *seller) sell(ctx context.Context, sale wallet.Sale) (*api.Sale, error) 
 	}
 	if errors.Is(err, ErrRestored) { // which may have undone the withdrawal
 		return nil, err
+	} else if err != nil && s.again {
+		return s.outwait(ctx, sale.Number, saleTurns*turnBlocks, err)
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnsold, err)
 	}
@@ -174,6 +180,28 @@ func (s *seller) sell(ctx context.Context, sale wallet.Sale) (*api.Sale, error) 
 		}
 	}
 	return nil, fmt.Errorf("%w: nobody had bought it when the offer ended, in block %d", ErrUnsold, sale.LastBlock)
+}
+
+// currentWithin is how many blocks a verifier may lag and still be current.
+const currentWithin = 3
+
+// outwait calls a withdrawal unsold only once any earlier offer, which lasts so many blocks, has ended.
+func (s *seller) outwait(ctx context.Context, number, blocks uint64, why error) (*api.Sale, error) {
+	for end := uint64(Forever); ; clock.Sleep(ctx, s.genesis.BlockTime()) {
+		state, err := s.Withdrawal(ctx, number)
+		switch {
+		case errors.Is(err, ErrRestored):
+			return nil, err
+		case err != nil:
+			return nil, fmt.Errorf("%w: withdrawal %d stands, and was not offered now (%s), but an earlier offer may be open: %w", ErrUnknown, number, why.Error(), err)
+		case state.Sale != nil || state.Paid:
+			return saleOfPaid(state)
+		case state.Position.GetHeight() >= end:
+			return nil, fmt.Errorf("%w: %w", ErrUnsold, why)
+		case !state.Freshness.GetStale():
+			end = min(end, state.Position.GetHeight()+max(state.Freshness.GetBlocksBehind(), currentWithin)+blocks)
+		}
+	}
 }
 
 func (s *seller) reprice(ctx context.Context, sale *wallet.Sale, turn int) error {

@@ -86,6 +86,7 @@ func (c *Client) WatchProvisional(ctx context.Context, accounts []uint64, market
 		preferLeader(ctx, nodes)
 		err := nodes.try(ctx, func(node sequencer) error {
 			return receive(ctx, node, sequencer.WatchProvisional, request, func(update *api.ProvisionalUpdate) (bool, error) {
+				c.sequencersPin.Keep()
 				return yield(update, nil), nil
 			})
 		})

@@ -18,12 +18,21 @@ type Fees struct {
 	DepositToKey uint64 `json:"deposit_to_key"`
 }
 
+// chainNow prefers a verifier that is current. GetChain does not tell, so it asks for a key too.
+func (c *Client) chainNow(ctx context.Context) (*api.GetChainResponse, error) {
+	return ask(ctx, &c.verifiers, func(ctx context.Context, v verifier) (_ *api.GetChainResponse, stale bool, _ error) {
+		if len(c.verifiers.nodes) > 1 {
+			key, err := v.GetKey(ctx, new(api.GetKeyRequest))
+			stale = err != nil || key.Freshness.GetStale()
+		}
+		chain, err := v.GetChain(ctx, &api.GetChainRequest{})
+		return chain, stale, err
+	})
+}
+
 // Fees returns the fees in force. A key can cost more: see [Client.KeyFee].
 func (c *Client) Fees(ctx context.Context) (Fees, error) {
-	chain, err := ask(ctx, &c.verifiers, func(ctx context.Context, v verifier) (_ *api.GetChainResponse, stale bool, _ error) {
-		chain, err := v.GetChain(ctx, &api.GetChainRequest{})
-		return chain, false, err
-	})
+	chain, err := c.chainNow(ctx)
 	// An earlier release states only some, and its chain has the genesis's.
 	founding := c.genesis.Fees
 	return Fees{

@@ -6,6 +6,9 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 var qualified = regexp.MustCompile(`(?s)^(?:#([\w-]{21}[AQgw])|(.+) )@(\d+)(?:/\d)?$`)
@@ -25,4 +28,21 @@ func InvoiceOf(reference string, payee uint64) string {
 		reference = match[2]
 	}
 	return reference
+}
+
+// TidyReference returns a reference without what cannot be seen: spaces at its ends, odd or
+// doubled spaces, invisible marks, and the choice between two codes for one letter.
+// Commands and the app post that, so a signer refuses any other.
+func TidyReference(reference string) string {
+	plain := !strings.ContainsFunc(reference, func(r rune) bool { return r < ' ' || r > '~' })
+	if plain && !strings.Contains(reference, "  ") {
+		return strings.TrimSpace(reference)
+	}
+	visible := strings.Map(func(r rune) rune {
+		if unicode.Is(unicode.Cf, r) {
+			return -1
+		}
+		return r
+	}, reference)
+	return norm.NFC.String(strings.Join(strings.Fields(visible), " "))
 }

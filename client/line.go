@@ -15,16 +15,17 @@ import (
 
 var errCancelledFirst = errors.New("it was cancelled while it waited for a verifier")
 
-// waiter is a call to Send that waits for a verifier.
+// waiter is a call to Send that waits for a verifier, or behind one that does.
 type waiter struct {
 	txs     [][]Op
 	overdue time.Time
 	ended   context.Context // once it is queued, or never will be
 	end     context.CancelCauseFunc
+	left    chan struct{}
 }
 
 func (s *Signer) join(ctx context.Context, txs [][]Op) *waiter {
-	w := &waiter{txs: txs, overdue: time.Now().Add(ReadPatience)}
+	w := &waiter{txs: txs, overdue: time.Now().Add(ReadPatience), left: make(chan struct{})}
 	w.ended, w.end = context.WithCancelCause(ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -37,16 +38,49 @@ func (s *Signer) leave(w *waiter) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.line = slices.DeleteFunc(s.line, func(other *waiter) bool { return other == w })
+	close(w.left)
+}
+
+// before returns the waiter ahead of one, or with nil the last. It is nil if there is none.
+func (s *Signer) before(w *waiter) *waiter {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if ahead := s.ahead(w); len(ahead) > 0 {
+		return ahead[len(ahead)-1]
+	}
+	return nil
+}
+
+func (s *Signer) ahead(w *waiter) []*waiter {
+	if at := slices.Index(s.line, w); at >= 0 {
+		return s.line[:at]
+	}
+	return s.line
+}
+
+// takeTurn waits for those ahead, and then asks a verifier unless they have learnt enough.
+func (s *Signer) takeTurn(w *waiter, asked uint64) (*standing, error) {
+	for earlier := s.before(w); earlier != nil; earlier = s.before(w) {
+		select {
+		case <-earlier.left:
+		case <-w.ended.Done():
+			return nil, notTaken(context.Cause(w.ended))
+		}
+	}
+	if at := s.standing.Load(); s.client.suffices(at, w.txs, asked) {
+		return at, nil
+	}
+	return s.client.standing(w.ended)
 }
 
 // awaitNews asks a verifier where the chain is. If that takes long, the cancels among the waiter's operations go ahead by themselves.
-func (s *Signer) awaitNews(w *waiter) (*standing, error) {
+func (s *Signer) awaitNews(w *waiter, asked uint64) (*standing, error) {
 	var at *standing
 	var err error
 	answered := make(chan struct{})
 	go func() {
 		defer close(answered)
-		at, err = s.client.standing(w.ended)
+		at, err = s.takeTurn(w, asked)
 	}()
 	select {
 	case <-answered:
@@ -72,14 +106,14 @@ func leadingCancels(ops []Op) []Op {
 	return ops
 }
 
-// overtake clears the way for some transactions' cancels. Each waiter whose order they
-// cover, apart from one, has until it is overdue to be queued first, and is otherwise dropped.
-func (s *Signer) overtake(txs [][]Op, apart *waiter) {
+// overtake clears the way for some transactions' cancels. Each earlier waiter whose order they
+// cover has until it is overdue to be queued first, and is otherwise dropped.
+func (s *Signer) overtake(txs [][]Op, own *waiter) {
 	s.mu.Lock()
-	line := slices.Clone(s.line)
+	line := slices.Clone(s.ahead(own))
 	s.mu.Unlock()
 	for _, w := range line {
-		if w != apart && covers(slices.Concat(txs...), slices.Concat(w.txs...)) {
+		if covers(slices.Concat(txs...), slices.Concat(w.txs...)) {
 			clock.Sleep(w.ended, time.Until(w.overdue))
 			w.end(errCancelledFirst)
 		}

@@ -12,9 +12,13 @@ import (
 
 // withFrozenVerifiers returns a signer, and a way to start a call to Send that waits for a verifier.
 func withFrozenVerifiers(t *testing.T) (_ *fakeSequencer, _ *Signer, wait func(...Op) <-chan error) {
+	return withVerifier(t, frozen)
+}
+
+func withVerifier(t *testing.T, verifier http.Handler) (_ *fakeSequencer, _ *Signer, wait func(...Op) <-chan error) {
 	node, mux := &fakeSequencer{script: always(false)}, http.NewServeMux()
 	mux.Handle(apiconnect.NewSequencerServiceHandler(node))
-	mux.Handle("/", frozen)
+	mux.Handle("/", verifier)
 	s := signerOf(t, among(t, mux))
 	waiting := func() int {
 		s.mu.Lock()
@@ -58,4 +62,32 @@ func TestACancellerSendsNothingElse(t *testing.T) {
 	_, err := s.Send(t.Context(), CancelAll(1), Transfer(1, 0, 5))
 	require.ErrorIs(t, err, errOnlyCancels)
 	node.want(t)
+}
+
+func TestCallsThatWaitForAVerifierKeepTheirOrder(t *testing.T) {
+	thawed := make(chan struct{})
+	node, _, wait := withVerifier(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case <-thawed:
+			handler(apiconnect.NewVerifierServiceHandler(fakeVerifier{})).ServeHTTP(w, r)
+		case <-r.Context().Done():
+		}
+	}))
+	var ops []Op
+	var ends []<-chan error
+	for price := range uint64(10) {
+		for _, op := range []Op{Place(Order{ID: 1, Price: 1 + price, Lots: 1}), Transfer(1, 0, 1+price)} {
+			ops, ends = append(ops, op), append(ends, wait(op))
+		}
+	}
+	close(thawed)
+	for _, end := range ends {
+		require.NoError(t, <-end)
+	}
+	require.Eventually(t, func() bool {
+		node.mu.Lock()
+		defer node.mu.Unlock()
+		return len(node.log) == len(ops)
+	}, time.Minute, time.Millisecond)
+	node.want(t, ops...)
 }

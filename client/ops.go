@@ -49,10 +49,13 @@ func Transfer(to uint64, asset uint16, amount uint64) Op {
 
 // Pay is a [Transfer] under a reference, such as an invoice's number. The chain makes it once,
 // whichever key or program sends it again: see [ErrRepeated]. References are public, and
-// both parties' statements show them. An empty one is none.
+// both parties' statements show them. An empty one is none. It must be as from [TidyReference].
 func Pay(to uint64, asset uint16, amount uint64, reference string) Op {
 	op := Transfer(to, asset, amount)
 	op.Reference = frame.NewReference(reference)
+	if reference != TidyReference(reference) {
+		op.Aliases.Count = untidyReference
+	}
 	return op
 }
 
@@ -180,8 +183,8 @@ func (c *Client) checkOps(ops []Op) error {
 		return fmt.Errorf("%w: it has %d operations, and must have 1 to %d", frame.ErrMalformed, len(ops), MaxOps)
 	}
 	for i := range ops {
-		if ops[i].Aliases.Count == unknownAliases {
-			return errUnknownLetter
+		if err := unsendable[ops[i].Aliases.Count]; err != nil {
+			return err
 		}
 		if kind := ops[i].Kind; kind == frame.Withdraw || kind == frame.OpenAccount || kind == frame.AddKey || ops[i].OrAdd {
 			if err := c.checkOwner(ops[i].PublicKey); err != nil {

@@ -25,8 +25,9 @@ type answer interface {
 // read asks verifiers until one answers. It looks for one that is current and has the whole
 // answer, and returns a stale or a partial one, marked so, only once it has tried them all.
 func read[Request any, Response answer](ctx context.Context, c *Client, method func(verifier, context.Context, Request) (Response, error), request Request) (Response, error) {
+	floor := c.newDoubt()
 	response, err := ask(ctx, &c.verifiers, func(ctx context.Context, v verifier) (_ Response, stale bool, _ error) {
-		response, err := method(v, ctx, request)
+		response, err := method(v, ctx, nextTry(floor, request))
 		if IsNotFound(err) { // a node that is cut off would say so for ever
 			return response, saysStale(err), err
 		}
@@ -34,7 +35,7 @@ func read[Request any, Response answer](ctx context.Context, c *Client, method f
 		return response, response.GetFreshness().GetStale() || short != nil && short.GetPartial(), err
 	})
 	if err == nil {
-		c.saw(response.GetPosition().GetHeight())
+		floor.answered(response.GetPosition().GetHeight())
 	}
 	return response, err
 }
@@ -43,6 +44,9 @@ func read[Request any, Response answer](ctx context.Context, c *Client, method f
 func saysStale(err error) bool {
 	failed, _ := errors.AsType[*connect.Error](err)
 	for _, detail := range failed.Details() {
+		if detail == nil { // from a null in the JSON
+			continue
+		}
 		value, _ := detail.Value() // one that does not decode is no Freshness
 		if fresh, ok := value.(*api.Freshness); ok {
 			return fresh.Stale
@@ -62,10 +66,8 @@ func (c *Client) Position(ctx context.Context) (*api.Position, error) {
 
 // Window returns the blocks for which a root is open to challenge. A decree may have changed the genesis's.
 func (c *Client) Window(ctx context.Context) (uint64, error) {
-	return ask(ctx, &c.verifiers, func(ctx context.Context, v verifier) (_ uint64, stale bool, _ error) {
-		chain, err := v.GetChain(ctx, &api.GetChainRequest{})
-		return chain.GetWindowBlocks(), false, err
-	})
+	chain, err := c.chainNow(ctx)
+	return chain.GetWindowBlocks(), err
 }
 
 // IsDropped reports whether a read failed because no verifier's history reaches back far enough to know.

@@ -212,12 +212,18 @@ func ask[Node, T any](ctx context.Context, r *ring[Node], call func(context.Cont
 
 func (r *reply[T]) usable() bool { return r.err == nil || final(r.err) }
 
-// or returns the better of two stale replies: an answer before an error, and the statement that reaches further back.
+// or returns the better of two stale replies: an answer before an error, the statement that reaches further back, and then a current one.
 func (r *reply[T]) or(other *reply[T]) *reply[T] {
-	if other == nil || other.err != nil || r.err == nil && startOf(r.value) < startOf(other.value) {
+	if other == nil || other.err != nil ||
+		r.err == nil && (startOf(r.value) < startOf(other.value) || startOf(r.value) == startOf(other.value) && isStale(other.value) && !isStale(r.value)) {
 		return r
 	}
 	return other
+}
+
+func isStale(value any) bool {
+	told, ok := value.(answer)
+	return ok && told.GetFreshness().GetStale()
 }
 
 func startOf(answer any) uint64 {

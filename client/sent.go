@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -121,7 +122,7 @@ func (s *Sent) Accepted(ctx context.Context) error {
 	case <-ctx.Done():
 	}
 	if closed(s.accepted) {
-		return nil
+		return s.undone()
 	}
 	return s.Posted(ctx)
 }
@@ -156,7 +157,15 @@ func (s *Sent) settle(ctx context.Context) error {
 	if refused, ok := errors.AsType[*RefusalError](s.err); ok && refused.Refusal.GetCode() == api.Refusal_REVOKED_KEY && s.revokedFirst(ctx) {
 		return notTaken(refused)
 	}
-	return s.err
+	return cmp.Or(s.err, s.undone())
+}
+
+// undone returns an error if the client has met a restore, after which what it was told may no longer hold.
+func (s *Sent) undone() error {
+	if restored := s.client.readPin.Restored(); restored != nil {
+		return s.unknown(restored)
+	}
+	return nil
 }
 
 // revokedFirst reports whether a verifier shows the key revoked with this number unused, so that it can have no effect.

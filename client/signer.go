@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -35,6 +36,7 @@ type Signer struct {
 	client    *Client
 	private   ed25519.PrivateKey
 	signingID frame.ChainID
+	salt      [8]byte
 	life      context.Context
 	stop      context.CancelCauseFunc
 	room      *semaphore.Weighted // one unit for each transaction in flight
@@ -72,6 +74,7 @@ func (c *Client) SignerFor(ctx context.Context, key ed25519.PrivateKey, entry *a
 		Account: entry.Account, Key: entry.Index, client: c, private: key, signingID: told.signingID, next: told.sequences[0], toldEdition: told.edition,
 		room: semaphore.NewWeighted(maxInFlight), queued: make(chan struct{}, 1),
 	}
+	_, _ = rand.Read(s.salt[:]) // it never fails
 	s.standing.Store(new(standing))
 	s.life, s.stop = context.WithCancelCause(c.life)
 	go (&sender{Signer: s, patience: leastPatience, maxBytes: requestBytes}).run()
@@ -131,10 +134,10 @@ func (s *Signer) Next() uint64 {
 	return s.next
 }
 
-// IDAt returns the id that operations with no last block would have under a sequence number.
+// IDAt returns the id that operations with no last block would have from this signer, under a sequence number.
 // A program can save the ids of many transactions at once, and then send them one at a time.
 func (s *Signer) IDAt(sequence uint64, ops ...Op) string {
-	return frame.ID(s.signingID, frame.DomainSequenced, frame.AppendExpiringBody(nil, s.Key, sequence, 0, ops)).String()
+	return frame.ID(s.signingID, frame.DomainSequenced, s.salted(sequence, 0, ops)).String()
 }
 
 // Send signs 1 to [MaxOps] operations as one transaction and queues it. It blocks
@@ -187,16 +190,17 @@ func (s *Signer) send(ctx context.Context, txs [][]Op, asked uint64, record func
 		}
 	}
 	at := s.standing.Load()
-	if !slices.ContainsFunc(txs, func(ops []Op) bool { return !reduces(ops) }) {
+	urgent := !slices.ContainsFunc(txs, func(ops []Op) bool { return !reduces(ops) })
+	if urgent {
 		at = &standing{edition: max(at.edition, s.toldEdition)}
 	}
-	if s.client.suffices(at, txs, asked) {
+	if s.client.suffices(at, txs, asked) && (urgent || s.before(nil) == nil) {
 		s.overtake(txs, nil)
 		return s.queue(ctx, ctx, txs, asked, at, record)
 	}
 	w := s.join(ctx, txs)
 	defer s.leave(w)
-	at, err := s.awaitNews(w)
+	at, err := s.awaitNews(w, asked)
 	if err != nil {
 		return nil, err
 	}
@@ -266,7 +270,8 @@ func (s *Signer) Do(ctx context.Context, ops ...Op) (*api.Transaction, error) {
 func (s *Signer) Close() { s.stop(ErrClosed) }
 
 func (s *Signer) sign(sequence, lastBlock uint64, ops []Op) []byte {
-	return signTx(s.private, s.signingID, frame.DomainSequenced, s.Key, sequence, lastBlock, ops)
+	body := s.salted(sequence, lastBlock, ops)
+	return append(body, signAfresh(s.private, frame.AppendMessage(nil, s.signingID, frame.DomainSequenced, body))...)
 }
 
 func bodyOf(tx []byte) []byte { return tx[:len(tx)-frame.SignatureSize] }

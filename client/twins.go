@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	hedged "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
@@ -19,6 +20,23 @@ func signAfresh(key ed25519.PrivateKey, message []byte) []byte {
 		panic(err) // the key has the wrong length, at which crypto/ed25519 panics too
 	}
 	return signature
+}
+
+// repeatable reports whether the next payment that is owed could be just the same. If this one is never posted, that
+// one gets its number, and only a salt keeps it from getting its id too.
+func repeatable(ops []Op) bool {
+	return slices.ContainsFunc(ops, func(op Op) bool { return op.Kind == frame.Withdraw || op.Kind == frame.Transfer && !op.HasReference() })
+}
+
+// salted returns the body of a transaction. All of one signer's have the same salt, so that [Signer.IDAt] can know it.
+func (s *Signer) salted(sequence, lastBlock uint64, ops []Op) []byte {
+	const saltTag = 0x8a
+	body := frame.AppendExpiringBody(nil, s.Key, sequence, lastBlock, ops)
+	if s.toldEdition == 0 || !repeatable(ops) {
+		return body
+	}
+	head := len(frame.AppendExpiringBody(nil, s.Key, sequence, lastBlock, nil))
+	return slices.Concat(body[:head], []byte{saltTag}, s.salt[:], body[head:])
 }
 
 // signTx returns body ‖ R ‖ s.

@@ -174,7 +174,7 @@ func (t transferCmd) Run(ctx context.Context, out *Output) error {
 		case t.Reference == nil && t.After != nil:
 			return usage(errors.New("--after needs --reference"))
 		case t.Reference == nil:
-		case payrun.Clean(*t.Reference) == "":
+		case client.TidyReference(*t.Reference) == "":
 			return usage(errors.New("the reference is empty"))
 		default:
 			check = func(key *heldKey) (err error) {

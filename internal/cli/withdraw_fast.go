@@ -129,11 +129,15 @@ func (s *selling) run(unhurried context.Context, out *Output, c *client.Client, 
 	if err != nil {
 		return err
 	}
-	_, unsold := c.SellWithdrawal(ctx, key, payout.Number, limit, func(q *api.WithdrawalQuote) error {
+	tell := func(q *api.WithdrawalQuote) error {
 		if q.Price != s.shown {
 			out.Progress("%s", describeQuote(c, asset, q))
 		}
 		return nil
+	}
+	unsold := out.moving(func() error {
+		_, err := c.SellWithdrawal(ctx, key, payout.Number, limit, tell)
+		return err
 	})
 	if unsold != nil && !errors.Is(unsold, client.ErrUnsold) {
 		return stillPending(c, payout.Number, unsold)

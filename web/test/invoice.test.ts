@@ -19,8 +19,10 @@ test("an invoice number reads the same a second time, and as the command line re
 });
 
 test("invoices are those of the shared cases", () => {
-  for (const { typed, payee, shared, refused } of table.invoices) {
-    if (refused) {
+  for (const { typed, payee, shared, refused, tidy } of table.invoices) {
+    if (tidy) {
+      assert.equal(readInvoice(typed), tidy);
+    } else if (refused) {
       assert.throws(() => readInvoice(typed), new RegExp(refused));
     } else {
       assert.equal(referencesOf(invoiceOf(readInvoice(typed), payee), BigInt(payee)).shared, shared);

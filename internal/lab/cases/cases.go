@@ -37,8 +37,9 @@ type Address struct {
 
 // Invoice is what a reference that is Typed for a Payee stands for, and the Aliases that its payment carries, unless that
 // must be Refused. If its number has served another payee it is posted as Shared, whose invoice is then read as Shown.
+// If it has a Tidy form, commands and the app post that, and only the libraries refuse it.
 type Invoice struct {
-	Typed, Invoice, Shared, Shown, Refused string
+	Typed, Invoice, Shared, Shown, Tidy, Refused string
 	Payee                                  uint64
 	Aliases                                []string
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
@@ -72,7 +73,7 @@ func (a *Answer) UnmarshalText(text []byte) (err error) {
 
 // parseAnswer reads a cell of the column "answer". An empty one gives nil.
 func parseAnswer(cell string) (*Answer, error) {
-	text := strings.ToLower(Clean(cell))
+	text := strings.ToLower(client.TidyReference(cell))
 	if text == "" {
 		return nil, nil
 	}
@@ -89,12 +90,26 @@ func parseAnswer(cell string) (*Answer, error) {
 }
 
 // sealed gives an answer the code for a row. The reference may be spelled another way, since answering may take a spreadsheet.
-func (f *File) sealed(row *Row, a Answer) Answer {
+func (f *File) sealed(row *Row, a Answer) Answer { return f.sealedAt(f.read, row, a) }
+
+// paidHours is how long "paid" counts for a nameless row. Nothing else tells its file from tomorrow's with the same rows.
+const paidHours = 22
+
+func (f *File) wasGivenFor(row *Row, a Answer) bool {
+	for hours := range time.Duration(paidHours) {
+		if a == f.sealedAt(f.read.Add(-hours*time.Hour), row, a) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *File) sealedAt(asked time.Time, row *Row, a Answer) Answer {
 	var subject uint64
-	if row.reference != "" {
+	if a.paid && row.nameless() {
+		subject = f.contents + uint64(asked.Truncate(time.Hour).Unix())
+	} else if row.reference != "" {
 		subject = row.aliases()[0]
-	} else if a.paid { // only its file tells such a row from next month's
-		subject = f.contents
 	}
 	const codeBits = 24
 	digest := hash(fmt.Sprintf("%x %d %d %d %d %d %t %s", f.signingID[:], f.payer, row.Account, row.Asset, row.Amount, subject, a.paid, a.after))
@@ -118,7 +133,7 @@ func (f *File) takeAnswers(signingID client.ChainID, payer uint64) {
 // takeAnswer gives effect to what a row says, if that was given for it.
 func (f *File) takeAnswer(row *Row) {
 	switch {
-	case row.said == nil || row.Result == Zero || *row.said != f.sealed(row, *row.said):
+	case row.said == nil || row.Result == Zero || !f.wasGivenFor(row, *row.said):
 	case row.said.paid:
 		row.Result = AnsweredPaid
 	default:

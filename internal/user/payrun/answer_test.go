@@ -3,6 +3,7 @@ package payrun
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -66,6 +67,20 @@ func TestPaidCountsForARowWithNoReferenceOnlyInItsOwnFile(t *testing.T) {
 	} {
 		_, doubt := asked(t, fmt.Sprintf(rows, ifPaid), client.ChainID{})
 		require.Equal(t, want, doubt, rows)
+	}
+}
+
+func TestPaidCountsForANamelessRowForUnderADay(t *testing.T) {
+	for _, row := range []string{"20,1,USD,,", "20,1,USD,#N/A,"} {
+		f, _ := asked(t, row, client.ChainID{})
+		ifPaid, _ := f.answers(&f.Rows[0])
+		for later, want := range map[time.Duration]Result{20 * time.Hour: AnsweredPaid, 23 * time.Hour: NotSent} {
+			again, err := tryRead(t, answered+row+ifPaid.String())
+			require.NoError(t, err)
+			again.read = f.read.Add(later)
+			again.takeAnswers(client.ChainID{}, 0)
+			require.Equal(t, want, again.Rows[0].Result, "%s after %v", row, later)
+		}
 	}
 }
 

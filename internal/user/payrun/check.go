@@ -103,7 +103,11 @@ func (r *Run) findDue(ctx context.Context) (_ []*Row, err error) {
 func (r *Run) reopenOthers(ctx context.Context, rows []*Row) error {
 	unproved, payees := map[string]*Row{}, map[uint64]bool{}
 	for _, row := range rows {
-		if row.reference == "" && row.Result == Paid && row.tx == nil {
+		switch {
+		case row.Result != Paid || row.tx != nil:
+		case row.spoilt():
+			row.reopen("another file")
+		case row.reference == "":
 			unproved[nameOf(row.onChain)], payees[row.Account] = row, true
 			row.Result = NotSent
 		}

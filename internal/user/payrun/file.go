@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/tidewell/quayside/client"
@@ -74,6 +75,14 @@ func (r *Row) text() string { return client.InvoiceOf(cmp.Or(r.original, r.refer
 
 func (r *Row) looks() looks { return looksOf(r.text(), r.Account) }
 
+// spoilt reports whether a spreadsheet may have made the same reference of another invoice's.
+func (r *Row) spoilt() bool {
+	return spreadsheetError.MatchString(r.reference) || mayHaveLostDigits(r.reference)
+}
+
+// nameless reports whether next month's row could be just the same.
+func (r *Row) nameless() bool { return r.reference == "" || r.spoilt() }
+
 // shared reports whether the row's reference is in use for another payee.
 func (r *Row) shared() bool {
 	return r.reference != "" && r.onChain == qualified(r.reference, r.Account)
@@ -116,6 +125,7 @@ type File struct {
 	Repeats int
 
 	version   version
+	read      time.Time
 	contents  uint64         // a hash of its name and its payments, in any order
 	signingID client.ChainID // under which its answers count
 	payer     uint64         // about whose payments they were given
@@ -145,7 +155,7 @@ func Read(path string, mark amount.Mark, assets []genesis.Asset) (*File, error) 
 	if err != nil {
 		return nil, err
 	}
-	f := &File{Path: path, assets: amount.Of(assets), payers: map[uint64]int{}, contents: hash(info.Name())}
+	f := &File{Path: path, assets: amount.Of(assets), payers: map[uint64]int{}, contents: hash(info.Name()), read: time.Now()}
 	f.version.Name, f.version.Modified = info.Name(), info.ModTime().UnixNano()
 	rows := min(info.Size()/usualRowBytes, 1<<20)
 	f.Rows = make([]Row, 0, rows)
@@ -182,7 +192,7 @@ func (r *reader) take(cells sheet.Row) (err error) {
 		return r.tally.Check(cells.Total, r.notation, sum, asset)
 	}
 	reference = sheet.Restore(reference)
-	row := Row{Number: cells.Number, reference: Clean(reference), original: unmangled(reference)}
+	row := Row{Number: cells.Number, reference: client.TidyReference(reference), original: unmangled(reference)}
 	if row.Account, err = r.notation.Account(account); err != nil {
 		return err
 	}

@@ -10,7 +10,6 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/charmap"
-	"golang.org/x/text/unicode/norm"
 
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -20,22 +19,6 @@ import (
 const paddedDigits = 10
 
 const noBreakSpace = 0xa0 // in Windows-1252
-
-// Clean returns a reference without what cannot be seen: spaces at its ends, odd or
-// doubled spaces, invisible marks, and the choice between two codes for one letter.
-func Clean(reference string) string {
-	plain := !strings.ContainsFunc(reference, func(r rune) bool { return r < ' ' || r > '~' })
-	if plain && !strings.Contains(reference, "  ") {
-		return strings.TrimSpace(reference)
-	}
-	visible := strings.Map(func(r rune) rune {
-		if unicode.Is(unicode.Cf, r) {
-			return -1
-		}
-		return r
-	}, reference)
-	return norm.NFC.String(strings.Join(strings.Fields(visible), " "))
-}
 
 // qualified is what goes on the chain for a payee whose invoice number the payer has already used for another.
 // [client.InvoiceOf] undoes it. So where the two would be hashed together, only the invoice's number is.
@@ -110,11 +93,11 @@ func mangled(text string) string {
 		}
 		misread = append(misread, r)
 	}
-	return Clean(string(misread))
+	return client.TidyReference(string(misread))
 }
 
 // unmangled undoes [mangled]. Other text gives "".
-// It needs the text from before [Clean], since the second half of "í" becomes an invisible mark, and that of "à" an odd space.
+// It needs the text from before [client.TidyReference], since the second half of "í" becomes an invisible mark, and that of "à" an odd space.
 func unmangled(text string) string {
 	if utf8.RuneCountInString(text) == len(text) {
 		return ""
@@ -136,7 +119,7 @@ func unmangled(text string) string {
 	if !utf8.Valid(original) {
 		return ""
 	}
-	return Clean(string(original))
+	return client.TidyReference(string(original))
 }
 
 func isNumber(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }

@@ -12,7 +12,10 @@ import (
 func TestInvoicesAreThoseOfTheSharedCases(t *testing.T) {
 	for _, want := range cases.Load().Invoices {
 		f, err := tryRead(t, fmt.Sprintf("%s%d,1,USD,%s", heading, want.Payee, want.Typed))
-		if want.Refused != "" {
+		if want.Tidy != "" {
+			require.Equal(t, []string{want.Tidy, want.Tidy}, []string{f.Rows[0].reference, Single{Typed: want.Typed}.row().onChain})
+			continue
+		} else if want.Refused != "" {
 			require.ErrorContains(t, err, want.Refused)
 			continue
 		}

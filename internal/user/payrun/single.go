@@ -50,7 +50,7 @@ func (s Single) Check(ctx context.Context) (op client.Op, _ error) {
 	if err != nil {
 		return op, err
 	}
-	typed := Clean(s.Typed)
+	typed := client.TidyReference(s.Typed)
 	if slices.ContainsFunc(rules.Used, func(use *api.UsedReference) bool { return use.Reference == client.ReferenceOf(typed) }) {
 		row.onChain = typed
 	}
@@ -78,7 +78,7 @@ func (s Single) Check(ctx context.Context) (op client.Op, _ error) {
 }
 
 func (s Single) row() Row {
-	typed := Clean(s.Typed)
+	typed := client.TidyReference(s.Typed)
 	row := Row{Payment: s.Payment, onChain: typed, said: s.After}
 	row.reference, row.original = client.InvoiceOf(typed, s.Account), client.InvoiceOf(unmangled(s.Typed), s.Account)
 	if typed == spelledOut(row.reference, s.Account) {

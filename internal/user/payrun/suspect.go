@@ -13,13 +13,17 @@ import (
 
 // reopenBare asks about the rows with no reference that look paid. They may be those payments, or next month's.
 func (f *File) reopenBare() {
-	for _, row := range f.rows(func(row *Row) bool { return row.reference == "" && (row.Result == Paid || row.Result == Unknown) }) {
+	for _, row := range f.rows(func(row *Row) bool { return row.nameless() && (row.Result == Paid || row.Result == Unknown) }) {
 		row.reopen("a file before")
 	}
 }
 
 func (r *Row) reopen(from string) {
-	r.ask(After{}, "it has no reference, and such a row has been sent from %s", from)
+	if r.spoilt() {
+		r.ask(After{}, "a spreadsheet may have spoilt its reference, and such a row has been sent from %s. If it is new, it needs its own reference", from)
+	} else {
+		r.ask(After{}, "it has no reference, and such a row has been sent from %s", from)
+	}
 	r.Result, r.tx = NotSent, nil
 }
 
@@ -114,7 +118,7 @@ func (f *File) suspectPast(due []*Row, p *past, begun *uint64) {
 
 // suspectStaleAnswer tells why an answer did not count. A row that is marked as paid is never sent unasked.
 func (r *Row) suspectStaleAnswer() {
-	const stale = "its answer has no code, or one for another row or file, or from before a restore"
+	const stale = "its answer has no code, or one for another row, file or day, or from before a restore"
 	switch {
 	case r.said == nil || r.answer != nil:
 	case r.doubt != nil:

@@ -46,6 +46,7 @@ async def test_address(bank, case):
 @pytest.mark.parametrize("case", TABLE["invoices"], ids=lambda case: case["typed"])
 def test_invoice(case):
     typed, payee = case["typed"], case["payee"]
+    assert q.tidy_reference(typed) == case.get("tidy", typed)
     if "refused" in case:
         with pytest.raises(q.InputError, match=case["refused"]):
             q.transfer_unless_similar(payee, q.Amount(0, 1), reference=typed)

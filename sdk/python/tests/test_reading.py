@@ -230,3 +230,27 @@ async def test_a_dated_read_passes_over_a_verifier_that_is_too_old(stage):
     assert (await (await stage.client(old, new)).statement(3, since=since)).time_ms == 5
     with pytest.raises(q.NodeError, match="too old"):
         await (await stage.client(old)).statement(3, since=since)
+
+
+async def read_after_false_heights(stage, lies):
+    def honest(request):
+        at = request.at_least
+        floor = at.verified_height if at.HasField("verified_height") else at.height
+        if len(node.requests["GetAccount"]) > 6:
+            return failure("failed_precondition")
+        return failure("unavailable") if floor > 9 else account(9)(request)
+
+    node = await stage.node(GetAccount=in_turn(*[account(10**9)] * lies, honest))
+    client = await stage.client(node)
+    for _ in range(lies + 1):
+        await client.account(3)
+    return client.height, client.verified_height
+
+
+async def test_one_false_height_from_a_verifier_stops_no_read(stage):
+    assert await read_after_false_heights(stage, 1) == (9, 9)
+
+
+@pytest.mark.xfail(strict=True, reason="known bug CL111")
+async def test_nor_do_two(stage):
+    assert await read_after_false_heights(stage, 2) == (9, 9)

@@ -273,3 +273,36 @@ async def test_a_client_that_has_read_listings_signs_nothing_after_a_restore(sta
     node.signing_id = RESTORED
     with pytest.raises(q.RestoredError):
         await client.signer(KEY)
+
+
+async def test_a_cancel_that_is_posted_is_not_called_not_taken(stage):
+    node = await stage.node()
+    signer = await stage.signer(node)
+    node.answers["GetTransaction"] = lambda _: signer.close() or failure("out_of_range")
+    with pytest.raises(q.UnknownFateError, match="orders may remain"):
+        await signer.cancel_everything()
+
+
+async def test_after_a_restore_nothing_is_called_posted(stage):
+    node = await stage.node()
+    client = await stage.client(node)
+    sent = await (await client.signer(KEY)).send(PAY)
+    await sent.posted()
+    node.signing_id = RESTORED
+    with pytest.raises(q.RestoredError):
+        await client.account(3)
+    with pytest.raises(q.UnknownFateError, match="restored"):
+        await sent.posted()
+
+
+async def test_no_quote_does_not_mean_that_an_earlier_offer_is_unsold(stage):
+    stale = {"freshness": {"stale": True}, "position": {"height": 1}}
+    node = await stage.node(
+        QuoteWithdrawal=lambda _: v.QuoteWithdrawalResponse(quotes=[{"price": 99, "fee": 1}], **stale),
+        GetWithdrawal=in_turn(
+            *[lambda _: v.GetWithdrawalResponse(withdrawal={"amount": 100}, **stale)] * 2,
+            lambda _: v.GetWithdrawalResponse(sale={"price": 98}),
+        ),
+    )
+    assert (await (await stage.client(node)).sell_withdrawal(KEY, 0, max_fee=q.Amount(0, 5))).price == 98
+    assert not node.requests["OfferSale"]

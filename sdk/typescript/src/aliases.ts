@@ -43,3 +43,15 @@ export function aliasesOf(reference: string): bigint[] {
   }
   return [...new Set(spellings)].map((text) => new DataView(sha256(utf8ToBytes(text)).buffer).getBigUint64(0, true));
 }
+
+/**
+ * Returns a reference without what cannot be seen: spaces at its ends, odd or doubled spaces, invisible marks, and the
+ * choice between two codes for one letter. Commands and the app post that, so `transfer` refuses any other.
+ */
+export function tidyReference(reference: string): string {
+  return reference
+    .replace(/\p{Cf}/gu, "")
+    .replace(/\p{White_Space}+/gu, " ")
+    .trim()
+    .normalize();
+}

@@ -1,4 +1,4 @@
-import { aliasesOf, invoiceOf } from "./aliases.js";
+import { aliasesOf, invoiceOf, tidyReference } from "./aliases.js";
 import type { Amount } from "./catalog.js";
 import { InputError } from "./errors.js";
 import { checkNames } from "./names.js";
@@ -101,6 +101,11 @@ export function transfer(account: Whole, { asset, units }: Amount, options: { re
   const { reference } = options;
   if (reference === "") {
     throw new InputError("a reference must not be empty");
+  }
+  if (typeof reference === "string" && reference !== tidyReference(reference)) {
+    throw new InputError(
+      "the reference has odd spaces or marks that cannot be seen; use tidyReference, as commands do",
+    );
   }
   return { kind: "transfer", account, asset, amount: units, ...(reference === undefined ? {} : { reference }) };
 }

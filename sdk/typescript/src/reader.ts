@@ -170,6 +170,8 @@ export class Reader {
   readonly #signing: SigningPin;
   readonly #relays: Session["relays"];
   readonly #seen: Floor = { height: 0n, transactions: 0n };
+  /** It rests on more than one answer to a read. */
+  #sureHeight = 0n;
   #heardHeight = 0n;
   #gameHeight = 0n;
   #verifiedHeight = 0n;
@@ -195,6 +197,11 @@ export class Reader {
 
   /** Makes later reads include this much of the posted order, such as a position that another client has seen. */
   saw({ height = 0n, transactions = 0n }: Partial<Floor> = {}): void {
+    this.#sureHeight = max(this.#sureHeight, height);
+    this.#see(height, transactions);
+  }
+
+  #see(height: bigint, transactions = 0n): void {
     this.#signing.keep();
     this.#seen.height = max(this.#seen.height, height);
     this.#seen.transactions = max(this.#seen.transactions, transactions);
@@ -227,6 +234,11 @@ export class Reader {
   /** The signing id of the history that this reader's answers are of. */
   get signingId(): string {
     return this.#signing.seen ?? this.chain.signingId;
+  }
+
+  /** Is set once a verifier has told of a restore. This reader is then of no more use. */
+  get restored(): RestoredError | undefined {
+    return this.#signing.restored;
   }
 
   /** The highest ledger block that an answer has named. */
@@ -506,9 +518,12 @@ export class Reader {
         if (ConnectError.from(error).code !== Code.Unimplemented) {
           throw error;
         }
-        return { quotes: [], partial: true, reason: "the verifier is too old to list providers" };
+        return { quotes: [], partial: true, freshness: undefined, reason: "the verifier is too old to list providers" };
       }),
     );
+    if (told.freshness?.stale) {
+      throw new NoQuoteError(`no verifier is current: ${told.freshness.reason}`); // and so its quotes do not lapse
+    }
     // The price is what gets signed, so the limit must not rest on a verifier's arithmetic.
     const [best, ...others] = told.quotes.filter(({ price, fee }) => price > 0n && price + fee === request.amount);
     if (!best) {
@@ -719,7 +734,8 @@ export class Reader {
           if (!answer.freshness?.stale && !answer.partial) {
             return answer;
           }
-          best = best && (best.from ?? 0n) < (answer.from ?? 0n) ? best : answer;
+          const gain = (best?.from ?? 0n) - (answer.from ?? 0n);
+          best = best && (gain < 0n || (gain === 0n && !best.freshness?.stale)) ? best : answer;
         } catch (error) {
           dropped = isDropped(error) ? toError(error) : dropped;
           const stale = error instanceof ConnectError && error.findDetails(FreshnessSchema)[0]?.stale === true;
@@ -738,8 +754,21 @@ export class Reader {
   }
 
   async #read<T extends Answer>(options: CallOptions | undefined, ask: Ask<T>): Promise<T> {
-    const answer = await this.#ask(options, this.#floor(), ask);
-    this.saw(answer.position);
+    const [seen, sure] = [this.#seen.height, this.#sureHeight];
+    let tries = 0;
+    // One answer may have been false. Once every node has refused, the ledger decides.
+    const doubts = () => tries > this.#verifiers.size && sure < seen;
+    const answer = await this.#ask(options, this.#floor(), (node, floor, call) => {
+      tries++;
+      return ask(node, doubts() ? { ...floor, transactions: 0n, verifiedHeight: sure } : floor, call);
+    });
+    const height = answer.position?.height ?? 0n;
+    if (doubts() && height < seen && seen === this.#seen.height) {
+      this.#seen.height = this.#verifiedHeight = this.#sureHeight;
+      this.#seen.transactions = 0n;
+    }
+    this.#sureHeight = max(this.#sureHeight, height < this.#seen.height ? height : this.#seen.height);
+    this.#see(height, answer.position?.transactions);
     await this.#keepUp(answer, options);
     this.#verifiedHeight = max(this.#verifiedHeight, answer.position?.height ?? 0n);
     return answer;

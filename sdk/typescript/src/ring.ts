@@ -201,6 +201,7 @@ export class Ring<Service extends DescService> {
       try {
         for await (const message of open(this.#dial(node, patience), { signal: patience.attempt.signal })) {
           patience.stop(); // a slow reader is not a silent node
+          this.link.signing.keep();
           const health = healthOf(message);
           yield message;
           signal.throwIfAborted();

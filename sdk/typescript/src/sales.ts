@@ -40,6 +40,8 @@ const SALE_TAG = 0xfc;
 const TURNS = 3;
 const TURN_BLOCKS = 5;
 const TURN_MS = 3000;
+/** How many blocks a verifier may lag and still be current. */
+const CURRENT_WITHIN = 3n;
 
 function littleEndian(name: string, value: Whole, bytes = 8): Uint8Array {
   const view = new DataView(new ArrayBuffer(8));
@@ -115,7 +117,14 @@ export async function sell(
     await reprice(0);
     await reader.escrow(call); // for the height after the approval, which may have taken long
   } catch (error) {
-    throw tellsFate(error) ? error : new UnsoldError(number, toError(error));
+    if (tellsFate(error)) {
+      throw error;
+    }
+    const state = await outwait(reader, number, BigInt(TURNS) * turnBlocks, signal);
+    if (state.sale || state.paid) {
+      return saleOfSettled(number, state);
+    }
+    throw new UnsoldError(number, toError(error));
   }
   const start = reader.verifiedHeight;
   const lastBlock = start + BigInt(TURNS) * turnBlocks;
@@ -145,6 +154,28 @@ export async function sell(
     }
   }
   throw new UnsoldError(number, new Error(`nobody had bought it when the offer ended, in block ${lastBlock}`));
+}
+
+/** Returns a withdrawal's state once it is settled, or any earlier offer, which lasts so many blocks, has ended. */
+async function outwait(reader: Reader, number: bigint, blocks: bigint, signal: AbortSignal) {
+  let end: bigint | undefined;
+  try {
+    for (;;) {
+      const state = await reader.withdrawal(number, { signal, timeoutMs: Infinity });
+      const height = state.position?.height ?? 0n;
+      const behind = state.freshness?.blocksBehind ?? 0n;
+      end ??= state.freshness?.stale
+        ? undefined
+        : height + (behind > CURRENT_WITHIN ? behind : CURRENT_WITHIN) + blocks;
+      if (state.sale || state.paid || (end !== undefined && height >= end)) {
+        return state;
+      }
+      await sleep(Number(reader.chain.blockTimeMs), signal);
+      signal.throwIfAborted();
+    }
+  } catch (error) {
+    throw tellsFate(error) ? error : new OpenSaleError(number, end ?? reader.verifiedHeight + blocks, toError(error));
+  }
 }
 
 export async function seekApproval(approve: SellOptions["approve"], quote: WithdrawalQuote): Promise<void> {

@@ -122,6 +122,9 @@ export class Tracker implements Sent {
       const revoked = fate.cause instanceof RefusalError && fate.cause.refusal.code === Refusal_Code.REVOKED_KEY;
       throw revoked && (await this.#revokedFirst(rest)) ? new NotTakenError(toError(fate.cause)) : fate;
     }
+    if (this.#reader.restored) {
+      throw new UnknownFateError(this.id, this.#reader.restored); // what it was told may no longer hold
+    }
     return rest;
   }
 

@@ -6,7 +6,7 @@ import { type CallOptions, expired, Life, onDeadline, toError } from "./deadline
 import { refuseForbidden } from "./devkeys.js";
 import { encodeOperations, idOf, Messages, salted, withSignature } from "./encoding.js";
 import { Expiry } from "./expiry.js";
-import { ClosedError, InputError, NotTakenError, OutcomeError, UnsoldError } from "./errors.js";
+import { ClosedError, InputError, NotTakenError, OutcomeError, UnknownFateError, UnsoldError } from "./errors.js";
 import type { Key, Sale, Transaction } from "./gen/quayside/v1/verifier_pb.js";
 import type { SigningKey } from "./keys.js";
 import { checkCall } from "./names.js";
@@ -52,6 +52,9 @@ interface Parts {
   /** Its entry is only a sequencer's word. */
   onlyCancels?: boolean;
 }
+
+/** The next payment could be just the same. If this one is never posted, only a salt keeps that from getting its id. */
+const isRepeatable = (op: Operation) => op.kind === "withdraw" || (op.kind === "transfer" && !op.reference);
 
 /** A call to `send` that waits for its turn. */
 interface Waiter {
@@ -126,7 +129,8 @@ export class Signer {
     if (this.#parts.onlyCancels && !onlyReduces(list)) {
       throw new InputError("a canceller sends only cancels and revocations");
     }
-    const admit = () => this.#admit(encoded, this.#expiry.lastBlock(list, options.lastBlock), unwanted);
+    const admit = () =>
+      this.#admit(encoded, this.#expiry.lastBlock(list, options.lastBlock), unwanted, list.some(isRepeatable));
     const { signal, timeoutMs = this.#life.timeoutMs } = options;
     const due = performance.now() + timeoutMs;
     const unwanted = () =>
@@ -222,23 +226,35 @@ export class Signer {
     checkCall(options);
     return this.#parts.clientLife.run(options, async (signal) => {
       const call = { signal, timeoutMs: Infinity };
-      const brief = (times: number) => ({ signal, timeoutMs: times * READ_PATIENCE_MS });
-      for (;;) {
-        let last = await this.send(cancelAll(market), call);
-        const account = await this.#parts.reader.account(this.account, brief(1)).catch(() => undefined);
-        for (let more = (account?.openOrders ?? MAX_OPEN_ORDERS) / ORDERS_PER_CANCEL_ALL; more > 0n; more--) {
-          last = await this.send(cancelAll(market), call);
+      const first = await this.send(cancelAll(market), call);
+      await this.#cancelRest(first, market, signal).catch(async (error: unknown) => {
+        if (!(error instanceof NotTakenError)) {
+          throw error;
         }
-        await last.posted(call);
-        const posted = account && (await last.outcome(brief(5)).catch(() => undefined));
-        const outcome = posted?.operations[0]?.outcome ?? "more";
-        if (!account || outcome === "ok") {
-          return;
-        } else if (posted && outcome !== "more" && outcome !== "out_of_work") {
-          throw new OutcomeError(posted, 0, outcome);
-        }
-      }
+        await first.posted(call);
+        const why = `it is posted, but orders may remain, since a further cancel failed: ${error.message}`;
+        throw new UnknownFateError(first.id, new Error(why));
+      });
     });
+  }
+
+  async #cancelRest(last: Sent, market: number, signal: AbortSignal): Promise<void> {
+    const call = { signal, timeoutMs: Infinity };
+    const brief = (times: number) => ({ signal, timeoutMs: times * READ_PATIENCE_MS });
+    for (; ; last = await this.send(cancelAll(market), call)) {
+      const account = await this.#parts.reader.account(this.account, brief(1)).catch(() => undefined);
+      for (let more = (account?.openOrders ?? MAX_OPEN_ORDERS) / ORDERS_PER_CANCEL_ALL; more > 0n; more--) {
+        last = await this.send(cancelAll(market), call);
+      }
+      await last.posted(call);
+      const posted = account && (await last.outcome(brief(5)).catch(() => undefined));
+      const outcome = posted?.operations[0]?.outcome ?? "more";
+      if (!account || outcome === "ok") {
+        return;
+      } else if (posted && outcome !== "more" && outcome !== "out_of_work") {
+        throw new OutcomeError(posted, 0, outcome);
+      }
+    }
   }
 
   /** Stops sending. What was accepted is still posted. */
@@ -315,9 +331,10 @@ export class Signer {
     }
   }
 
-  #admit(operations: number[], lastBlock: bigint, unwanted: () => Error | undefined): Sent {
+  #admit(operations: number[], lastBlock: bigint, unwanted: () => Error | undefined, repeatable = false): Sent {
     const sequence = this.#next++;
-    const salts = !this.#parts.key.signAfresh; // such a key gives one message the same signature every time
+    // With no signAfresh, a key gives one message the same signature every time.
+    const salts = !this.#parts.key.signAfresh || (repeatable && this.#parts.reader.chain.rulesEdition > 0);
     const message = this.#messages.at(sequence, salts ? salted(operations) : operations, lastBlock);
     const sent = new Tracker(idOf(message), this.key, sequence, this.#parts.reader, this.#parts.clientLife);
     this.#outbox.add(sent, this.#sign(message, sent), unwanted);

@@ -13,6 +13,8 @@ const numberOf = (id: string, chainId: string) =>
  * it moves to any later id, since the first node may have missed a restore.
  */
 export class SigningPin {
+  /** The restore that it has met. */
+  restored: RestoredError | undefined;
   #id: string | undefined;
   #kept = false;
 
@@ -49,7 +51,8 @@ export class SigningPin {
         throw new Error(`its signing id is ${told}, so it has not yet seen the restore that began ${this.#id}`);
       }
       if (this.#kept) {
-        throw new RestoredError(told, this.#id);
+        this.restored = new RestoredError(told, this.#id);
+        throw this.restored;
       }
     }
     if (move) {

@@ -41,7 +41,8 @@ test("amounts", () => {
 });
 
 test("invoices", () => {
-  for (const { typed, payee, invoice, shared = "", shown, aliases, refused } of table.invoices) {
+  for (const { typed, payee, invoice, shared = "", shown, aliases, refused, tidy } of table.invoices) {
+    assert.equal(quayside.tidyReference(typed), tidy ?? typed);
     const pay = () => quayside.transferUnlessSimilar(payee, amount("1 USD"), { reference: typed });
     if (refused) {
       assert.throws(pay, { name: "InputError", message: new RegExp(refused) });

@@ -41,6 +41,7 @@ interface Table {
     invoice?: string;
     shared?: string;
     shown?: string;
+    tidy?: string;
     aliases?: string[];
     refused?: string;
   }[];

@@ -188,7 +188,9 @@ test("a second user of a key is told so, and then goes on", async () => {
 
 test("of two users of a key who pay the same at once, only one is told that it paid", async () => {
   const twins = [carrier.signer, await client.signer(carrier.key)];
-  const ends = await Promise.allSettled(twins.map((signer) => signer.execute(transfer(0, amount("0.01 USD")))));
+  const ends = await Promise.allSettled(
+    twins.map((signer) => signer.execute(transfer(0, amount("0.01 USD"), { reference: "twin" }))),
+  );
   const names = ends.map((end) => (end.status === "fulfilled" ? "paid" : (end.reason as Error).name));
   assert.deepEqual(names.sort(), ["TwinError", "paid"]);
 });

@@ -650,3 +650,57 @@ test("a dated read passes over a verifier that is too old", async (t) => {
   assert.equal((await client.statement(3, { since: new Date() })).timeMs, 5n);
   await assert.rejects(client.statement(3, { since: new Date() }), { message: /^a verifier is too old/ });
 });
+
+test("a cancel that is posted is not called not taken", async (t) => {
+  const getTransaction = () => {
+    signer.close();
+    throw new ConnectError("history starts later", Code.OutOfRange);
+  };
+  const { signer } = await scripted(t, { verifier: { getAccount: () => ({}), getTransaction } });
+  await assert.rejects(signer.cancelEverything(), { name: "UnknownFateError", message: /orders may remain/ });
+});
+
+test("after a restore nothing is called posted", async (t) => {
+  let id = vectors.chain;
+  const { client, signer } = await scripted(t, { signingId: () => id });
+  const sent = await signer.send(pay(1));
+  await sent.posted();
+  id = restoredId(1);
+  await assert.rejects(client.references(0, []), { name: "RestoredError" });
+  await assert.rejects(sent.posted(), { name: "UnknownFateError", message: /restored/ });
+});
+
+test("a stale quote is not believed, and no quote does not mean that an earlier offer is unsold", async (t) => {
+  let reads = 0;
+  const freshness = { stale: true };
+  const { client } = await scripted(t, {
+    verifier: {
+      quoteWithdrawal: () => ({ freshness, quotes: [{ price: 99n, fee: 1n }] }),
+      getWithdrawal: () => (++reads < 5 ? { freshness, withdrawal: { amount: 100n } } : { sale: { price: 98n } }),
+    },
+  });
+  assert.equal((await client.sellWithdrawal(key, 0, { maxFee: { asset: 0, units: 5 } })).price, 98n);
+});
+
+test("the next equal payment does not get the id of one that was refused", async (t) => {
+  const getChain = () => ({ chainId: vectors.chain, blockTimeMs: 10n, rulesEdition: 2 });
+  const send = async () => (await (await scripted(t, { verifier: { getChain } })).signer.send(pay(1))).id;
+  assert.notEqual(await send(), await send());
+});
+
+test("one false height from a verifier stops no read", async (t) => {
+  let answers = 0;
+  const { client } = await scripted(t, {
+    verifier: {
+      getAccount({ atLeast }) {
+        if ((atLeast?.verifiedHeight ?? atLeast?.height ?? 0n) > 9n) {
+          throw new ConnectError("not yet", Code.Unavailable);
+        }
+        return { position: { height: answers++ ? 9n : 10n ** 9n } };
+      },
+    },
+  });
+  await client.account(3);
+  await client.account(3);
+  assert.deepEqual([client.height, client.verifiedHeight], [9n, 9n]);
+});

@@ -1,7 +1,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64urlnopad } from "@scure/base";
-import { aliasesOf, type Client, invoiceOf, referenceOf, type verifier } from "@tidewell/quayside";
+import { aliasesOf, type Client, invoiceOf, referenceOf, tidyReference, type verifier } from "@tidewell/quayside";
 
 const LONGEST_INVOICE = 100;
 const DIGEST_BYTES = 16;
@@ -9,11 +9,7 @@ const LATER_PARTS = [2, 3, 4, 5, 6, 7, 8, 9];
 
 /** Reads an invoice's number as typed or pasted, without what cannot be seen. Reading the result changes nothing. */
 export function readInvoice(text: string): string {
-  const invoice = text
-    .replace(/(?!\p{White_Space})[\p{Cc}\p{Cf}\p{Cs}]/gu, "")
-    .replace(/\p{White_Space}+/gu, " ")
-    .trim()
-    .normalize();
+  const invoice = tidyReference(text.replace(/(?!\p{White_Space})[\p{Cc}\p{Cs}]/gu, ""));
   if (invoice.length > LONGEST_INVOICE) {
     throw new Error(`an invoice number has at most ${LONGEST_INVOICE} characters`);
   }

@@ -42,7 +42,7 @@ from ._operations import (
     transfer_unless_similar,
     withdraw,
 )
-from ._references import aliases_of, invoice_of, reference_of
+from ._references import aliases_of, invoice_of, reference_of, tidy_reference
 from ._sent import Sent
 from ._signer import Signer
 from ._signing import SignedTransaction, sign_transaction
@@ -138,6 +138,7 @@ __all__ = [
     "revoke_public_key",
     "sign_transaction",
     "sweep",
+    "tidy_reference",
     "transfer",
     "transfer_unless_similar",
     "withdraw",

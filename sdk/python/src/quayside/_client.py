@@ -155,6 +155,7 @@ class Client(Reader):
             request.markets.extend([await self._find_market(market, inf) for market in markets])
             async with aclosing(feed):
                 async for update in feed:
+                    self._sequencers.ring.history.keep()
                     yield update
 
     async def _entry_of(self, public_key: str, account: int | None, deadline: float) -> v.Key:

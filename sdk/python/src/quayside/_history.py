@@ -14,6 +14,7 @@ class History:
 
     def __init__(self, seed: "History | None" = None) -> None:
         self.id = ""
+        self.restored: RestoredError | None = None
         self._kept = False
         self._seed = seed
 
@@ -37,7 +38,8 @@ class History:
             if _restore(told, chain_id) <= _restore(self.id, chain_id):
                 raise NodeError(f"its signing id is {told}, so it has not yet seen the restore that began {self.id}")
             if self._kept:
-                raise RestoredError(told, self.id)
+                self.restored = RestoredError(told, self.id)
+                raise self.restored
         if move:
             self.id = told
 

@@ -7,7 +7,7 @@ from typing import Literal
 from ._addresses import parse_owner
 from ._catalog import Amount
 from ._numbers import varint, whole
-from ._references import aliases_of, invoice_of, reference_of
+from ._references import aliases_of, invoice_of, reference_of, tidy_reference
 from .errors import InputError
 
 ALL_MARKETS = 65_535
@@ -59,7 +59,7 @@ def transfer(account: int, amount: Amount, *, reference: str | None = None) -> O
     fields = varint("account", account) + units
     if reference is None:
         return Operation("transfer", 0x01, fields, asset)
-    shown = reference_of(reference)
+    shown = _tidy(reference)
     if len(shown) > _LONGEST_REFERENCE:
         return Operation("transfer", 0x21, fields + bytes.fromhex(shown.removeprefix("sha256:")), asset)
     return Operation("transfer", 0x11, fields + bytes((len(shown),)) + shown.encode(), asset)
@@ -70,7 +70,7 @@ def transfer_unless_similar(account: int, amount: Amount, *, reference: str, aft
 
     Leave `after` out, unless you know that the payment is none of the chain's first so many with a reference.
     """
-    plain = transfer(account, amount, reference=reference_of(reference))
+    plain = transfer(account, amount, reference=_tidy(reference))
     aliases = [alias.to_bytes(8, "little") for alias in aliases_of(invoice_of(reference, account))]
     fields = b"".join([plain.fields, bytes((len(aliases),)), *aliases, varint("after", after)])
     return replace(plain, tag=plain.tag | 0x40, fields=fields, edition=2)
@@ -81,6 +81,13 @@ def cap_fee(payment: Operation, max_fee: int) -> Operation:
     if payment.kind != "transfer" or payment.tag == 0x01:
         raise InputError("only a transfer with a reference has a fee to cap")
     return replace(payment, cap=b"\x99" + varint("max_fee", max_fee), edition=3)
+
+
+def _tidy(reference: str) -> str:
+    shown = reference_of(reference)
+    if reference != tidy_reference(reference):
+        raise InputError("the reference has odd spaces or marks that cannot be seen; use tidy_reference")
+    return shown
 
 
 def place_order(

@@ -23,6 +23,13 @@ def reference_of(text: str) -> str:
         raise InputError(f"reference {text!r} is not Unicode text; was it read in the wrong encoding?") from None
 
 
+def tidy_reference(reference: str) -> str:
+    """Returns a reference without odd or doubled spaces and invisible marks, in NFC, as commands post it."""
+    if not reference.isascii():
+        reference = unicodedata.normalize("NFC", "".join(c for c in reference if unicodedata.category(c) != "Cf"))
+    return re.sub(r"[^\S\x1c-\x1f]+", " ", reference).strip(" ")  # only Python counts those four as spaces
+
+
 def invoice_of(reference: str, payee: int) -> str:
     """Returns the invoice that a payment's reference stands for: to account 42, "1001 @42" and "1001 @42/2" are "1001".
 

@@ -15,6 +15,7 @@ from .v1 import verifier_pb2 as v
 _TURNS = 3
 _TURN_BLOCKS = 5
 _TURN_MS = 3000
+_CURRENT_WITHIN = 3  # blocks that a verifier may lag
 
 
 def sign_sale(payee: SigningKey, signing_id: str, payout: v.Payout, price: int, last_block: int) -> bytes:
@@ -32,6 +33,8 @@ def fee_limit(max_fee: Amount, asset: int) -> int:
 async def quotes(verifiers: Verifiers, amount: Amount, limit: int, timeout: float | None) -> list[v.WithdrawalQuote]:
     request = v.QuoteWithdrawalRequest(asset=whole("asset", amount.asset, 16), amount=whole("amount", amount.units))
     told = await verifiers.read("QuoteWithdrawal", request, v.QuoteWithdrawalResponse, timeout)
+    if told.freshness.stale:  # its quotes do not lapse
+        raise NoQuoteError(f"no verifier is current: {told.freshness.reason}")
     # The price is what gets signed, so the limit must not rest on a verifier's arithmetic.
     sound = [quote for quote in told.quotes if quote.price and quote.price + quote.fee == amount.units]
     if not sound:
@@ -61,14 +64,17 @@ async def sell(verifiers: Verifiers, payee: SigningKey, payout: v.Payout, limit:
         offered = await quotes(verifiers, Amount(payout.asset, payout.amount), limit, left(deadline))
         return offered[(turn * (len(offered) - 1) + 1) // 2].price
 
+    turn_blocks = max(_TURN_BLOCKS, _TURN_MS // verifiers.chain.block_time_ms)
     try:
         price = await price_in(0)
     except RestoredError:
         raise
     except QuaysideError as error:
+        state = await _outwait(verifiers, payout.number, _TURNS * turn_blocks, deadline)
+        if state.HasField("sale") or state.paid:
+            return sale_of_settled(payout.number, state)
         raise UnsoldError(payout.number, error) from error
     start = verifiers.verified_height
-    turn_blocks = max(_TURN_BLOCKS, _TURN_MS // verifiers.chain.block_time_ms)
     last_block = start + _TURNS * turn_blocks
     signing_id = verifiers.ring.history.id or verifiers.chain.signing_id
     try:
@@ -85,6 +91,24 @@ async def sell(verifiers: Verifiers, payee: SigningKey, payout: v.Payout, limit:
     except Exception as error:
         raise OpenSaleError(payout.number, last_block, error) from error
     raise UnsoldError(payout.number, f"nobody had bought it when the offer ended, in block {last_block}")
+
+
+async def _outwait(verifiers: Verifiers, number: int, blocks: int, deadline: float) -> v.GetWithdrawalResponse:
+    """Returns a withdrawal's state once it is settled, or any earlier offer, which lasts so many blocks, has ended."""
+    request = v.GetWithdrawalRequest(number=number, partial=True)
+    end = None
+    try:
+        while True:
+            state = await verifiers.read("GetWithdrawal", request, v.GetWithdrawalResponse, left(deadline))
+            if end is None and not state.freshness.stale:
+                end = state.position.height + max(state.freshness.blocks_behind, _CURRENT_WITHIN) + blocks
+            if state.HasField("sale") or state.paid or (end is not None and state.position.height >= end):
+                return state
+            await verifiers.ring.link.sleep(min(verifiers.block_s, left(deadline)))
+    except RestoredError:
+        raise
+    except QuaysideError as error:
+        raise OpenSaleError(number, end or verifiers.verified_height + blocks, error) from error
 
 
 async def _offer(verifiers: Verifiers, sale: bytes, until: int, deadline: float) -> v.OfferSaleResponse:

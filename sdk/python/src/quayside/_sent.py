@@ -101,6 +101,8 @@ class Sent:
             flight.changed = flight.changed or asyncio.Event()
             flight.changed.clear()
             await wait_for(flight.changed, left(deadline))
+        if restored := self._reader._verifiers.ring.history.restored:  # what it was told may no longer hold
+            raise self._unknown(restored)
 
     async def _revoked_first(self, cause: Exception, deadline: float) -> bool:
         """Whether a verifier bears out a sequencer's word that the key was revoked, with this number unused."""

@@ -141,8 +141,16 @@ class Signer:
         If no verifier gives their number at once, it sends enough for any account.
         """
         deadline = self._verifiers.deadline(timeout)
+        first = await self.send(cancel_all(market), timeout=left(deadline))
+        try:
+            await self._cancel_rest(first, market, deadline)
+        except NotTakenError as error:
+            await first.posted(timeout=left(deadline))
+            cause = QuaysideError(f"it is posted, but orders may remain, since a further cancel failed: {error}")
+            raise first._unknown(cause) from error
+
+    async def _cancel_rest(self, last: Sent, market: int, deadline: float) -> None:
         while True:
-            last = await self.send(cancel_all(market), timeout=left(deadline))
             account = posted = None
             with suppress(QuaysideError):
                 account = await self._reader.account(self.account, timeout=min(_READ_PATIENCE_S, left(deadline)))
@@ -158,6 +166,7 @@ class Signer:
                 return
             if posted and posted.operations[0].outcome not in ("more", "out_of_work"):
                 raise OutcomeError(posted, 0)
+            last = await self.send(cancel_all(market), timeout=left(deadline))
 
     async def withdraw_fast(self, amount: Amount, *, max_fee: Amount, timeout: float | None = None) -> tuple[int, Sale]:
         """Withdraws to the key's own ledger address, sells the withdrawal, and returns its number and its sale.

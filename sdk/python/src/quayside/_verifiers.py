@@ -2,6 +2,7 @@
 
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing, suppress
+from itertools import count
 from math import inf
 from typing import Any
 
@@ -27,6 +28,7 @@ class Verifiers:
         self.block_s = chain.block_time_ms / 1000
         self.catalog = Catalog(chain)
         self._seen_height = 0
+        self._sure_height = 0  # it rests on more than one answer to a read
         self._heard_height = 0
         self.verified_height = 0
         """It owes nothing to sequencers or relays."""
@@ -41,6 +43,10 @@ class Verifiers:
         return deadline_of(timeout, self.timeout)
 
     def saw(self, height: int, transactions: int = 0) -> None:
+        self._sure_height = max(self._sure_height, height)
+        self._see(height, transactions)
+
+    def _see(self, height: int, transactions: int) -> None:
         self.ring.history.keep()
         self._seen_height = max(self._seen_height, height)
         self._transactions = max(self._transactions, transactions)
@@ -65,6 +71,8 @@ class Verifiers:
         is_old: Callable[[M], bool] = lambda _: False,
     ) -> M:
         async def call(node: Node) -> M:
+            if next(tries) >= self.ring.size and sure < seen:  # one answer may have been false, so the ledger decides
+                request.at_least.verified_height, request.at_least.transactions = sure, 0
             answer = await node.call(method, request, kind)
             if is_old(answer):
                 raise TooOldError
@@ -72,8 +80,13 @@ class Verifiers:
 
         deadline = self.deadline(timeout)
         request.at_least.CopyFrom(self.floor())
+        seen, sure, tries = self._seen_height, self._sure_height, count()
         answer = await self.ask(deadline, call)
         told: Any = answer
+        if request.at_least.HasField("verified_height") and sure <= told.position.height < seen == self._seen_height:
+            self._seen_height = self.verified_height = self._sure_height
+            self._transactions = 0
+        self._sure_height = max(self._sure_height, min(told.position.height, self._seen_height))
         await self._keep_up(told.position.height, told.position.transactions, told.freshness, deadline)
         return answer
 
@@ -144,6 +157,7 @@ class Verifiers:
                     request.signing_id = message.signing_id = message.signing_id or request.signing_id
                     reached = message.next = max(reached, message.next)
                     height = message.height = max(height, message.height)
+                    self.saw(height)
                     # The caller's own start may lie in the future, and must not hold up reads.
                     await self._keep_up(height, reached if reached > first else 0, message.freshness, inf)
                     yield message
@@ -164,7 +178,7 @@ class Verifiers:
             if self.catalog.revision < freshness.catalog_revision:
                 raise NodeError("its catalog is out of date")
 
-        self.saw(height, transactions)
+        self._see(height, transactions)
         self.verified_height = max(self.verified_height, height)
         if self.catalog.revision < freshness.catalog_revision:
             await self.ring.call(deadline, fetch_catalog)
