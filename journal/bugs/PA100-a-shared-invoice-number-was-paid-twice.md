@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** [an invoice is defined once](../invoices.md). Every library takes the ending off before it makes aliases. The app also warns of a remembered payment with a like number, whatever its amount, and both it and `pay` know the aliases that 0.3.0 made.
 - **Cost:** one more read in the app's review. A program that sends `1001 @42` itself now makes other aliases than 0.3.0 did.
 - **Tests:** `invoices` in the shared cases, which five programs pass; `web/test/app/invoices.ts`; `payrun.TestASharedInvoiceThatAnEarlierReleasePaidIsNotPaidAgain`.
+- **Second reading:** the commands took an invoice's second part for its first, and refused it (`TestAnInvoicesSecondPartIsNotItsFirst`).

@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** a quoted cell hides rows only if a piece of it has the shape of the account, amount or key in whose column it would lie. A dash beside a currency sign is 0.
 - **Cost:** none.
 - **Tests:** `payrun.TestAccountingZerosAndPostalAddressesAreRead`.
+- **Second reading:** the first fix tried each shape at one place, so a comma in a name let stray quotes lose a row. It now tries every place that the surplus allows (`TestStrayQuotesLoseNoRowWhoseNameHasAComma`).

@@ -215,7 +215,7 @@ func (r *reader) take(cells sheet.Row) (err error) {
 	case strings.Contains(row.reference, "+") && scientific.MatchString(row.reference):
 		return fmt.Errorf("the reference %q is a number whose digits a spreadsheet has cut off; format the column as text", row.reference)
 	default:
-		same := invoice{row.Account, fold(client.InvoiceOf(row.reference, row.Account))}
+		same := invoice{row.Account, fold(withoutPayee(row.reference, row.Account))}
 		if first, twice := r.invoices[same]; twice {
 			return fmt.Errorf("it repeats row %d's account and reference; delete one, add them up, or give them different references", first)
 		}

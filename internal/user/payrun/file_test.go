@@ -106,3 +106,8 @@ func TestAccountingZerosAndPostalAddressesAreRead(t *testing.T) {
 		require.ErrorContains(t, err, "row 2: the quote", rows)
 	}
 }
+
+func TestStrayQuotesLoseNoRowWhoseNameHasAComma(t *testing.T) {
+	_, err := tryRead(t, "name,account,asset,amount\n\"Acme, Inc,2,USD,5\nBest, Ltd\",3,USD,6")
+	require.ErrorContains(t, err, "row 2: the quote")
+}

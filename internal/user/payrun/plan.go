@@ -15,6 +15,9 @@ func (r *Row) spellings(to []string, used uses) []string {
 	if r.reference == "" {
 		return append(to, r.onChain)
 	}
+	if invoice := withoutPayee(r.reference, r.Account); invoice != r.reference {
+		to = append(to, qualified(invoice, r.Account))
+	}
 	first := len(to)
 	to = variants(to, r.reference, r.original)
 	for i, variant := range to[first:] {

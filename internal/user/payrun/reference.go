@@ -34,6 +34,11 @@ func spelledOut(invoice string, payee uint64) string {
 	return invoice + " @" + strconv.FormatUint(payee, 10)
 }
 
+// withoutPayee undoes spelledOut. Unlike [client.InvoiceOf], it keeps an invoice's parts apart.
+func withoutPayee(reference string, payee uint64) string {
+	return strings.TrimSuffix(reference, spelledOut("", payee))
+}
+
 // qualifiedForms appends [qualified], and the hash of both together that a program or an earlier release posts in its place.
 func qualifiedForms(to []string, invoice string, payee uint64) []string {
 	ours, theirs := qualified(invoice, payee), spelledOut(invoice, payee)

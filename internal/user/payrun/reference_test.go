@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/lab/cases"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func TestInvoicesAreThoseOfTheSharedCases(t *testing.T) {
@@ -26,11 +28,29 @@ func TestInvoicesAreThoseOfTheSharedCases(t *testing.T) {
 		ready, err := plan(t, second, uses{want.Invoice: {Account: want.Payee + 1, Amount: 5}})
 		require.NoError(t, err)
 		byHand := Single{Account: want.Payee, Typed: spelledOut(want.Invoice, want.Payee)}.row()
+		require.Equal(t, []string{want.Shared, spelledOut(want.Invoice, want.Payee)}, []string{ready[0].onChain, byHand.onChain})
 		for _, row := range []*Row{ready[0], &byHand} {
-			require.Equal(t, want.Shared, row.onChain)
 			require.Equal(t, fmt.Sprint(want.Aliases), fmt.Sprint(row.aliases()), want.Typed)
 		}
 	}
+}
+
+func TestAnInvoicesSecondPartIsNotItsFirst(t *testing.T) {
+	ready, err := plan(t, read(t, heading+"2,5,USD,Q-5\n2,6,USD,Q-5 @2/2"), nil)
+	require.NoError(t, err)
+	require.Len(t, ready, 2)
+	require.Equal(t, "Q-5 @2/2", Single{Account: 2, Typed: "Q-5 @2/2"}.row().reference)
+}
+
+func TestARowThatNamesItsPayeeIsFoundInTheShortForm(t *testing.T) {
+	_, err := plan(t, rowUnder(t, "März @20"), uses{qualified("März", 20): {Account: 20, Amount: 5}})
+	require.ErrorContains(t, err, "has paid 0.05 USD")
+}
+
+func TestALongSharedInvoiceHasOneReference(t *testing.T) {
+	knownbug.Expect(t, knownbug.Bug{ID: "PA115", Symptom: "two references"}, func(t *testing.T) {
+		require.Equal(t, qualified("März", 20), client.Pay(20, 0, 1, "März @20").Reference.String(), "two references")
+	})
 }
 
 func TestASharedInvoiceThatAnEarlierReleasePaidIsNotPaidAgain(t *testing.T) {

@@ -50,9 +50,9 @@ func (s Single) Check(ctx context.Context) (op client.Op, _ error) {
 	if err != nil {
 		return op, err
 	}
-	typed := client.TidyReference(s.Typed)
-	if slices.ContainsFunc(rules.Used, func(use *api.UsedReference) bool { return use.Reference == client.ReferenceOf(typed) }) {
-		row.onChain = typed
+	short := qualified(row.reference, s.Account)
+	if row.onChain != row.reference && slices.ContainsFunc(rules.Used, func(use *api.UsedReference) bool { return use.Reference == short }) {
+		row.onChain = short // which the chain refuses
 	}
 	op = row.transfer(rules, rules.Fee)
 	for _, use := range rules.Used {
@@ -79,12 +79,10 @@ func (s Single) Check(ctx context.Context) (op client.Op, _ error) {
 
 func (s Single) row() Row {
 	typed := client.TidyReference(s.Typed)
-	row := Row{Payment: s.Payment, onChain: typed, said: s.After}
-	row.reference, row.original = client.InvoiceOf(typed, s.Account), client.InvoiceOf(unmangled(s.Typed), s.Account)
-	if typed == spelledOut(row.reference, s.Account) {
-		row.onChain = qualified(row.reference, s.Account)
+	return Row{
+		Payment: s.Payment, onChain: typed, said: s.After,
+		reference: withoutPayee(typed, s.Account), original: withoutPayee(unmangled(s.Typed), s.Account),
 	}
-	return row
 }
 
 // awaitOthers waits for the account's transactions that are on their way, since the rules compare only those that have aliases.

@@ -34,17 +34,20 @@ func (h *header) checkQuotes(cells []string, oneLine []int) error {
 func (h *header) swallowsRows(lines []string, at int) bool {
 	split := func(line string) []string { return strings.Split(line, string(h.separator)) }
 	first, last := split(lines[0]), split(lines[len(lines)-1])
-	if len(first) >= h.cells-at && len(last) > at && (h.mayBeCells(first, at) || h.mayBeCells(last, 0)) {
+	if len(first) >= h.cells-at && len(last) > at && (h.mayBeCells(first, at, h.cells) || h.mayBeCells(last, 0, at+1)) {
 		return true
 	}
-	return slices.ContainsFunc(lines[1:], func(line string) bool { return len(split(line)) >= h.cells && h.mayBeCells(split(line), 0) })
+	return slices.ContainsFunc(lines[1:], func(line string) bool { return len(split(line)) >= h.cells && h.mayBeCells(split(line), 0, h.cells) })
 }
 
-// mayBeCells reports whether any of some pieces, laid out from a place, has its column's shape. With no shapes, all do.
-func (h *header) mayBeCells(pieces []string, from int) bool {
+// mayBeCells reports whether any of some pieces, laid out from one place up to another, has its column's shape. With no
+// shapes, all do. Where there are too many, any cell may have had separators of its own.
+func (h *header) mayBeCells(pieces []string, from, to int) bool {
+	surplus := len(pieces) - (to - from)
 	for i, column := range h.columns {
 		at := h.places[i] - from
-		if column.Shape != nil && at >= 0 && at < len(pieces) && column.Shape.MatchString(strings.TrimSpace(pieces[at])) {
+		fits := func(piece string) bool { return column.Shape.MatchString(strings.TrimSpace(piece)) }
+		if column.Shape != nil && at >= 0 && h.places[i] < to && slices.ContainsFunc(pieces[at:at+surplus+1], fits) {
 			return true
 		}
 	}
