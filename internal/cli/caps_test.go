@@ -11,8 +11,8 @@ import (
 )
 
 func TestInitStatesMoreMemoryForTheLargestCaps(t *testing.T) {
-	require.Contains(t, succeed(t, found(filepath.Join(t.TempDir(), "c"))...), "with 28 GB of memory")
-	require.Contains(t, succeed(t, found(filepath.Join(t.TempDir(), "c"), "--caps", "1m")...), "with 56 GB of memory")
+	require.Contains(t, succeed(t, found(filepath.Join(t.TempDir(), "c"))...), "with 29 GB of memory")
+	require.Contains(t, succeed(t, found(filepath.Join(t.TempDir(), "c"), "--caps", "1m")...), "with 57 GB of memory")
 }
 
 func TestInitTakesCapsByName(t *testing.T) {
