@@ -91,7 +91,7 @@ func playRestoredLedger(r *Run) {
 	restore := func(stopped, wiped []*Node) Act {
 		each(stopped, (*Node).kill)
 		each(wiped, func(n *Node) { n.note("wipe", ""); copyFolder(n.Home+".founded", n.Home) })
-		return r.act("DATA-4", shuffled(r.rng, r.ledgers()), "--backup", archive)
+		return r.act("DATA-4", shuffled(r.rng, r.ledgers()), "--backup", archive, "--posting-key", hex.EncodeToString(operator))
 	}
 	r.lose(func() Act {
 		lost = append(lost, r.doomedStretch(after, bank, liar))

@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** Any answer from an earlier block counted as a replay under way, and renewed the wait.
 
-**Fix.** Only a higher block than that verifier had reached does. One that is past the ledger still holds it, since that shows a loss.
+**Fix.** Only a higher block than in that verifier's last answer does. The first fix asked for its highest yet, and a model tester showed that the ledger then went on during a replay that had begun again. One that is past the ledger still holds it, since that shows a loss.
 
 **Cost.** A verifier that takes over 10 minutes to load a state counts as down meanwhile.
 

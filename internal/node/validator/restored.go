@@ -83,7 +83,7 @@ func (n *node) lastDate() time.Time {
 func (n *node) hold(ctx context.Context) error {
 	client := call.NewClient()
 	defer client.CloseIdleConnections()
-	progress := furthest{}
+	progress := lastSeen{}
 	for astrayAt := n.hooks.Now(); n.held.Load(); {
 		if !clock.Sleep(ctx, holdInterval) {
 			return nil
@@ -113,7 +113,7 @@ func (n *node) awaitChallenger(ctx context.Context) error {
 	for {
 		applied := n.app.applied.Next()
 		for e := n.app.state.Era(); e.Kind == era.Restore && uint64(n.store.Height()) == e.First && n.guarded.Load() != e.Number; {
-			if replayed, _ := n.replayed(ctx, client, furthest{}); replayed {
+			if replayed, _ := n.replayed(ctx, client, lastSeen{}); replayed {
 				n.guarded.Store(e.Number)
 			} else if !clock.Sleep(ctx, holdInterval) {
 				return nil
@@ -138,19 +138,19 @@ func (n *node) challengers() []string {
 // needsChallenger is false for a devnet that lists none, which has no money to wait for.
 func (n *node) needsChallenger() bool { return len(n.challengers()) > 0 || !n.genesis.Devnet }
 
-// furthest is the highest block that each verifier has been seen to replay. One that gets no further guards nothing, like one that is down.
-type furthest map[string]uint64
+// lastSeen is the block at which each verifier stood when it was last asked. One that does not move guards nothing, like one that is down.
+type lastSeen map[string]uint64
 
-func (f furthest) rises(verifier string, height uint64) bool {
+func (f lastSeen) rises(verifier string, height uint64) bool {
 	before := f[verifier]
-	f[verifier] = max(before, height)
+	f[verifier] = height // it may have begun again
 	return height > before
 }
 
 // replayed reports whether a listed challenger stands at the ledger's last block. One that is past it follows a lost history.
 // One with no money counts only once all that are listed are there, since it takes a block to give it any.
 // It also reports whether a listed verifier is astray: behind and gaining, or further on than the one block that an outage can leave undecided here.
-func (n *node) replayed(ctx context.Context, client *http.Client, progress furthest) (replayed, astray bool) {
+func (n *node) replayed(ctx context.Context, client *http.Client, progress lastSeen) (replayed, astray bool) {
 	ctx, cancel := context.WithTimeout(ctx, verifierPatience)
 	defer cancel()
 	listed := n.challengers()

@@ -316,6 +316,7 @@ func TestALedgerThatIsRestoredFromOldImagesWaitsForAChallenger(t *testing.T) {
 		require.False(t, up.Statuses(t.Context())[0].Status.GetVoting())
 	}
 	holds(1<<20, time.Hour) // it has kept the lost blocks, and then replays, for twice as long as the node waits for one that is away
+	holds(8, 0)             // it then loses its disk
 	for height := range uint64(7) {
 		holds(height, 3*time.Minute)
 	}

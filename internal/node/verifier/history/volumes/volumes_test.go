@@ -81,8 +81,9 @@ func TestALostVolumeIsReplacedInsideItsDirectory(t *testing.T) {
 	require.ErrorIs(t, m.Mend(ctx), archive.ErrMissing)
 	require.Equal(t, segmentlog.Spans{span}, m.Archived().Damaged)
 
-	m.branchLinks++ // so that the new volume is another file, as a refill's is
+	m.fileBytes = 1 // so that the new volume has other files, as a refill's has
 	require.NoError(t, m.Add(ctx, span, records))
+	require.NoFileExists(t, lost)
 	require.NoError(t, m.Mend(ctx))
 	require.Empty(t, m.Archived().Damaged)
 	require.NoError(t, m.readAll())
