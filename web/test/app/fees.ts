@@ -9,7 +9,7 @@ import type { App, Phone } from "./stage.js";
 import { LEDGER_SUBMIT, ledgerBalance, newAddress, providerIsUp, reviewWithdrawal } from "./withdrawals.js";
 
 /** Has the nodes seem to state other terms. */
-async function pretend({ page }: Phone, terms: Partial<verifier.GetChainResponse>): Promise<void> {
+export async function pretend({ page }: Phone, terms: Partial<verifier.GetChainResponse>): Promise<void> {
   await page.route("**/GetChain", async (route) => {
     const response = await route.fetch();
     if (!response.ok()) {

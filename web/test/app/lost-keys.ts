@@ -5,6 +5,8 @@ import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { formatAddress } from "@tidewell/quayside";
 import { eventually, run } from "../../../sdk/typescript/test/devnet.js";
+import { expectKnownBug } from "../known-bug.js";
+import { pretend } from "./fees.js";
 import { liveKeysOf, takeOver } from "./keys.js";
 import { pay, SUBMIT } from "./payments.js";
 import type { App, Phone } from "./stage.js";
@@ -65,6 +67,25 @@ export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
     await next.keepSpare("Finish");
     await keysBecome(account, "false,true");
     await next.see("40 LAX", "Your new spare key does not work yet");
+  });
+
+  test("before edition 3 too, a takeover with nothing for a fee ends a held spare key", async (t) => {
+    const symptom = "the lost phone has paid";
+    const [lost, next] = await Promise.all([phoneFor(t), phoneFor(t)]);
+    const { spare, account } = await signUpAndLose(lost, "40", "LAX");
+    await pretend(next, { rulesEdition: 2 });
+    await takeOver(next, spare);
+    await next.tap("Use this phone");
+    await next.keepSpare("Finish");
+    await next.see("40 LAX");
+    await lost.open("pay/0A/1/LAX");
+    await lost.tap("Review");
+    await lost.tap(/^Pay 1 LAX/);
+    await lost.reach("Posted");
+    await next.page.unrouteAll({ behavior: "ignoreErrors" });
+    await expectKnownBug("AP12", symptom, async () => {
+      assert.equal((await client.account(account)).balances.at(-1)?.available, 40n, symptom);
+    });
   });
 
   test("a second phone's replacement ends the paper that the first one made", async (t) => {
