@@ -11,7 +11,10 @@ Status: partly fixed
 **Fix.** A cancel-all gets at least the gas for the orders that it would find in the posted state. That leaves orders which are not posted
 yet: the leader keeps no count of an account's. Giving each cancel-all the most would let 1,100 of them fill a block.
 
-**Cost.** The leader walks an account's posted orders for each cancel-all, and one that is repeated within a block declares their gas again.
+**A fault of the first fix.** It counted those orders for every cancel-all, even one that had expired or followed another. A model tester had a
+light payer refused with four keys' repeats. Each order now counts once in a block (`TestRepeatedCancelAllsDeclareWorkForEachOrderOnce`).
+
+**Cost.** The leader walks an account's posted orders in each block that has a cancel-all of them.
 
 **Test.** `leader.TestAStrangersOrderThatExpiresStarvesNoCancelAll`.
 `TestAStrangersOrderThatExpiresStarvesNoCancelAllOfOrdersThatAreNotPostedYet` is expected to fail.

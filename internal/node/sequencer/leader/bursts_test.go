@@ -119,3 +119,18 @@ func cancelBehindASweepThatExpires(t *testing.T, quotesPosted bool) {
 		require.Zero(t, account.OpenOrders, starved)
 	})
 }
+
+func TestRepeatedCancelAllsDeclareWorkForEachOrderOnce(t *testing.T) { // SQ113
+	t.Parallel()
+	const maker, orders, repeats = 1, 200, 100
+	r, sign := doubtRig(t, exchange.Edition, 1024)
+	r.post(t, sign(maker, 0, 0, asks(0, orders)...))
+	var cancels [][]byte
+	for n := range uint64(repeats) {
+		cancels = append(cancels, sign(maker, 1+n, 0, frame.Op{Kind: frame.CancelAll}))
+	}
+	r.inOneBlock(t, 0, func(uint64) {
+		r.order(t, cancels...)
+		require.Less(t, r.leader.replica.Log().Size.Work, uint64(2*orders*exchange.CancelWork))
+	})
+}
