@@ -3,6 +3,7 @@ package jobs
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -77,4 +78,26 @@ func TestARevocationOutlastsAnAdditionThatNoNodeReports(t *testing.T) {
 		_ = adding.Wait() // the key table tells
 		require.Nil(t, must(w.FindKey(w.ctx, wrong, client.Signs(&entry.Account)))(t), keyStillWorks)
 	})
+}
+
+func TestAnEarlierLimitDoesNotUndoALaterOne(t *testing.T) { // RU100
+	t.Parallel()
+	w := chainWith(t, exchange.Edition, 10, func(o *devnet.Options) { o.Genesis.Limits.InboxBlocks = 80 })
+	owner, bot := keyOf(house), client.AddressOf(keyOf(50))
+	w.run(t, 0, "send --key .quayside/faucet.key 100 USD --to "+client.AddressOf(owner).Checksummed())
+	w.limit(t, 0, "key add --at RTM-USD=10 "+bot.Checksummed())
+	w.sync(t)
+	entry, index := must(w.OwnKey(w.ctx, client.AddressOf(owner)))(t), must(w.KeyIn(w.ctx, bot, house))(t).Index
+	w.cluster.Of(deploy.Sequencer)[0].Kill()
+
+	earlier := w.command("key limit --force --key 3.key --at RTM-USD=10 " + bot.Checksummed())
+	earlier.Args = append(earlier.Args, "--max-loss", "100,000 USD")
+	check(t, earlier.Start())
+	for len(must(w.Forcing(w.ctx, entry))(t)) == 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	later := must(w.Force(w.ctx, w.cluster.Faucet, owner, entry, client.Grant(index, client.Limit{Market: must(w.Market("RTM-USD"))(t), Price: 1})))(t)
+	must(later.Outcome(w.ctx))(t)
+	_ = earlier.Wait() // the grant tells
+	require.Zero(t, must(w.Key(w.ctx, index))(t).Grants[0].MaxLoss)
 }

@@ -25,21 +25,25 @@ type limiting struct {
 	limits []client.Limit
 
 	done    client.Cancelled
+	limited bool                            // when it was last read
 	refused map[uint16]*client.OutcomeError // by the market of the grant
 }
 
 // setLimits succeeds only once no other change of the key is on its way, and a read shows the limits.
+// It never sends them twice, since what has replaced them may be the owner's later word.
 func (f signerFlags) setLimits(ctx context.Context, out *Output, c *client.Client, public client.Address, entry *api.Key, limits []client.Limit) (client.Cancelled, error) {
 	l := limiting{c: c, public: public, entry: entry, limits: limits, refused: map[uint16]*client.OutcomeError{}}
 	changesKey := func(op client.Op) bool { return addsKey(public)(op) || op.Kind == frame.Grant && op.Key == entry.Index }
 	ops, _, err := l.plan(ctx)
-	for reached := false; err == nil && !reached; {
-		if err = l.send(ctx, ops, func(some ...client.Op) (*api.Transaction, error) { return f.do(ctx, out, c, some...) }); err != nil {
-			break
-		}
-		if err = payrun.AwaitPending(ctx, c, entry.Account, changesKey); err == nil {
-			ops, reached, err = l.plan(ctx)
-		}
+	if err == nil && (!f.Force || !slices.Contains(ops, client.RevokeGrants(entry.Index))) { // which would follow any earlier change through the inbox
+		_ = payrun.AwaitPending(ctx, c, entry.Account, changesKey) // the wait below reports what is still held
+		ops, _, err = l.plan(ctx)
+	}
+	if err == nil {
+		err = l.send(ctx, ops, func(some ...client.Op) (*api.Transaction, error) { return f.do(ctx, out, c, some...) })
+	}
+	if err == nil {
+		err = l.confirm(ctx, changesKey)
 	}
 	if _, failed := errors.AsType[*client.OutcomeError](err); err != nil && !failed && l.done.Transaction != nil {
 		err = fmt.Errorf("%w: key %s may have other limits than these: %s; see `quayside key list`", client.ErrUnknown, public.Short(), err.Error())
@@ -48,6 +52,17 @@ func (f signerFlags) setLimits(ctx context.Context, out *Output, c *client.Clien
 		err = l.shortfall()
 	}
 	return l.done, err
+}
+
+func (l *limiting) confirm(ctx context.Context, changesKey func(client.Op) bool) error {
+	if err := payrun.AwaitPending(ctx, l.c, l.entry.Account, changesKey); err != nil {
+		return err
+	}
+	_, reached, err := l.plan(ctx)
+	if err == nil && !reached {
+		return errors.New("another change has followed them")
+	}
+	return err
 }
 
 // plan returns what ends the key's other grants in the asset, revokes any second entry, which would have limits of its own,
@@ -61,6 +76,7 @@ func (l *limiting) plan(ctx context.Context) (ops []client.Op, reached bool, _ e
 		return nil, false, err
 	}
 	first, _ := l.c.MarketInfo(l.limits[0].Market)
+	l.limited = current.Key.Limited
 	differs, otherAssets := false, false
 	for _, g := range current.Grants {
 		market := uint16(g.Market)
@@ -137,6 +153,13 @@ func (l *limiting) shortfall() error {
 	}
 	if first == nil {
 		return nil
+	}
+	return l.explain(first, markets)
+}
+
+func (l *limiting) explain(first error, markets []string) error {
+	if !l.limited {
+		return fmt.Errorf("%w, so key %s still trades with no limit. Name another market too, or end it with `quayside key revoke`", first, l.public.Short())
 	}
 	return fmt.Errorf("%w, so key %s cannot trade in %s. All else has taken effect: its earlier limits have ended, and any others that you gave count anew",
 		first, l.public.Short(), strings.Join(markets, ", "))

@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** a closed market counts as closed to the key. One that is named in `--at` is refused before anything is sent. If a wanted grant is refused, the rest are still sent, and the error says that they have taken effect.
 - **Cost:** none.
 - **Test:** `jobs.TestALimitOrARevocationOutlastsAChangeThatStillWaits`.
+- **Second reading:** under edition 2, a key with no limit whose only grant was refused was said to be unable to trade. The error now says that it still has no limit (`cli.TestARefusedGrantIsNotSaidToLimitAKey`).
