@@ -44,8 +44,8 @@ func read[Request any, Response answer](ctx context.Context, c *Client, method f
 func saysStale(err error) bool {
 	failed, _ := errors.AsType[*connect.Error](err)
 	for _, detail := range failed.Details() {
-		if detail == nil { // from a null in the JSON
-			continue
+		if detail == nil { // a null in the JSON, so another node may know better
+			return true
 		}
 		value, _ := detail.Value() // one that does not decode is no Freshness
 		if fresh, ok := value.(*api.Freshness); ok {

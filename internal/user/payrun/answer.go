@@ -92,7 +92,7 @@ func parseAnswer(cell string) (*Answer, error) {
 // sealed gives an answer the code for a row. The reference may be spelled another way, since answering may take a spreadsheet.
 func (f *File) sealed(row *Row, a Answer) Answer { return f.sealedAt(f.read, row, a) }
 
-// paidHours is how long "paid" counts for a nameless row. Nothing else tells its file from tomorrow's with the same rows.
+// paidHours is how long "paid" counts for a nameless row. With no journal, nothing else tells its file from tomorrow's with the same rows.
 const paidHours = 22
 
 func (f *File) wasGivenFor(row *Row, a Answer) bool {
@@ -107,7 +107,7 @@ func (f *File) wasGivenFor(row *Row, a Answer) bool {
 func (f *File) sealedAt(asked time.Time, row *Row, a Answer) Answer {
 	var subject uint64
 	if a.paid && row.nameless() {
-		subject = f.contents + uint64(asked.Truncate(time.Hour).Unix())
+		subject = hash(fmt.Sprint(f.contents, f.run, asked.Truncate(time.Hour).Unix()))
 	} else if row.reference != "" {
 		subject = row.aliases()[0]
 	}

@@ -40,6 +40,7 @@ func (r *Run) check(ctx context.Context) ([]*Row, error) {
 	if err != nil {
 		return nil, err
 	}
+	f.run = r.journal.runOf(f, time.Now())
 	f.takeAnswers(signingID, r.Signer.Account)
 	if err := r.settle(ctx); err != nil {
 		return nil, err

@@ -125,6 +125,7 @@ type File struct {
 	Repeats int
 
 	version   version
+	run       uint64 // its number in the journal
 	read      time.Time
 	contents  uint64         // a hash of its name and its payments, in any order
 	signingID client.ChainID // under which its answers count

@@ -32,6 +32,8 @@ type journal struct {
 	Finished     time.Time // when that run had paid every row
 	// NextTransaction is the first that the last run's checks may not have seen.
 	NextTransaction uint64
+	// Run numbers the last run. One that takes up an unfinished run has its number.
+	Run uint64
 
 	path string
 }
@@ -129,11 +131,19 @@ func (j *journal) continues(f *File, now time.Time) bool {
 	return j.File == f.version && (j.Finished.IsZero() || now.Sub(j.Finished) < retryTime)
 }
 
+// runOf returns the number that a run of f would have now.
+func (j *journal) runOf(f *File, now time.Time) uint64 {
+	if j.Finished.IsZero() || j.File.Modified == f.version.Modified && now.Sub(j.Finished) < retryTime {
+		return j.Run
+	}
+	return j.Run + 1
+}
+
 // accept starts a run of f. It forgets the transactions that have no row in f, if the chain remembers their references.
 // It keeps those that a row was answered to be, in case the answer is taken out again.
 func (j *journal) accept(f *File) {
-	if j.File != f.version {
-		j.File, j.Finished = f.version, time.Time{}
+	if j.File != f.version || j.Run != f.run {
+		j.File, j.Finished, j.Run = f.version, time.Time{}, f.run
 	}
 	wanted, answered := map[*transaction]bool{}, map[Payment]bool{}
 	for i := range f.Rows {

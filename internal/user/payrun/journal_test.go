@@ -82,3 +82,15 @@ func TestAJournalKeepsItsModeAndALinkToIt(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 0o600, info.Mode())
 }
+
+func TestPaidCountsForANamelessRowOnlyInItsOwnRun(t *testing.T) {
+	f, j, now := read(t, heading+"1,1,USD,"), new(journal), time.Now()
+	ifPaid := f.sealed(&f.Rows[0], Answer{paid: true})
+	j.accept(f)
+	j.Finished = now
+	f.run = j.runOf(f, now)
+	require.True(t, f.wasGivenFor(&f.Rows[0], ifPaid), "a retry")
+	f.version.Modified++
+	f.run = j.runOf(f, now)
+	require.False(t, f.wasGivenFor(&f.Rows[0], ifPaid), "next month's, saved over it")
+}
