@@ -154,11 +154,12 @@ func (s *seller) sell(ctx context.Context, sale wallet.Sale) (*api.Sale, error) 
 	if err == nil {
 		now, err = s.Position(ctx) // after the approval, which may have taken long
 	}
-	if errors.Is(err, ErrRestored) { // which may have undone the withdrawal
+	switch {
+	case errors.Is(err, ErrRestored): // which may have undone the withdrawal
 		return nil, err
-	} else if err != nil && s.again {
+	case err != nil && s.again:
 		return s.outwait(ctx, sale.Number, saleTurns*turnBlocks, err)
-	} else if err != nil {
+	case err != nil:
 		return nil, fmt.Errorf("%w: %w", ErrUnsold, err)
 	}
 	sale.LastBlock = now.GetHeight() + saleTurns*turnBlocks

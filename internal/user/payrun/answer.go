@@ -96,8 +96,8 @@ func (f *File) sealed(row *Row, a Answer) Answer { return f.sealedAt(f.read, row
 const paidHours = 22
 
 func (f *File) wasGivenFor(row *Row, a Answer) bool {
-	for hours := range time.Duration(paidHours) {
-		if a == f.sealedAt(f.read.Add(-hours*time.Hour), row, a) {
+	for hours := range paidHours {
+		if a == f.sealedAt(f.read.Add(-time.Duration(hours)*time.Hour), row, a) {
 			return true
 		}
 	}
