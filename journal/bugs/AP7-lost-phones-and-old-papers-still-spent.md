@@ -9,3 +9,4 @@ Status: fixed
 - **Test:** `web/test/app/lost-keys.ts`. Each of its tests failed on the old app.
 - **Cost:** A takeover can need a new paper, and a second fee. With no money, the phone is the only key until the new paper can be added. Each phone asks once about each other key.
 - **Not chosen:** a new paper at every takeover. It would sign the first phone's paper out whenever a second phone joins.
+- **Second reading:** a phone whose takeover never got through still held the spare key, with no trace on the chain, and later paid. A takeover now keeps that key off the disk until its transaction is posted, and forgets it if that is dropped.

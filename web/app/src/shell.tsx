@@ -5,7 +5,7 @@ import { useChain } from "../../src/chain.js";
 import { Notice } from "../../src/parts/states.js";
 import { usePoll } from "../../src/poll.js";
 import { useRoute } from "../../src/route.js";
-import { act } from "./act.js";
+import { act, isUnderWay } from "./act.js";
 import { follow, once } from "./follow.js";
 import { page, sectionOf, TABS } from "./pages.js";
 import { Connecting, Frame, Tabs } from "./parts/frame.js";
@@ -118,6 +118,9 @@ export function Shell(props: Props) {
     return () => clearInterval(timer);
   }, []);
 
+  if (!session && stored.actions.some((action) => action.id === device.change?.id && isUnderWay(action))) {
+    return <Connecting error={error} actions={stored.actions} />;
+  }
   // A verifier that is behind may not have come to this account or key yet.
   if (!standing || (!session && (standing.state ?? standing.status).freshness?.stale)) {
     return <Connecting error={error} behind={standing !== undefined} actions={stored.actions} />;

@@ -111,6 +111,9 @@ const FORMER = "former";
 const changes = new BroadcastChannel(NAME);
 let opened: Promise<IDBPDatabase<Schema>> | undefined;
 
+/** A takeover's spare key stays off the disk until the chain shows that it was used, so that a later takeover can tell. */
+let unsaved: Device | undefined;
+
 function database() {
   opened ??= openDB<Schema>(NAME, 1, {
     upgrade: (db) => TABLES.forEach((name) => db.createObjectStore(name)),
@@ -126,8 +129,9 @@ export async function load(): Promise<Stored> {
     read.objectStore("actions").getAll(),
     read.objectStore("requests").getAll(),
   ]);
+  const isMine = device?.change !== undefined && device.change.id === unsaved?.change?.id;
   return {
-    device,
+    device: isMine ? { ...device, spare: unsaved?.spare } : device,
     actions: actions.sort((a, b) => b.serial - a.serial),
     requests: requests.sort((a, b) => b.madeMs - a.madeMs),
   };
@@ -163,12 +167,14 @@ export async function createDevice(device: Device): Promise<void> {
   if (present) {
     throw new Error("another tab has set up this phone already, so this spare key was not used");
   }
+  unsaved = device.change && device;
   const inherited = former?.purses.filter((old) => !device.purses.some(({ publicKey }) => publicKey === old.publicKey));
   const returns = device.account !== undefined && device.account === former?.account;
   await Promise.all([
     devices.put(
       {
         ...device,
+        spare: unsaved ? undefined : device.spare,
         purses: [...device.purses, ...(inherited ?? [])],
         signingId: returns ? former.signingId : undefined,
       },

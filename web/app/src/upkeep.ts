@@ -42,7 +42,7 @@ const isFresh = ({ change }: Device) => change !== undefined && Math.abs(Date.no
 function newsIn(view: View): Partial<Device> | undefined {
   const { device, state, actions } = view;
   const { phone, sparePublic, nextSpare, change, unwanted } = device;
-  if (device.spare && hasHad(state, phone.publicKey)) {
+  if (device.spare && !change && hasHad(state, phone.publicKey)) {
     return { spare: undefined };
   }
   if (nextSpare && liveKey(state, nextSpare.publicKey)) {
@@ -58,7 +58,8 @@ function newsIn(view: View): Partial<Device> | undefined {
     // Numbers are given in order, so these came between the user's list and the change.
     const added = action?.posted?.operations.find(({ newKey }) => newKey !== undefined)?.newKey ?? 0n;
     const between = strangers(view).filter(({ index }) => index < added);
-    return { change: undefined, unwanted: [...unwanted, ...between.map(({ publicKey }) => publicKey)] };
+    const spare = action?.stage === "dropped" || hasHad(state, phone.publicKey) ? {} : { spare: device.spare };
+    return { ...spare, change: undefined, unwanted: [...unwanted, ...between.map(({ publicKey }) => publicKey)] };
   }
   const mayBeReplaced = hasHad(state, sparePublic) || strangers(view).some(({ tradeOnly }) => !tradeOnly);
   return !device.spareEnded && !liveKey(state, sparePublic) && mayBeReplaced ? { spareEnded: true } : undefined;
@@ -119,7 +120,7 @@ export async function keepKeys(session: Session): Promise<void> {
   const view = { device, actions, state, entry };
   const step = stepIn(client, view);
   if (newsIn(view)) {
-    await changeDevice((latest) => newsIn({ ...view, device: latest }) ?? {});
+    await changeDevice((latest) => newsIn({ ...view, device: { ...latest, spare: device.spare } }) ?? {});
   } else if (step && liveKey(state, entry.publicKey)) {
     await session.act(step);
   }

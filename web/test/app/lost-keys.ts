@@ -88,6 +88,20 @@ export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
     });
   });
 
+  test("a phone whose takeover never got through does not outlast the next one", async (t) => {
+    const [first, lost, next] = await Promise.all([phoneFor(t), phoneFor(t), phoneFor(t)]);
+    const { spare, account } = await first.signUp();
+    await lost.page.route(SUBMIT, (route) => route.abort());
+    await takeOver(lost, spare);
+    await Promise.all([lost.page.waitForRequest(SUBMIT), lost.tap("Use this phone")]);
+    await takeOver(next, spare);
+    await next.tap("Use this phone");
+    await keysBecome(account, "true,false,true");
+    await lost.page.unrouteAll({ behavior: "ignoreErrors" });
+    await lost.see("This phone is signed out");
+    assert.equal(await liveKeysOf(client, account), "true,false,true");
+  });
+
   test("a second phone's replacement ends the paper that the first one made", async (t) => {
     const [first, second] = await Promise.all([phoneFor(t), phoneFor(t)]);
     const { spare, account } = await first.signUp();
