@@ -9,6 +9,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [CL111](CL111-a-verifiers-false-height.md) | a verifier's false height stops a client's reads | open |
+| [CL112](CL112-a-liar-under-two-names.md) | a lying ledger node that is listed under two names can be believed | open |
+| [PA115](PA115-a-long-shared-invoice-has-two-references.md) | a long invoice number that payees share has two references | open |
 | [AP12](AP12-a-held-spare-key-needs-a-fee-to-replace.md) | a spare key that a lost phone holds cannot be replaced without a fee | open |
 | [CL153](CL153-a-cancel-in-a-listed-market-needs-the-ledger.md) | a cancel in a listed market needs the ledger | open |
 | [ER116](ER116-a-restore-can-still-undo-a-change-of-rights.md) | a restore can still undo a change of rights | open |
@@ -52,6 +55,15 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [CL106](CL106-one-bad-answer-ended-a-go-client.md) | one bad answer crashed, stopped or swelled a Go client | fixed |
+| [CL107](CL107-a-go-signer-shuffled-orders.md) | a Go signer shuffled the orders that waited for a verifier | fixed |
+| [CL108](CL108-a-sold-withdrawal-was-called-unsold.md) | a sold withdrawal was called unsold, and a lapsed quote was believed | fixed |
+| [CL109](CL109-a-posted-cancel-was-called-not-taken.md) | a posted cancel was called not taken | fixed |
+| [CL110](CL110-an-undone-payment-was-called-posted.md) | an undone payment was still called posted | fixed |
+| [PA111](PA111-pay-called-next-months-row-paid.md) | `pay` called next month's row paid | fixed |
+| [PA112](PA112-commands-and-programs-posted-one-text-two-ways.md) | a command and a program both paid an invoice, under the very same text | fixed |
+| [PA113](PA113-a-refused-payment-shared-its-id.md) | a refused payment looked paid, since the next one got its id | fixed |
+| [PA114](PA114-markets-and-import.md) | `markets` showed old fees, and `market import` refused a file with a closed market | fixed |
 | [LV115](LV115-a-providers-default-fee-left-out-its-tip.md) | a provider's default fee left out its tip | fixed |
 | [ER113](ER113-a-restore-revived-revoked-keys.md) | a restore revived revoked keys, and a replaced admin and issuer | fixed |
 | [ER117](ER117-configure-took-silence-for-no-change.md) | `configure` took a silent ledger for one whose validators had not changed | fixed |
