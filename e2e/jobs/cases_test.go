@@ -134,7 +134,7 @@ func (w *world) tell(t *testing.T, story cases.Story, payer int) {
 				require.NotContains(t, []string{"", "0"}, got.LastBlock)
 			}
 		case "cancel_all":
-			if got = ask("order", "cancel-all", "--key", key); got.ExitCode == 4 && strings.Contains(got.Error, "it is posted") {
+			if got = ask("order", "cancel-all", "--key", key); story.Verifiers != nil && got.ExitCode == 4 && strings.Contains(got.Error, "it is posted") {
 				got = answer{} // as the libraries' ErrUnconfirmed does; the orders are counted below
 			}
 		case "statement":

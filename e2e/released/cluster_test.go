@@ -182,10 +182,10 @@ func (c *cluster) read(method, request string) (answer any) {
 }
 
 // passing names the fields that are not compared, alone or after their method or the field that holds them.
-// A field that a later release adds goes here too.
+// Gathered fees pass into their account, where wantTheFirstFeesCollected finds them. A field that a later release adds goes here too.
 var passing = []string{
-	"position", "freshness", "lagBlocks", "replayMs", "blocksToFinal", "filled", "orderEvents", "gathered",
-	"GetTransaction.state", "GetStatement.next", "GetStatement.signingId", "ListBatches.finalBatch",
+	"position", "freshness", "lagBlocks", "replayMs", "blocksToFinal", "filled", "orderEvents",
+	"GetTransaction.state", "GetStatement.next", "GetStatement.signingId", "ListBatches.finalBatch", "ListTradingFees.gathered",
 	"trades.id", "trades.timeMs", "lines.fill", "ListTrades.more", "ListTrades.next", "GetWithdrawal.transaction",
 }
 

@@ -40,6 +40,14 @@ func (c *cluster) outcomesOf(txs ...[]byte) (outcomes []exchange.Outcome) {
 }
 
 func TestCancelsGoFirstAfterAnOutage(t *testing.T) { // RU84
+	cancelsGoFirst(t, func(*genesis.Genesis) {}, exchange.OK)
+}
+
+func TestUnderEdition2CancelsGoFirstAndAForcedOrderThenTrades(t *testing.T) {
+	cancelsGoFirst(t, forcedOrdersTake, exchange.NoSuchOrder)
+}
+
+func cancelsGoFirst(t *testing.T, edition func(*genesis.Genesis), lastCancel exchange.Outcome) {
 	t.Parallel()
 	outlast := func(c *cluster) {
 		for at, end := c.height(), c.height()+uint64(minPatience/c.genesis.BlockTime())+5; at < end; at = c.height() {
@@ -83,9 +91,9 @@ func TestCancelsGoFirstAfterAnOutage(t *testing.T) { // RU84
 			t.Parallel()
 			var c *cluster
 			if story.holds {
-				c = startSteadyCluster(t, forcedOrdersTake) // since each new leader holds afresh
+				c = startSteadyCluster(t, edition) // since each new leader holds afresh
 			} else {
-				c = startCluster(t, forcedOrdersTake) // whose election is too quick to be an outage
+				c = startCluster(t, edition) // whose election is too quick to be an outage
 			}
 			c.post(0, c.sign(maker, 0, ask(1, 100), ask(2, 150), ask(3, 200)))
 			story.happen(c)
@@ -102,9 +110,9 @@ func TestCancelsGoFirstAfterAnOutage(t *testing.T) { // RU84
 			last := c.sign(maker, 2, frame.Op{Kind: frame.Cancel, OrderID: 3}) // it is gone only if the forced order has traded
 			c.post(0, last)
 
-			want := []exchange.Outcome{exchange.OK, exchange.NoSuchOrder, exchange.OK, exchange.NoSuchOrder}
+			want := []exchange.Outcome{exchange.OK, exchange.NoSuchOrder, exchange.OK, lastCancel}
 			if story.holds {
-				want = []exchange.Outcome{exchange.Reopening, exchange.OK, exchange.OK, exchange.NoSuchOrder}
+				want = []exchange.Outcome{exchange.Reopening, exchange.OK, exchange.OK, lastCancel}
 			}
 			require.Equal(t, want, c.outcomesOf(stale, cancel, later, last))
 		})

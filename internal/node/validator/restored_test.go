@@ -295,7 +295,7 @@ func anHourLater(c *validatortest.Cluster) (further func(time.Duration)) {
 func TestALedgerThatIsRestoredFromOldImagesWaitsForAChallenger(t *testing.T) {
 	t.Parallel()
 	c, verifier := guardedLedger(t)
-	must(c.Client().Block(t.Context(), 10))
+	must(c.Client().Block(t.Context(), 24))
 	restoreImages(t, c)
 	later := anHourLater(c)
 	require.True(t, holdsAtStart(t, c), "with its verifier away")
@@ -315,9 +315,9 @@ func TestALedgerThatIsRestoredFromOldImagesWaitsForAChallenger(t *testing.T) {
 		awaitQuestions()
 		require.False(t, up.Statuses(t.Context())[0].Status.GetVoting())
 	}
-	holds(1<<20, time.Hour) // it has kept the lost blocks, and then replays, for twice as long as the node waits for one that is away
-	holds(8, 0)             // it then loses its disk
-	for height := range uint64(7) {
+	holds(1<<20, time.Hour) // it has kept the lost blocks, and then replays for an hour
+	holds(22, 0)            // it then loses its disk
+	for height := range uint64(20) {
 		holds(height, 3*time.Minute)
 	}
 	require.Eventually(t, func() bool {
