@@ -40,8 +40,8 @@ type Address struct {
 // If it has a Tidy form, commands and the app post that, and only the libraries refuse it.
 type Invoice struct {
 	Typed, Invoice, Shared, Shown, Tidy, Refused string
-	Payee                                  uint64
-	Aliases                                []string
+	Payee                                        uint64
+	Aliases                                      []string
 }
 
 // Story is what one new client does for a new payer, who has 100 USD, and a new payee.
