@@ -277,20 +277,24 @@ func TestNoClientCanSendATransactionOfTheOperators(t *testing.T) {
 func TestTheProvisionalFeedTellsOfARemovalAndOpensAfterOne(t *testing.T) {
 	t.Parallel()
 	c := startSteadyCluster(t)
-	expire := func(sequence uint64) {
-		order := ask(uint32(sequence), 100)
-		order.LastBlock = c.height() + 20
-		c.post(0, c.sign(maker, sequence, order))
+	var sequence uint64
+	expire := func() {
+		var order frame.Op
+		for rests := false; !rests; sequence++ { // one that is posted after its last block leaves nothing to remove
+			order = ask(uint32(sequence), 100)
+			order.LastBlock = c.height() + 20
+			rests = c.post(0, c.sign(maker, sequence, order))[0].Height < order.LastBlock
+		}
 		for node := range c.members {
 			c.awaitHeight(node, order.LastBlock+2)
 		}
 	}
-	expire(0)
+	expire()
 	var feeds []*feed
 	for node := range c.members {
 		feeds = append(feeds, c.openFeed(node, &api.WatchProvisionalRequest{Accounts: []uint64{maker}}))
 	}
-	expire(1)
+	expire()
 	for _, f := range feeds {
 		f.until(func() bool { return len(f.stream.Msg().ForcedOrderEvents) > 0 })
 		require.Equal(t, "expired", f.stream.Msg().ForcedOrderEvents[0].Reason)
