@@ -9,6 +9,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [SQ130](SQ130-a-key-shares-anothers-burst.md) | a key that shares a counter is refused for another's burst | partly fixed |
 | [CL111](CL111-a-verifiers-false-height.md) | a verifier's false height stops a client's reads | open |
 | [CL112](CL112-a-liar-under-two-names.md) | a lying ledger node that is listed under two names can be believed | open |
 | [PA115](PA115-a-long-shared-invoice-has-two-references.md) | a long invoice number that payees share has two references | open |
@@ -55,6 +56,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [VE100](VE100-a-checkpoint-hid-the-write-that-failed.md) | a checkpoint hid the write that had failed | fixed |
 | [CL106](CL106-one-bad-answer-ended-a-go-client.md) | one bad answer crashed, stopped or swelled a Go client | fixed |
 | [CL107](CL107-a-go-signer-shuffled-orders.md) | a Go signer shuffled the orders that waited for a verifier | fixed |
 | [CL108](CL108-a-sold-withdrawal-was-called-unsold.md) | a sold withdrawal was called unsold, and a lapsed quote was believed | fixed |

@@ -35,6 +35,9 @@ func (e *Engine) Checkpoint(number uint64, blob []byte) error {
 	e.checkpointing.Lock()
 	defer e.checkpointing.Unlock()
 	written, sealed := e.unsaved.Load(number)
+	if err := e.Err(); err != nil && !sealed {
+		return err // which is why it is not sealed
+	}
 	if last := e.catalog.marks().saved; !sealed || number != last+1 {
 		return fmt.Errorf("cannot save batch %d: it must be sealed, and follow batch %d", number, last)
 	}

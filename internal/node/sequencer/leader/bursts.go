@@ -64,8 +64,9 @@ func (b *bursts) fade() {
 	}
 }
 
+// of gives each of a run of burstCounters keys a counter of its own, from a secret place.
 func (b *bursts) of(key uint64) *use {
-	return &b.used[maphash.Comparable(burstSeed, key)%burstCounters]
+	return &b.used[(maphash.Comparable(burstSeed, key/burstCounters)+key)%burstCounters]
 }
 
 // level returns the backlog with all that has been accepted.
