@@ -8,7 +8,7 @@
 //	a snapshot           anyone's, checked against a root that the ledger has made final
 //	the opening state    checked against the genesis
 //
-// If the ledger has pruned the next block, it looks for a later snapshot. If
+// If the ledger has pruned the next block, it looks for a later snapshot, last among the ledger nodes' [Anchors]. If
 // there is none, it waits and asks again, since a node that has the block may
 // only be away. So nothing that others do or lose makes it give up. [Run] also
 // looks while it fetches, if the few nodes that have the block are too slow with it.

@@ -144,7 +144,7 @@ func (l *Lookout) Keepsakes(g *genesis.Genesis) []Source {
 	if len(kept) == 0 {
 		return nil
 	}
-	return []Source{keepsakes{&verifier{genesis: g, up: l.Client, address: "this node's own keepsakes"}, kept}}
+	return []Source{keepsakes{&verifier{genesis: g, chain: l.Client, up: l.Client, address: "this node's own keepsakes"}, kept}}
 }
 
 type keepsakes struct {

@@ -3,8 +3,12 @@ package follow
 import (
 	"context"
 	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell/quayside/api"
@@ -16,6 +20,9 @@ import (
 
 // opinionPatience is how long the verifiers get to dispute one another's root.
 const opinionPatience = 5 * time.Second
+
+// ErrEarly is why a verifier that started from a recent state refuses what needs a final one.
+var ErrEarly = errors.New("this node started from a state that is not final yet; ask another verifier")
 
 var errDissent = errors.New("another verifier has a different root")
 
@@ -66,4 +73,62 @@ func seekDissent(ctx context.Context, up *ledgerclient.Client, addresses []strin
 		})
 	}
 	return calls.Wait()
+}
+
+// Lenders is [OwnVerifiers] for one of those verifiers. If the others all started early, it starts from a final state, or nobody would serve one.
+func Lenders(g *genesis.Genesis, up *ledgerclient.Client, addresses []string) (sources []Source) {
+	anchors := Anchors(g, up)
+	for _, recent := range OwnVerifiers(g, up, addresses) {
+		sources = append(sources, lender{recent, anchors, up, addresses, replayWindows * g.Game.Window})
+	}
+	return sources
+}
+
+// replayWindows of blocks can be replayed in less time than it takes a recent state to become final.
+const replayWindows = 4
+
+type lender struct {
+	Source
+	anchors      Source
+	up           *ledgerclient.Client
+	all          []string
+	mostToReplay uint64
+}
+
+func (l lender) Snapshot(ctx context.Context, after uint64) (Start, error) {
+	if l.allAreEarly(ctx) {
+		start, err := l.anchors.Snapshot(ctx, after)
+		if err == nil {
+			return start, nil
+		} else if p := l.up.Pruning(ctx, after+1); (p.Kept || !p.ByAny) && l.up.Tip().Height <= after+l.mostToReplay {
+			return Start{}, fmt.Errorf("no lender has a final state, so this node must: %w", err)
+		}
+	}
+	return l.Source.Snapshot(ctx, after)
+}
+
+// allAreEarly reports whether a lender says that it has no final state, and none shows that it has one.
+func (l lender) allAreEarly(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, opinionPatience)
+	defer cancel()
+	connections := serve.NewClient()
+	defer connections.CloseIdleConnections()
+	var early, final atomic.Bool
+	var calls sync.WaitGroup
+	for _, address := range l.all {
+		calls.Go(func() {
+			client, err := dialVerifier(l.up, connections, address)
+			if err == nil {
+				_, err = client.ProveBalance(ctx, &api.ProveBalanceRequest{})
+			}
+			if refusal, ok := errors.AsType[*connect.Error](err); ok && refusal.Message() == ErrEarly.Error() {
+				early.Store(true)
+			} else if err == nil || connect.CodeOf(err) == connect.CodeNotFound {
+				final.Store(true)
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	return early.Load() && !final.Load()
 }

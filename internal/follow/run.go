@@ -73,11 +73,15 @@ type Config struct {
 	Genesis *genesis.Genesis
 	Data    Data
 	Sources []Source
+	// Anchors, if set, is asked after the sources, and only if the next block is pruned.
+	Anchors Source
 	Machine Machine
 	Saves   Saves
 	Log     *slog.Logger
 	// FollowsHolds is for a machine that keeps to [ledger.State.FollowHolds].
 	FollowsHolds bool
+	// KeepsHistory is for a machine that defends nothing, and would lose the blocks that it skips. It takes no shortcut while it gains at all.
+	KeepsHistory bool
 	// Applying, if set, is held while a block changes the ledger's state, so that others can read it.
 	Applying sync.Locker
 	// Stuck, if set, is told why before each pause. An error from it ends the run.
@@ -96,8 +100,12 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Applying == nil {
 		cfg.Applying = new(sync.Mutex)
 	}
-	core, next := NewCore(len(cfg.Sources), cfg.Saves)
-	s := &shell{Config: cfg, core: core}
+	all := cfg.Sources
+	if cfg.Anchors != nil {
+		all = append(slices.Clip(all), cfg.Anchors)
+	}
+	core, next := NewCore(len(all), cfg.Saves)
+	s := &shell{Config: cfg, core: core, all: all}
 	for ctx.Err() == nil {
 		var err error
 		if next, err = s.perform(ctx, next); err != nil {
@@ -110,6 +118,7 @@ func Run(ctx context.Context, cfg Config) error {
 type shell struct {
 	Config
 	core   *Core
+	all    []Source      // the sources, and then any anchors
 	why    error         // the last block, or the opening file, could not be had
 	rounds int           // pauses since the last block
 	waited time.Duration // in all pauses
@@ -121,11 +130,14 @@ func (s *shell) perform(ctx context.Context, action Action) (Action, error) {
 	case Resume:
 		return s.resume(ctx)
 	case Download:
-		start, err := s.Sources[a.Source].Snapshot(ctx, a.After)
+		if a.Source == len(s.Sources) && !errors.Is(s.why, ledgerclient.ErrPruned) {
+			return s.core.Step(Missed{}), nil
+		}
+		start, err := s.all[a.Source].Snapshot(ctx, a.After)
 		if err == nil {
 			return s.adoptSnapshot(ctx, start)
 		} else if s.rounds%quietRounds == 0 && ctx.Err() == nil {
-			s.Log.Warn("could not start from a snapshot", "source", s.Sources[a.Source].String(), "error", err)
+			s.Log.Warn("could not start from a snapshot", "source", s.all[a.Source].String(), "error", err)
 		}
 		return s.core.Step(Missed{}), nil
 	case Open:

@@ -96,7 +96,7 @@ func (s *shell) heldBack(ctx context.Context, p *pace) (pruned uint64) {
 	}
 	made := uint64(look / s.Genesis.BlockTime()) // by the ledger, which prunes as many
 	gained := max(next-before, made) - made
-	if gained*(p.terms().Game.Window/windowShare) >= (pruning.Through+1-next)*made {
+	if gained > 0 && s.KeepsHistory || gained*(p.terms().Game.Window/windowShare) >= (pruning.Through+1-next)*made {
 		return 0
 	}
 	return pruning.Through

@@ -29,6 +29,7 @@ type archive struct {
 	paused                        time.Duration // before the first block
 	// Unless one of these is set, more nodes have pruned than may lie, no more than that have not, and the source answers.
 	doubted, kept, noSnapshot bool
+	reader                    bool
 
 	ran []uint64
 }
@@ -96,6 +97,8 @@ func TestAFollowerTakesASnapshotIfTheOnlyNodeWithItsBlocksIsSlow(t *testing.T) {
 		"slow":                       {archive{perBlock: 4 * time.Second}, true},
 		"silent":                     {archive{perBlock: 24 * time.Hour}, true},
 		"it gains, but too little":   {archive{perBlock: 1100 * time.Millisecond}, true},
+		"a reader gains a little":    {archive{perBlock: 1100 * time.Millisecond, reader: true}, false}, // ER203
+		"a reader falls behind":      {archive{perBlock: 4 * time.Second, reader: true}, true},
 		"it gains enough":            {archive{perBlock: 900 * time.Millisecond}, false},
 		"slow, with no snapshot":     {archive{perBlock: 10 * time.Second, noSnapshot: true}, false},
 		"slow, as is the snapshot":   {archive{perBlock: 4 * time.Second, perSnapshot: time.Hour}, false},
@@ -109,7 +112,7 @@ func TestAFollowerTakesASnapshotIfTheOnlyNodeWithItsBlocksIsSlow(t *testing.T) {
 				a := &test.archive
 				a.chain, a.Replica = c, follow.Replica{Genesis: c.genesis, Cores: 1}
 				require.ErrorIs(t, follow.Run(t.Context(), follow.Config{
-					Genesis: &timed, Data: a, Sources: []follow.Source{a}, Machine: a, Log: slog.New(slog.DiscardHandler),
+					Genesis: &timed, Data: a, Sources: []follow.Source{a}, Machine: a, KeepsHistory: a.reader, Log: slog.New(slog.DiscardHandler),
 				}), errEnd)
 				require.Equal(t, c.roots[chainBlocks], a.Root())
 				if test.skips {

@@ -50,26 +50,42 @@ type Voucher struct {
 // Verifiers returns the verifiers at addresses as sources. Nothing that they send is trusted.
 func Verifiers(g *genesis.Genesis, up *ledgerclient.Client, addresses []string) (sources []Source) {
 	for _, address := range addresses {
-		sources = append(sources, &verifier{genesis: g, up: up, address: address, deadline: firstDeadline})
+		sources = append(sources, &verifier{genesis: g, chain: up, up: up, address: address, deadline: firstDeadline})
 	}
 	return sources
 }
 
+// Chain is what a snapshot is checked against, as a [ledgerclient.Client] has it.
+type Chain interface {
+	Block(ctx context.Context, height uint64) (ledgerclient.Block, error)
+	CheckState(context.Context, *ledger.State) error
+}
+
 type verifier struct {
 	genesis  *genesis.Genesis
+	chain    Chain
 	up       *ledgerclient.Client
 	address  string
 	deadline time.Duration
 	// vouch, if set, asks for a recent state, and checks its root.
 	vouch func(context.Context, replay.Checkpoint) error
+	// copyTo, if set, gets the snapshot's bytes, and its cells are not kept.
+	copyTo io.Writer
 }
 
 func (v *verifier) String() string { return v.address }
 
 func (v *verifier) Snapshot(ctx context.Context, after uint64) (Start, error) {
+	return v.inTime(ctx, after, v.download)
+}
+
+// inTime runs a download, which must call heard now and then.
+func (v *verifier) inTime(ctx context.Context, after uint64, download func(_ context.Context, after uint64, heard func()) (Start, error)) (Start, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, v.deadline, errTooSlow)
 	defer cancel()
-	start, err := v.download(ctx, after)
+	silence := time.AfterFunc(snapshotSilence, cancel)
+	defer silence.Stop()
+	start, err := download(ctx, after, func() { silence.Reset(snapshotSilence) })
 	if err != nil && errors.Is(context.Cause(ctx), errTooSlow) {
 		err = fmt.Errorf("%w: it did not finish within %v", errTooSlow, v.deadline)
 		v.deadline *= 2
@@ -77,11 +93,9 @@ func (v *verifier) Snapshot(ctx context.Context, after uint64) (Start, error) {
 	return start, err
 }
 
-func (v *verifier) download(ctx context.Context, after uint64) (Start, error) {
+func (v *verifier) download(ctx context.Context, after uint64, heard func()) (Start, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	silence := time.AfterFunc(snapshotSilence, cancel)
-	defer silence.Stop()
 	connections := serve.NewClient()
 	defer connections.CloseIdleConnections()
 
@@ -97,8 +111,7 @@ func (v *verifier) download(ctx context.Context, after uint64) (Start, error) {
 		cancel() // or closing would first read the rest of a snapshot that was refused
 		_ = stream.Close()
 	}()
-	heard := func() { silence.Reset(snapshotSilence) }
-	return v.read(ctx, &snapshotReader{stream: stream, heard: heard}, after, math.MaxUint64, heard)
+	return v.read(ctx, &snapshotReader{stream: stream}, after, math.MaxUint64, heard)
 }
 
 // dialVerifier refuses one that has missed a restore, which would speak of the lost history.
@@ -109,23 +122,32 @@ func dialVerifier(up *ledgerclient.Client, through *http.Client, address string)
 	return apiconnect.NewVerifierServiceClient(pin.Hold(up.Identified(through)), serve.URL(address), connect.WithReadMaxBytes(2*SnapshotPieceBytes)), err
 }
 
-// read takes a snapshot from a later block than after, which a block up to through shows to be final. It calls checked once the ledger has been asked.
-func (v *verifier) read(ctx context.Context, snapshot io.Reader, after, through uint64, checked func()) (Start, error) {
-	r := bufio.NewReaderSize(snapshot, SnapshotPieceBytes)
+// read takes a snapshot from a later block than after, which a block up to through shows to be final.
+// It calls heard for each piece, and once the ledger has been asked.
+func (v *verifier) read(ctx context.Context, snapshot io.Reader, after, through uint64, heard func()) (Start, error) {
+	if v.copyTo != nil {
+		snapshot = io.TeeReader(snapshot, v.copyTo)
+	}
+	r := bufio.NewReaderSize(io.TeeReader(snapshot, &pieceCounter{heard: heard}), SnapshotPieceBytes)
 	vouchers, err := readVouchers(r, through)
 	if err != nil {
 		return Start{}, fmt.Errorf("reading the snapshot: %w", err)
 	}
 	start := Start{Source: v.address}
-	start.Cells, _, err = replay.ReadExport(r, v.genesis.ID(), func(at replay.Checkpoint) (err error) {
+	trust := func(at replay.Checkpoint) (err error) {
 		if at.Height <= after {
 			return fmt.Errorf("its last final state is of block %d, and one after block %d is needed", at.Height, after)
 		}
 		start.Batch, start.Root = at.Batch, at.Root
 		start.Ledger, err = v.check(ctx, at, vouchers)
-		checked()
+		heard()
 		return err
-	})
+	}
+	if v.copyTo != nil {
+		err = replay.CheckExport(r, v.genesis.ID(), trust)
+	} else {
+		start.Cells, _, err = replay.ReadExport(r, v.genesis.ID(), trust)
+	}
 	return start, err
 }
 
@@ -146,7 +168,7 @@ func (v *verifier) checkFinal(ctx context.Context, at replay.Checkpoint, voucher
 	if i < 0 {
 		return fmt.Errorf("%w: it comes with no proof that %s is the final root of batch %d", errNotFinal, at.Root, at.Batch)
 	}
-	decided, err := v.up.Block(ctx, vouchers[i].Height+1)
+	decided, err := v.chain.Block(ctx, vouchers[i].Height+1)
 	if err == nil && !vouchers[i].Proof.Verify(decided.PriorState) {
 		return fmt.Errorf("%w: its proof of the final root of batch %d is false", errNotFinal, at.Batch)
 	}
@@ -172,15 +194,12 @@ func (v *verifier) check(ctx context.Context, at replay.Checkpoint, vouchers []V
 	if unproved != nil {
 		return nil, unproved
 	}
-	return base, v.up.CheckState(ctx, base)
+	return base, v.chain.CheckState(ctx, base)
 }
 
 type snapshotReader struct {
 	stream *connect.ServerStreamForClient[api.DownloadSnapshotResponse]
 	rest   []byte
-	// heard is called for each SnapshotPieceBytes, so that a trickle cannot hold the node for ever.
-	heard   func()
-	unheard int
 }
 
 func (r *snapshotReader) Read(dst []byte) (int, error) {
@@ -194,10 +213,20 @@ func (r *snapshotReader) Read(dst []byte) (int, error) {
 		r.rest = r.stream.Msg().Data
 	}
 	n := copy(dst, r.rest)
-	r.rest, r.unheard = r.rest[n:], r.unheard+n
-	if r.unheard >= SnapshotPieceBytes {
-		r.unheard = 0
-		r.heard()
-	}
+	r.rest = r.rest[n:]
 	return n, nil
+}
+
+// pieceCounter calls heard for each SnapshotPieceBytes, so that a trickle cannot hold the node for ever.
+type pieceCounter struct {
+	heard   func()
+	unheard int
+}
+
+func (c *pieceCounter) Write(data []byte) (int, error) {
+	if c.unheard += len(data); c.unheard >= SnapshotPieceBytes {
+		c.unheard = 0
+		c.heard()
+	}
+	return len(data), nil
 }

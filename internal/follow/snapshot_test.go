@@ -10,16 +10,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient"
-	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 )
 
 func TestASourceHasOneDeadlineWhichGrowsIfItWasTooShort(t *testing.T) {
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer silent.Close()
-	g, address := validatortest.Genesis(validatortest.Keys(1)), silent.Addr().String()
+	g, address := &genesis.Genesis{BlockMillis: 100, Validators: []genesis.Address{{1}}}, silent.Addr().String()
 	up, err := ledgerclient.New(g, []string{address})
 	require.NoError(t, err)
 	defer up.Close()

@@ -8,6 +8,8 @@ import (
 	"io"
 	"math/bits"
 	"slices"
+
+	"github.com/tidewell/quayside/internal/core/merkle"
 )
 
 // A snapshot lists the pages that hold anything, in order, and then endOfPages:
@@ -97,52 +99,87 @@ func ReadSnapshot(r io.Reader) (*Store, error) { return ReadSnapshotWithin(r, Ce
 // hundred can take a whole page of memory. Once it has read the cells below head, it
 // asks size where the others may be, and stops at a page that meets no such extent.
 func ReadSnapshotWithin(r io.Reader, head Index, size func(head *Store) ([]Extent, error)) (*Store, error) {
-	s, extents := New(), []Extent{{End: head}}
-	buffer := make([]byte, maxPageBytes)
+	s := New()
+	err := walkSnapshot(r, head, func() ([]Extent, error) { return size(s) }, s.setPage)
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// HashSnapshotWithin returns the root of what [ReadSnapshotWithin] would read. It holds only a hash for each page.
+func HashSnapshotWithin(r io.Reader, head Index, size func(head *Store) ([]Extent, error)) (merkle.Hash, error) {
+	s, row, cells := New(), map[node]merkle.Hash{}, new(page)
+	err := walkSnapshot(r, head, func() ([]Extent, error) { return size(s) }, func(first Index, packed []byte) {
+		if first < head {
+			s.setPage(first, packed)
+		}
+		cells.unpack(packed[:len(packed)+CellBytes])
+		row[nodeAbove(first, pageLevel)] = hashCells(cells[:])
+	})
+	for level := pageLevel; level < Depth; level++ {
+		above := map[node]merkle.Hash{}
+		for n := range row {
+			above[n/2] = merkle.Pair(cmp.Or(row[n&^1], empty[level]), cmp.Or(row[n|1], empty[level]))
+		}
+		row = above
+	}
+	return cmp.Or(row[1], EmptyRoot()), err
+}
+
+// walkSnapshot lends each page to take, with its header.
+func walkSnapshot(r io.Reader, head Index, size func() ([]Extent, error), take func(first Index, packed []byte)) error {
+	extents := []Extent{{End: head}}
+	buffer := make([]byte, maxPageBytes+CellBytes) // as [page.unpack] needs
 	for next, pages := Index(0), 0; ; pages++ {
 		if _, err := io.ReadFull(r, buffer[:8]); err != nil {
-			return nil, fmt.Errorf("%w: after %d pages: %w", ErrSnapshot, pages, err)
+			return fmt.Errorf("%w: after %d pages: %w", ErrSnapshot, pages, err)
 		}
 		first := Index(binary.LittleEndian.Uint64(buffer))
 		if first == endOfPages {
-			return s, nil
+			return nil
 		}
 		if first < next || first > Cells || first%pageCells != 0 {
-			return nil, fmt.Errorf("%w: page %d starts at cell %#x", ErrSnapshot, pages, uint64(first))
+			return fmt.Errorf("%w: page %d starts at cell %#x", ErrSnapshot, pages, uint64(first))
 		}
 		if first >= head && next <= head {
 			var err error
-			if extents, err = size(s); err != nil {
-				return nil, err
+			if extents, err = size(); err != nil {
+				return err
 			}
 		}
 		at := slices.IndexFunc(extents, func(e Extent) bool { return max(first, e.First) < min(first+pageCells, e.End) })
 		if at < 0 {
-			return nil, fmt.Errorf("%w: page %d starts at cell %#x, where the state has nothing", ErrSnapshot, pages, uint64(first))
+			return fmt.Errorf("%w: page %d starts at cell %#x, where the state has nothing", ErrSnapshot, pages, uint64(first))
 		}
 		extents[at].takePage()
-		if err := s.readPage(r, first, buffer[8:]); err != nil {
-			return nil, fmt.Errorf("%w: page %d: %w", ErrSnapshot, pages, err)
+		packed, err := readPage(r, buffer)
+		if err != nil {
+			return fmt.Errorf("%w: page %d: %w", ErrSnapshot, pages, err)
 		}
+		take(first, packed)
 		next = first + pageCells
 	}
 }
 
-func (s *Store) readPage(r io.Reader, first Index, buffer []byte) error {
-	masks, size := buffer[:pageCells], 0
+// readPage reads the rest of a page, whose index is at the start of buffer.
+func readPage(r io.Reader, buffer []byte) (packed []byte, _ error) {
+	masks, size := buffer[8:pageHeaderBytes], 0
 	if _, err := io.ReadFull(r, masks); err != nil {
-		return err
+		return nil, err
 	}
 	for _, mask := range masks {
 		size += 8 * bits.OnesCount8(mask)
 	}
 	if size == 0 {
-		return errors.New("it is empty")
+		return nil, errors.New("it is empty")
 	}
-	words := buffer[pageCells:][:size]
-	if _, err := io.ReadFull(r, words); err != nil {
-		return err
-	}
+	_, err := io.ReadFull(r, buffer[pageHeaderBytes:][:size])
+	return buffer[:pageHeaderBytes+size], err
+}
+
+func (s *Store) setPage(first Index, packed []byte) {
+	masks, words := packed[8:pageHeaderBytes], packed[pageHeaderBytes:]
 	c := s.chunkAt(first)
 	if c == nil {
 		c = s.addChunk(first)
@@ -157,5 +194,4 @@ func (s *Store) readPage(r io.Reader, first Index, buffer []byte) error {
 			words = words[8:]
 		}
 	}
-	return nil
 }

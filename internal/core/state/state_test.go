@@ -315,6 +315,10 @@ func FuzzReadSnapshot(f *testing.F) {
 	f.Add(snapshotOf(f, s))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		s, err := ReadSnapshot(bytes.NewReader(file))
+		root, hashErr := HashSnapshotWithin(bytes.NewReader(file), 0, func(*Store) ([]Extent, error) { return []Extent{{End: Cells}}, nil })
+		if (err == nil) != (hashErr == nil) || err == nil && root != s.Root() {
+			t.Errorf("hashing it gave another root, or %v where reading gave %v", hashErr, err)
+		}
 		if err != nil {
 			return
 		}

@@ -121,25 +121,46 @@ func (e *Engine) writeExport(w io.Writer, at Checkpoint, size sizeProof, cells *
 // cells are given no more memory than the true ones need.
 func ReadExport(r io.Reader, chain frame.ChainID, trust func(Checkpoint) error) (*state.Store, Checkpoint, error) {
 	buffered := bufio.NewReaderSize(r, exportBufferBytes)
-	at, err := readExportHeader(buffered, chain)
+	at, size, err := beginExport(buffered, chain, trust)
 	if err != nil {
-		return nil, at, fmt.Errorf("reading the snapshot: %w", err)
-	}
-	if err := trust(at); err != nil {
 		return nil, at, err
-	}
-	var size sizeProof
-	if err := get(buffered, &size); err != nil {
-		return nil, at, fmt.Errorf("reading the snapshot: %w", err)
-	}
-	if !state.VerifyCell(at.Root, exchange.CountersCell, &size.Counters, size.Siblings[:]) {
-		return nil, at, fmt.Errorf("%w: the snapshot's proof of its size does not lead to %v", ErrWrongRoot, at.Root)
 	}
 	store, err := state.ReadSnapshotWithin(buffered, 1<<exchange.HeadBits, size.extents)
 	if err != nil {
 		return nil, at, err
 	}
 	return store, at, checkRoot(store, at)
+}
+
+// CheckExport is [ReadExport] for one who has no use for the cells, or no memory.
+func CheckExport(r io.Reader, chain frame.ChainID, trust func(Checkpoint) error) error {
+	buffered := bufio.NewReaderSize(r, exportBufferBytes)
+	at, size, err := beginExport(buffered, chain, trust)
+	if err != nil {
+		return err
+	}
+	root, err := state.HashSnapshotWithin(buffered, 1<<exchange.HeadBits, size.extents)
+	if err == nil && root != at.Root {
+		return fmt.Errorf("%w: the snapshot's cells have the root %v, and not %v", ErrWrongRoot, root, at.Root)
+	}
+	return err
+}
+
+// beginExport reads and checks all that comes before the cells.
+func beginExport(r io.Reader, chain frame.ChainID, trust func(Checkpoint) error) (at Checkpoint, size sizeProof, err error) {
+	if at, err = readExportHeader(r, chain); err != nil {
+		return at, size, fmt.Errorf("reading the snapshot: %w", err)
+	}
+	if err := trust(at); err != nil {
+		return at, size, err
+	}
+	if err := get(r, &size); err != nil {
+		return at, size, fmt.Errorf("reading the snapshot: %w", err)
+	}
+	if !state.VerifyCell(at.Root, exchange.CountersCell, &size.Counters, size.Siblings[:]) {
+		return at, size, fmt.Errorf("%w: the snapshot's proof of its size does not lead to %v", ErrWrongRoot, at.Root)
+	}
+	return at, size, nil
 }
 
 func readExportHeader(r io.Reader, chain frame.ChainID) (at Checkpoint, err error) {

@@ -216,7 +216,8 @@ func open(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, sto
 		return nil, err
 	}
 	n.view = posted.New(posted.Options{Genesis: g, Ledger: n.lookout, Sources: follow.OwnVerifiers(g, n.ledger, cfg.Snapshot), Replica: n.replica,
-		Path: filepath.Join(data, "posted.checkpoint"), Saves: cmp.Or(cfg.saves, posted.DefaultSaves(g)), Stop: stop, Log: log})
+		Anchors: follow.Anchors(g, n.ledger),
+		Path:    filepath.Join(data, "posted.checkpoint"), Saves: cmp.Or(cfg.saves, posted.DefaultSaves(g)), Stop: stop, Log: log})
 	n.preview = preview.New(n.signingID, n.view, n.replica)
 	n.poster = &poster.Poster{Genesis: g, Chain: n.signingID, Ledger: n.ledger, Replica: n.replica, View: n.view,
 		KeyFiles: []string{filepath.Join(homeDir, OperatorKeyFile), filepath.Join(homeDir, NextOperatorKeyFile)},

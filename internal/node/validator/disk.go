@@ -105,7 +105,7 @@ func (n *node) saveCheckpoints(ctx context.Context) error {
 	for {
 		select {
 		case saved := <-n.app.checkpoints:
-			saved.oldest = max(saved.oldest, n.store.oldestHeight())
+			saved.oldest = max(n.anchored(saved.oldest), n.store.oldestHeight())
 			if err := n.disk.save(n.id, saved); err != nil {
 				return err
 			}

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/parallel"
+	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/oldblocks"
 	"github.com/tidewell/quayside/internal/sys/net/budget"
@@ -50,6 +51,7 @@ func (n *node) mount(server *serve.Server) {
 	server.Mux.HandleFunc("GET /v1/checkpoint", func(w http.ResponseWriter, r *http.Request) {
 		n.seated(w, r, func() { n.sendCheckpoint(w) })
 	})
+	server.Mux.HandleFunc("GET "+follow.AnchorPath, n.serveAnchor)
 	server.Mux.HandleFunc("GET /v1/act", n.serveVotes)
 	server.Mux.HandleFunc("GET "+ledgerclient.AdvertsPath, n.advertise())
 	server.Mux.HandleFunc("GET /v1/genesis", func(w http.ResponseWriter, r *http.Request) {

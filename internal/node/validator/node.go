@@ -145,6 +145,7 @@ type node struct {
 	app     *app
 	term    atomic.Pointer[term]
 	keeper  *keeper
+	anchor  atomic.Uint64 // the block of the snapshot that it keeps, or 0
 
 	files, archiveReads *budget.Seats
 
@@ -201,7 +202,7 @@ func (n *node) run(outer context.Context) error {
 	tasks.start(func(ctx context.Context) error { return server.Run(ctx, n.cfg.Config) })
 	stop(n.runTerms(ctx, network, func() {
 		n.log.Info("ledger node started", "validator", n.self.Short(), "height", n.store.Height(), "listen", n.cfg.Listen)
-		tasks.start(n.saveCheckpoints, n.hold, n.awaitChallenger, n.scout, n.findValidators, n.keepOldBlocks)
+		tasks.start(n.saveCheckpoints, n.hold, n.awaitChallenger, n.scout, n.findValidators, n.keepOldBlocks, n.keepAnchor)
 	}))
 	tasks.Wait()
 	if cause := context.Cause(ctx); !errors.Is(cause, context.Cause(outer)) {

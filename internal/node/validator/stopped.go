@@ -88,8 +88,8 @@ func (s *Stopped) State() *ledger.State { return s.n.app.state }
 func (s *Stopped) Last() (uint64, time.Time) { return uint64(s.n.store.Height()), s.n.lastDate() }
 
 // Pruned returns the last block that the node has deleted for good, or 0.
-func (s *Stopped) Pruned() uint64 {
-	if s.n.store.keepsAll {
+func (s *Stopped) Pruned(ctx context.Context) uint64 {
+	if s.n.store.keepsAll || s.n.checkAnchor(ctx) != 0 {
 		return 0
 	}
 	return uint64(s.n.store.oldestHeight()) - 1

@@ -31,8 +31,13 @@ type theft struct {
 
 func newTheft(t *testing.T, paid bool) *theft {
 	w := newWorld(t, setup{genesis: shortWindow})
+	return w.rob(w.watcher(), paid, 0)
+}
+
+// rob makes the theft after so many honest batches.
+func (w *world) rob(witness *peer, paid bool, honest uint64) *theft {
+	t := w.t
 	var running atomic.Pointer[node]
-	witness := w.watcher()
 	witness.adjust = running.Store
 	witness.start()
 	seal := func(batch uint64, op frame.Op) (root merkle.Hash) {
@@ -45,13 +50,20 @@ func newTheft(t *testing.T, paid bool) *theft {
 		w.land(ledger.Sign(validatortest.Key("rich"), w.g.ID(), &ledger.Play{Tx: &game.Back{Amount: w.g.Game.MinBond, Entries: entries, Until: w.tip() + 1000}}))
 		witness.until("the root is final", func(s *status) bool { return s.FinalBatch >= entries[len(entries)-1].Batch })
 	}
-	seal(1, frame.Op{Kind: frame.Transfer, Account: 2, Amount: 1})
-	next := seal(2, frame.Op{Kind: frame.Withdraw, Amount: 5000, PublicKey: keyfile.Public(validatortest.Key("carrier"))})
+	parent := w.g.Opening.Root
+	for batch := range honest {
+		root := seal(batch+1, frame.Op{Kind: frame.Transfer, Account: 2, Amount: 1})
+		final(game.Entry{Batch: batch + 1, Parent: parent, Root: root})
+		parent = root
+	}
+	w.until("a ledger that prunes has begun to", func() bool { return honest == 0 || w.up.Pruning(t.Context(), 1).ByAny })
+	seal(honest+1, frame.Op{Kind: frame.Transfer, Account: 2, Amount: 1})
+	next := seal(honest+2, frame.Op{Kind: frame.Withdraw, Amount: 5000, PublicKey: keyfile.Public(validatortest.Key("carrier"))})
 
 	loot := frame.Withdrawal{To: keyfile.Public(validatortest.Key("thief")), Amount: w.g.Opening.Totals[0] / 2}
 	forged, cell := state.New(), state.Cell(loot.Cell())
 	forged.Set(state.Outbox, &cell)
-	lie, cover := game.Entry{Batch: 1, Parent: w.g.Opening.Root, Root: forged.Root()}, game.Entry{Batch: 2, Parent: forged.Root(), Root: next}
+	lie, cover := game.Entry{Batch: honest + 1, Parent: parent, Root: forged.Root()}, game.Entry{Batch: honest + 2, Parent: forged.Root(), Root: next}
 	if paid {
 		final(lie)
 		w.land(ledger.Sign(validatortest.Key("thief"), w.g.ID(), &ledger.Payout{Root: forged.Root(), Cells: []state.Cell{cell}, Proof: forged.Prove(state.Outbox)}))
@@ -62,7 +74,7 @@ func newTheft(t *testing.T, paid bool) *theft {
 
 	n := running.Load()
 	w.until("its final state is at batch 2", func() (there bool) {
-		check(t, n.Engine.ReadFinal(func(at replay.Checkpoint, _ *state.Store) { there = at.Batch == 2 }))
+		check(t, n.Engine.ReadFinal(func(at replay.Checkpoint, _ *state.Store) { there = at.Batch == honest+2 }))
 		return there
 	})
 	var snapshot bytes.Buffer

@@ -6,14 +6,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // refilledEarly returns a verifier that has started from a state which is not final, and has replayed its history. With no archive, it borrows none.
-func refilledEarly(t *testing.T) *peer {
+func refilledEarly(t *testing.T) (*week, *peer) {
 	w := newWeek(t, shortDay)
 	lender := w.challenger("honest").start()
 	w.runTo(1)
@@ -23,19 +23,26 @@ func refilledEarly(t *testing.T) *peer {
 	w.catchUp(p.launch())
 	require.Contains(t, p.log(), "started from a snapshot")
 	p.until("its history is whole", func(s *status) bool { return s.HistoryTo != nil && s.HistoryFrom.GetHeight() == 0 })
-	return p
+	return w, p
 }
 
 func TestARefillWaitsForNoPeriodToBeDecided(t *testing.T) { // ER118
 	t.Parallel()
-	require.Zero(t, refilledEarly(t).status().FinalBatch)
+	_, p := refilledEarly(t)
+	require.Zero(t, p.status().FinalBatch)
 }
 
-func TestAVerifierThatStartedEarlyComesToHaveTheFinalState(t *testing.T) {
-	knownbug.Expect(t, knownbug.Bug{ID: "ER119", Symptom: "a state that is not final yet"}, func(t *testing.T) {
-		_, err := refilledEarly(t).ProveBalance(t.Context(), &api.ProveBalanceRequest{Account: 1})
-		require.NoError(t, err)
-	})
+func TestAVerifierThatStartedEarlyVouchesForNoPurchaseAndLeavesTheNextAFinalState(t *testing.T) { // ER119, ER200
+	t.Parallel()
+	w, first := refilledEarly(t)
+	first.until("it is ready", func(s *status) bool { return s.NotReady == "" })
+	_, err := first.CheckPurchase(t.Context(), &api.CheckPurchaseRequest{Buyer: make([]byte, 32)})
+	assert.ErrorContains(t, err, "a state that is not final yet")
+
+	next := w.watcher()
+	next.config.HistoryFrom = []string{first.config.Listen}
+	w.catchUp(next.launch())
+	require.NoError(t, second(next.ProveBalance(t.Context(), &api.ProveBalanceRequest{Account: 1})))
 }
 
 func TestARefillKeepsItsCheckpointWhileTheOnlyNodeWithItsBlocksIsAway(t *testing.T) { // ER118

@@ -107,7 +107,7 @@ func One(ctx context.Context, home, file string, o Options) (Outcome, error) {
 		return Outcome{}, err
 	}
 	if draft == nil {
-		if draft, err = s.draft(ctx, o, s.Lossless(s.State().Height()), s.Pruned()); err != nil {
+		if draft, err = s.draft(ctx, o, s.Lossless(s.State().Height()), s.Pruned(ctx)); err != nil {
 			return Outcome{}, err
 		}
 	} else if len(draft.Acts) > 0 && draft.Act().Kind == era.Restore {
@@ -183,9 +183,9 @@ func All(ctx context.Context, homes []string, o Options) (*era.Act, error) {
 	if err := drafter.askPeers(ctx, o); err != nil {
 		return nil, err
 	}
-	known, pruned := drafter.Handovers(), drafter.Pruned()
+	known, pruned := drafter.Handovers(), drafter.Pruned(ctx)
 	for _, s := range all {
-		pruned = min(pruned, s.Pruned())
+		pruned = min(pruned, s.Pruned(ctx))
 		if err := s.reclaim(ctx, o, drafter.State().Height(), known...); err != nil {
 			return nil, err
 		}

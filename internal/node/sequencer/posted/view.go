@@ -117,6 +117,7 @@ type Options struct {
 	Genesis *genesis.Genesis
 	Ledger  Ledger
 	Sources []follow.Source
+	Anchors follow.Source
 	Replica *backlog.Replica
 	Path    string // of the checkpoint
 	Saves   follow.Saves
@@ -234,7 +235,7 @@ func (v *View) Run(ctx context.Context) error {
 	asking.Go(func() { v.learnTip(ctx) })
 	asking.Go(func() { v.watchForLoss(ctx) })
 	err := follow.Run(ctx, follow.Config{
-		Genesis: v.Genesis, Data: v.Ledger, Sources: v.Sources, Machine: v, Saves: v.Saves, Log: v.Log,
+		Genesis: v.Genesis, Data: v.Ledger, Sources: v.Sources, Anchors: v.Anchors, Machine: v, Saves: v.Saves, Log: v.Log,
 		Stuck: func(why error) error {
 			v.stuck.Store(&why)
 			return nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 	"github.com/tidewell/quayside/internal/node/verifier/replica"
@@ -135,7 +136,7 @@ func (s *Service) dispute(ctx context.Context, batch uint64, stake *uint64) (out
 	case batch == 0 || batch > view.Sealed:
 		err = s.notFound(view.Height, "there is no batch %d: as of block %d, batches 1 to %d are sealed", batch, view.Height, view.Sealed)
 	case batch > view.Final.Batch:
-		err = connect.NewError(connect.CodeOutOfRange, replica.ErrEarly)
+		err = connect.NewError(connect.CodeOutOfRange, follow.ErrEarly)
 	default:
 		out, err = s.storedDispute(ctx, batch)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/follow/replay"
 	"github.com/tidewell/quayside/internal/node/keyindex"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
@@ -141,7 +142,7 @@ func (s *Service) readFinal(read func(replay.Checkpoint, exchange.View)) error {
 	if h := s.Head.Get(); h.Diverged() {
 		return refuse(connect.CodeUnavailable, "%s; ask another verifier", replica.Divergence(h))
 	} else if h.IsEarly() {
-		return connect.NewError(connect.CodeUnavailable, replica.ErrEarly)
+		return connect.NewError(connect.CodeUnavailable, follow.ErrEarly)
 	}
 	s.Engine.TryReadFinal(func(at replay.Checkpoint, store *state.Store) { read(at, exchange.NewView(store)) })
 	if s.Engine.Err() != nil {

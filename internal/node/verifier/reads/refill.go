@@ -55,6 +55,7 @@ type refillProgress struct {
 // refill fills the gaps in history whenever there are any. Nothing that goes wrong in it stops the node.
 func (h *Historian) refill(ctx context.Context) error {
 	path := filepath.Join(h.Data, "refill")
+	anchors := &anchorCheck{Source: follow.Anchors(h.Genesis, h.Up)}
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
 		pause = h.Genesis.BlockTime()
 		if !h.History.Settled() {
@@ -72,6 +73,9 @@ func (h *Historian) refill(ctx context.Context) error {
 				h.Log.Error("all history that was taken on trust is forgotten", "error", err)
 			} else if last == nil || last.problem == nil {
 				h.Log.Warn("history cannot be refilled for now", "error", err)
+			}
+			if errors.Is(err, ledgerclient.ErrPruned) {
+				anchors.run(ctx, r)
 			}
 			pause *= refillRetryBlocks
 		}
@@ -205,11 +209,7 @@ func (r *refiller) Execute(ctx context.Context, followed *follow.Block) error {
 		b.Results = &r.results
 		b.Results.Reset()
 	}
-	r.Run(followed, b.Results)
-	if b.Seals {
-		r.truth = r.truth.From(r.chronicle.Floor).With(r.Root())
-	}
-	decided, err := r.observe(r.chronicle, followed.Effects, followed.State)
+	decided, err := r.replay(followed, b.Results)
 	if err != nil {
 		return err
 	}
@@ -238,6 +238,15 @@ func (r *refiller) Execute(ctx context.Context, followed *follow.Block) error {
 		return r.save(ctx, followed)
 	}
 	return nil
+}
+
+// replay runs a block, and then does as [refiller.observe].
+func (r *refiller) replay(b *follow.Block, results *exchange.Recorder) ([]*api.GetDisputeResponse, error) {
+	r.Run(b, results)
+	if b.Effects.Sealed != nil {
+		r.truth = r.truth.From(r.chronicle.Floor).With(r.Root())
+	}
+	return r.observe(r.chronicle, b.Effects, b.State)
 }
 
 // tell stores the stories that the node could not tell when it recorded their block, having started from one of those batches or a later one.

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/ledger/wallet"
+	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/node/saleboard"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 	"github.com/tidewell/quayside/internal/node/verifier/replica"
@@ -233,6 +234,8 @@ func (s *Service) CheckPurchase(ctx context.Context, r *api.CheckPurchaseRequest
 		})
 		if h.SalesClosed != nil {
 			return connect.NewError(connect.CodeFailedPrecondition, h.SalesClosed)
+		} else if h.IsEarly() { // its withdrawals are only a lender's word
+			return connect.NewError(connect.CodeUnavailable, follow.ErrEarly)
 		}
 		out.Height, out.Basis, out.SigningId, out.LedgerFee = h.Height, h.StateHash[:], h.NextSigningID[:], h.Fees.Ledger
 		return s.withLedger(func(base *ledger.State) error {

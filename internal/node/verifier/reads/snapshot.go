@@ -34,7 +34,7 @@ func (s *Service) DownloadSnapshot(ctx context.Context, r *api.DownloadSnapshotR
 	} else if h.Diverged() { // whoever started from it would never meet the false root
 		return refuse(connect.CodeUnavailable, "%s; replay from genesis", replica.Divergence(h))
 	} else if h.IsEarly() && !r.Recent {
-		return connect.NewError(connect.CodeUnavailable, replica.ErrEarly)
+		return connect.NewError(connect.CodeUnavailable, follow.ErrEarly)
 	}
 	leave, err := s.snapshots.Take(ctx)
 	if err != nil {

@@ -13,9 +13,6 @@ import (
 // Under a long window the last final state is 8 days old, and takes most of a day to catch up from. So a node with no
 // stake starts early, from a recent state on a lender's word. Until that state is final it has no final one, and judges no earlier root.
 
-// ErrEarly is why such a node refuses what needs a final state.
-var ErrEarly = errors.New("this node started from a state that is not final yet; ask another verifier")
-
 // earlyFormat holds the batch that the node started from, if that may not have been final.
 var earlyFormat = disk.Format{Name: "early start", Version: 1}
 
@@ -27,7 +24,7 @@ func (h *Head) IsEarly() bool { return h.Agreed > h.Final.Batch && h.Params.IsLo
 func (r *Replica) sources() []follow.Source {
 	sources := r.Lookout.Keepsakes(r.Genesis)
 	if r.Player == nil {
-		sources = append(sources, follow.OwnVerifiers(r.Genesis, r.Up, r.Lenders)...)
+		sources = append(sources, follow.Lenders(r.Genesis, r.Up, r.Lenders)...)
 	}
 	return append(sources, follow.Verifiers(r.Genesis, r.Up, r.Sources)...)
 }

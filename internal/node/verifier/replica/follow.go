@@ -114,9 +114,9 @@ type follower struct {
 func (r *Replica) follow(ctx context.Context, opened func()) error {
 	return follow.Run(ctx, follow.Config{
 		Genesis: r.Genesis, Data: r.Lookout, Machine: &follower{Replica: r, opened: opened},
-		Sources: r.sources(),
-		Saves:   follow.Saves{AtSeals: true, Blocks: QuietBlocks}, Log: r.Log, Applying: &r.applying,
-		SourcePatience: r.sourcePatience, FollowsHolds: r.Player != nil,
+		Sources: r.sources(), Anchors: follow.Anchors(r.Genesis, r.Up),
+		Saves: follow.Saves{AtSeals: true, Blocks: QuietBlocks}, Log: r.Log, Applying: &r.applying,
+		SourcePatience: r.sourcePatience, FollowsHolds: r.Player != nil, KeepsHistory: r.Player == nil,
 	})
 }
 
