@@ -58,6 +58,8 @@ type Loss struct {
 	GivesSnapshots bool `json:"gives_snapshots"`
 	// Revoked has the keys that the later blocks revoked, the oldest first, and may have some that were revoked before.
 	Revoked []era.Revocation `json:"revoked,omitempty"`
+	// NextAccount is the first account number that those blocks had not given out.
+	NextAccount uint64 `json:"next_account,omitempty"`
 	// Officers are as [ledger.Officers] gives them, at the verifier's last block.
 	Officers []genesis.Address `json:"officers,omitempty"`
 }

@@ -43,6 +43,14 @@ tests:
       - {eval_time: 39m, expr: ALERTS, exp_samples: []}
       - {eval_time: 41m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ForeignChunk"}', value: 1}]}
       - {eval_time: 55m, expr: ALERTS, exp_samples: []}
+  # The thief's next chunk has the number of one that was lost.
+  - interval: 1m
+    input_series:
+      - {series: 'quayside_sequencer_foreign_chunk{instance="a"}', values: 29x19 0x19 29x20}
+      - {series: 'quayside_sequencer_ledger_height{instance="a"}', values: 100+30x60}
+    promql_expr_test:
+      - {eval_time: 39m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 41m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ForeignChunk"}', value: 1}]}
   # The same, from a backup that has no chunk.
   - interval: 1m
     input_series:

@@ -128,7 +128,7 @@ func (s *State) commitAct(b *Act, e *Effects) {
 		s.setOperator(a.Operator)
 	}
 	if a.Kind == era.Restore {
-		s.skip = skip{To: s.skipOf(b.Run), Height: e.Height}
+		s.skip = skip{To: s.SkipOf(b.Run, a.Date()), Height: e.Height}
 		s.settle(s.game.Void(), e)
 		s.vacate(a.Vacated)
 	}

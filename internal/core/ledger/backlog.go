@@ -58,7 +58,7 @@ func BacklogLimit(t genesis.Terms) uint64 {
 	return t.Game.Window + max(calmBatches*t.Limits.BatchBlocks, calmPeriods*t.Game.Long.Period)
 }
 
-// MostBacklog is [BacklogLimit] with what the inbox's reserve and a [Hold] can add.
+// MostBacklog is [BacklogLimit] with what the inbox's reserve, and a [Hold] or a restore, can add.
 func MostBacklog(t genesis.Terms) uint64 {
 	most := BacklogLimit(t) + inboxReserveOf(t)
 	if t.Game.IsLong() {
@@ -100,10 +100,15 @@ func (s *State) Backlog() (weight, limit uint64) {
 		weight += batch
 	}
 	limit = BacklogLimit(s.Terms())
-	if s.heldBack != 0 && s.Terms().Game.IsLong() { // a short window's clock is drilled only at the usual limit
+	if (s.heldBack != 0 || s.awaitsSecondWindow()) && s.Terms().Game.IsLong() { // a short window's clock is drilled only at the usual limit
 		limit += s.Terms().Game.Window
 	}
 	return weight / game.FloorBlock, limit
+}
+
+// awaitsSecondWindow reports whether batches whose roots a restore voided are still undecided. Earlier rules make no room for that.
+func (s *State) awaitsSecondWindow() bool {
+	return len(s.sealed) > 0 && s.sealed[0].Height < s.skip.Height && retired.Edition(s.judge()) >= frame.EndStateEdition
 }
 
 // Backlogged reports whether the next block can take no chunk, until a batch is decided.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
@@ -61,4 +62,17 @@ func TestBlocksAboveTheFloorDoNotStopAnUndisputedChain(t *testing.T) { // R12
 	for range w.game.Params().Window + 2*w.Limits().BatchBlocks {
 		require.Len(t, w.block(w.heavy(12)...).Chunks, 12)
 	}
+}
+
+func TestARestoreUnderALongWindowLeavesRoomForTheWindowThatItAdds(t *testing.T) { // ER201
+	w := newWorld(t, longWindow)
+	for w.Sealed() == 0 {
+		w.block(w.chunk(0, testFrame(60, 1, 1)))
+	}
+	w.act(era.Restore)
+	window := w.game.Params().Window * game.FloorBlock
+	w.weights.sealed[0], w.weights.open = window, window // as at the caps, before the restore and since
+	require.False(t, w.Backlogged())
+	w.weights.open += window
+	require.True(t, w.Backlogged())
 }

@@ -53,8 +53,8 @@ func (s *State) numberAt(date uint64) uint64 {
 	return exchange.MaxAccounts + (max(date, founded)-founded)/numberMillis + 1
 }
 
-// skipOf returns the first number that a run's restore gives out.
-func (s *State) skipOf(run []era.Act) uint64 {
+// SkipOf returns the first number that a run's restore gives out, if it is signed at a date.
+func (s *State) SkipOf(run []era.Act, date uint64) uint64 {
 	var known uint64
 	if s.skip.To != 0 {
 		known = s.skip.To + s.skip.Deposits + s.secondsRestored(s.height)
@@ -65,7 +65,7 @@ func (s *State) skipOf(run []era.Act) uint64 {
 		}
 	}
 	// Once the numbers have run out the chain opens no more accounts, but it can still be restored.
-	return min(pastKnown(s.numberAt(run[len(run)-1].Date()), known), exchange.MaxAccountNumber)
+	return min(pastKnown(s.numberAt(date), known), exchange.MaxAccountNumber)
 }
 
 // pastKnown returns a clock's number, unless one that has been given out shows that the clocks have gone back.

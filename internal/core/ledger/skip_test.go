@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // restoreAfter restores the world by an act that knows of no other, and is signed so long after the genesis.
@@ -101,4 +102,15 @@ func TestClocksThatHaveGoneBackSkipPastTheRestoresThatAreKnown(t *testing.T) {
 		require.Greater(t, again.FirstAccount(), mayBeUsed)
 		require.NotEqual(t, w.SigningID(), again.SigningID())
 	}
+}
+
+func TestARestoreWithSlowClocksAndNoSurvivorGivesOutNewNumbers(t *testing.T) {
+	knownbug.Expect(t, knownbug.Bug{ID: "ER202", Symptom: "a number comes round"}, func(t *testing.T) {
+		lost := newWorld(t)
+		w := lost.backup()
+		lost.restoreAfter(time.Hour)
+		lost.apply(lost.toKeys(1))
+		w.restoreAfter(time.Hour)
+		require.NotEqual(t, lost.FirstAccount(), w.FirstAccount(), "a number comes round")
+	})
 }

@@ -60,7 +60,10 @@ func (n lossTeller) serve(w http.ResponseWriter, r *http.Request) {
 	told := ledgerclient.Loss{Chain: n.ID, Height: h.Height, PostingKey: h.PostingKey, GoesOnFrom: h.Height, GivesSnapshots: n.service != nil, Officers: ledger.Officers(h.Catalog)}
 	if told.Height > cut {
 		told.GoesOnFrom = follow.KeptBefore(n.Genesis, n.Data, cut)
-		n.Engine.Read(func(_ uint64, store *state.Store) { told.Revoked = revokedAfter(exchange.NewView(store), cut) })
+		n.Engine.Read(func(_ uint64, store *state.Store) {
+			v := exchange.NewView(store)
+			told.Revoked, told.NextAccount = revokedAfter(v, cut), v.AccountCount()
+		})
 	}
 	writeJSON(w, told)
 }

@@ -99,7 +99,7 @@ func (s *signer) demands(c validator.Checked, o Options) (demands []demand, _ er
 	if a.Kind != era.Restore {
 		return demands, nil
 	}
-	if err := s.checkPostingKey(a, o); err != nil {
+	if err := errors.Join(s.checkPostingKey(a, o), s.checkClock(c.Acts)); err != nil {
 		return nil, err
 	}
 	demands = append(demands, s.rightsDemands(a, o)...)

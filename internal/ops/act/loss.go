@@ -61,6 +61,18 @@ func (s *signer) checkPostingKey(a *era.Act, o Options) error {
 	return nil
 }
 
+// checkClock refuses a date from which lost accounts' numbers would be given out again. Payments to those would reach strangers.
+func (s *signer) checkClock(run []era.Act) error {
+	first := s.State().SkipOf(run, uint64(s.Now().UnixMilli()))
+	for _, v := range s.survivors {
+		if first < v.NextAccount {
+			return fmt.Errorf("this machine's clock says %s, from which new accounts would start at %d, and the verifier %s has seen account %d. "+
+				"Set the clock, or stop that verifier if it is the one that is wrong", date(s.Now()), first, v.address, v.NextAccount-1)
+		}
+	}
+	return nil
+}
+
 // endedRights returns the keys that the furthest survivor saw revoked after the cut, and the offices that it saw change hands.
 // A home that has not reached the cut judges those by its own last block, and so may name more.
 func (s *signer) endedRights(cut uint64) (revoked []era.Revocation, vacated []uint16) {

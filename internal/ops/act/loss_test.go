@@ -7,10 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator"
@@ -52,4 +54,16 @@ func TestANewKeyOnAnEmptyDiskDraftsNothingAndJudgesNoPostingKey(t *testing.T) { 
 
 	s.forge(1, era.Resume, func(d *validator.Draft) { d.Act().Validators[0], d.Act().Operator = fresh, fresh }) // as after a rotation
 	s.mustSign(0, o)
+}
+
+func TestASlowClockGivesOutNoNumberThatAVerifierHasSeen(t *testing.T) { // ER202
+	s := stopped(t)
+	const number = 400 * time.Millisecond
+	truth := time.Now().Add(time.Hour)
+	told := ledgerclient.Loss{PostingKey: s.Genesis.Operator, NextAccount: exchange.MaxAccounts + uint64(truth.Sub(s.Genesis.Created)/number)}
+	o := act.Options{Lossy: true, Challengers: s.survivor(told)}
+	_, err := act.All(t.Context(), s.homes, o)
+	require.ErrorContains(t, err, "Set the clock")
+	o.Hooks.Now = func() time.Time { return truth }
+	must(act.All(t.Context(), s.homes, o))
 }

@@ -120,7 +120,7 @@ groups:
       # A restore takes chunk numbers back, so one that has caught up is believed even if its number is lower.
       - record: quayside:foreign_chunk:max
         expr: >-
-          max(quayside_sequencer_foreign_chunk > 0 and quayside_sequencer_ledger_height > 0)
+          max(quayside_sequencer_foreign_chunk and quayside_sequencer_ledger_height > 0)
           or max(quayside_sequencer_foreign_chunk or last_over_time(quayside:foreign_chunk:max[1d]))
       - alert: ForeignChunk
         expr: changes(quayside:foreign_chunk:max[10m]) > 0

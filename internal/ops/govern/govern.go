@@ -21,6 +21,8 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
+	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ledgerclient/light"
 	"github.com/tidewell/quayside/internal/ops/health"
@@ -208,7 +210,7 @@ func (l Ledger) inForce(ctx context.Context, o Order, at *api.LedgerGetCursorsRe
 			return true, nil
 		}
 	case Cancel:
-		return o.Height != 0 && at.UpgradeHeight == 0 && !bytes.Equal(at.Image, o.Image[:]), nil
+		return o.showsCancel(at)
 	default: // the cursors cannot tell
 	}
 	state, err := l.State(ctx)
@@ -234,6 +236,21 @@ func (l Ledger) inForce(ctx context.Context, o Order, at *api.LedgerGetCursorsRe
 	default:
 		return stake.BarredFrom == 0, nil
 	}
+}
+
+// showsCancel is [Ledger.inForce] for an upgrade's cancel. Editions only rise, so an earlier one in force shows that the upgrade never ran.
+func (o Order) showsCancel(at *api.LedgerGetCursorsResponse) (bool, error) {
+	var image merkle.Hash
+	copy(image[:], at.Image)
+	switch {
+	case o.Height == 0 || image == o.Image || at.UpgradeHeight == o.Height && bytes.Equal(at.UpgradeImage, o.Image[:]):
+		return false, nil
+	case at.UpgradeHeight != 0: // which a new draft would cancel
+		return false, unrecorded("an upgrade is pending for block %d", at.UpgradeHeight)
+	case at.Height >= o.Height && retired.Edition(image) >= retired.Edition(o.Image):
+		return false, unrecorded("later rules are in force now")
+	}
+	return true, nil
 }
 
 // showsInTerms is [Ledger.inForce] for a change of the game, or its cancel. While another change is pending

@@ -131,12 +131,19 @@ func TestALateCancelIsNotCalledEnacted(t *testing.T) {
 
 	c.enact(c.voted(upgrade))
 	late := c.voted(govern.Order{Action: govern.Cancel})
-	for at, err := c.Cursors(c.ctx); at.GetUpgradeHeight() != 0 || err != nil; at, err = c.Cursors(c.ctx) {
-		require.True(t, clock.Sleep(c.ctx, c.Genesis.BlockTime()))
+	awaitUpgrade := func() {
+		for at, err := c.Cursors(c.ctx); at.GetUpgradeHeight() != 0 || err != nil; at, err = c.Cursors(c.ctx) {
+			require.True(t, clock.Sleep(c.ctx, c.Genesis.BlockTime()))
+		}
 	}
+	awaitUpgrade()
 	c.refuses(late, "too late to cancel")
 	c.enact(c.voted(operator("next")))
 	c.refuses(late, "does not show the decree's effect")
+
+	c.enact(c.voted(govern.Order{Action: govern.Upgrade, Image: machine.Editions()[3].Hash()})) // OP23
+	awaitUpgrade()
+	c.refuses(late, "does not record")
 }
 
 func TestALapsedAmendmentIsNotTakenForItsRival(t *testing.T) {

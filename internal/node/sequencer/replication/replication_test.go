@@ -70,6 +70,20 @@ func TestCrashDuringInstall(t *testing.T) {
 	}
 }
 
+func TestACopyMayLackAFileThatItsSnapshotCovers(t *testing.T) { // SQ14
+	for covered, want := range map[uint64]error{25: nil, 1: disk.ErrDamaged} {
+		dir := t.TempDir()
+		check(filled(t, dir, nil, 1, 30).snapshots.save(raft.SnapshotMeta{Version: 1, Index: covered, Term: 1}))
+		check(disk.Remove(must(filepath.Glob(filepath.Join(dir, "log", "*.wal")))[1]))
+		s, err := openStore(dir, 100, nil)
+		if !errors.Is(err, want) || err == nil && must(s.LastIndex()) != 30 {
+			t.Fatalf("with a snapshot of entry %d: %v", covered, err)
+		} else if err == nil {
+			check(s.Close())
+		}
+	}
+}
+
 func TestLostSnapshotIsNamed(t *testing.T) {
 	dir := t.TempDir()
 	filled(t, dir, nil, 20, 30)

@@ -52,7 +52,7 @@ func openStore(dir string, segmentBytes int, stop func(error)) (*store, error) {
 	if err := migrateSnapshots(dir, s.snapshots); err != nil {
 		return nil, s.damaged(err)
 	}
-	if s.Log, err = wal.Open(filepath.Join(dir, "log"), segmentBytes); err != nil {
+	if s.Log, err = wal.OpenAfter(filepath.Join(dir, "log"), segmentBytes, s.snapshots.position().Index); err != nil {
 		return nil, s.damaged(err)
 	}
 	if err := s.alignWithSnapshot(); err != nil {

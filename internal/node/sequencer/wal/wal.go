@@ -36,7 +36,10 @@ type Log struct {
 
 // Open opens the log in dir, and drops the end of a write that a crash cut short.
 // It begins a new file once one has segmentBytes.
-func Open(dir string, segmentBytes int) (*Log, error) {
+func Open(dir string, segmentBytes int) (*Log, error) { return OpenAfter(dir, segmentBytes, 0) }
+
+// OpenAfter is [Open] for a caller that can do without the entries up to spare. A copy that ran while those were being deleted can lack any of their files.
+func OpenAfter(dir string, segmentBytes int, spare uint64) (*Log, error) {
 	if err := disk.MkdirAll(dir); err != nil {
 		return nil, err
 	}
@@ -47,7 +50,7 @@ func Open(dir string, segmentBytes int) (*Log, error) {
 	files = slices.DeleteFunc(files, func(file os.DirEntry) bool { return filepath.Ext(file.Name()) != ".wal" })
 	l := &Log{dir: dir, segmentBytes: segmentBytes}
 	for i, file := range files {
-		if err := l.load(file.Name(), i == len(files)-1); err != nil {
+		if err := l.load(file.Name(), i == len(files)-1, spare); err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", filepath.Join(dir, file.Name()), err), l.Close())
 		}
 	}
@@ -55,13 +58,17 @@ func Open(dir string, segmentBytes int) (*Log, error) {
 	return l, disk.SyncDir(dir)
 }
 
-func (l *Log) load(name string, newest bool) (err error) {
+func (l *Log) load(name string, newest bool, spare uint64) (err error) {
 	s, path := new(segment), filepath.Join(l.dir, name)
 	if read, err := fmt.Sscanf(name, "%d-%x.wal", &s.first, &s.salt); read == 0 {
 		return err
 	}
 	if _, last := l.bounds(); last != 0 && s.first != last+1 {
-		return fmt.Errorf("%w: the file before it ends with entry %d", disk.ErrDamaged, last)
+		if s.first <= last || s.first > spare+1 {
+			return fmt.Errorf("%w: the file before it ends with entry %d", disk.ErrDamaged, last)
+		} else if err := l.deleteFrom(0); err != nil {
+			return err
+		}
 	}
 	content, err := os.ReadFile(path)
 	if err != nil {
