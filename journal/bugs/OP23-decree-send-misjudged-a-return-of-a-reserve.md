@@ -24,4 +24,5 @@ A cancel that did work, sent again while another change is pending, exits with 1
 By reading, and not run, a lapsed cancel of an upgrade is still called in force once the rules have been upgraded a second time.
 
 A cancel that is sent again while another change is pending now says that the ledger cannot tell, too. It had advised drafting it again, which would have cancelled that one (`govern.TestACancelThatIsSentAgainDoesNotAdviseCancellingAnotherChange`).
-An upgrade's cancel cannot go wrong in that way while there is only one upgrade to make.
+With a second upgrade to make, a lapsed cancel of the first was called in force, as a test showed (`govern.TestALateCancelIsNotCalledEnacted`).
+It now says that the ledger cannot tell, once later rules are in force or another upgrade is pending.

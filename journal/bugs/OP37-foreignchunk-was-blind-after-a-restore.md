@@ -9,7 +9,8 @@ Status: fixed
 - **Test:** `operate.TestAlertsOnMadeUpSeries`, with two restores, and a start that must stay silent.
 - **Cost:** a restore that takes the number back pages once, as one that raised it already did. So can a follower that missed the last foreign chunk, if no other sequencer is up.
   An operator gets the fix by loading the new `alerts.yml`.
-- **Limit:** after a restore to a backup with no chunk, the old number is still remembered. A foreign chunk with that very number would not page.
+- **Later:** after a restore to a backup with no chunk, the old number was still remembered, so a foreign chunk with that very number did not page.
+  The rule now believes a 0 too. An emptied sequencer can therefore page, if no other is up.
 
 ## Second reading
 

@@ -16,9 +16,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [AP12](AP12-a-held-spare-key-needs-a-fee-to-replace.md) | a spare key that a lost phone holds cannot be replaced without a fee | open |
 | [CL153](CL153-a-cancel-in-a-listed-market-needs-the-ledger.md) | a cancel in a listed market needs the ledger | open |
 | [ER116](ER116-a-restore-can-still-undo-a-change-of-rights.md) | a restore can still undo a change of rights | open |
-| [ER119](ER119-replacing-verifiers-loses-the-final-state.md) | Under a long window, replacing every verifier leaves no final state to start from | open |
+| [ER119](ER119-replacing-verifiers-loses-the-final-state.md) | Under a long window, replacing every verifier leaves no final state to start from | fixed |
 | [ER120](ER120-a-restore-under-edition-1-waits-for-a-far-upgrade.md) | a chain that is restored under edition 1 waits for an upgrade that was decreed for much later | open |
-| [ER112](ER112-a-deep-rollback-of-a-pruned-ledger.md) | a pruned ledger that goes back far may leave no state to rebuild the exchange from | open |
+| [ER112](ER112-a-deep-rollback-of-a-pruned-ledger.md) | a pruned ledger that goes back far may leave no state to rebuild the exchange from | partly fixed |
 | [ER114](ER114-homes-that-predate-the-chain.md) | Homes that were copied before the chain began can found it again | open |
 | [GM113](GM113-a-full-pool-keeps-a-forced-exit-out.md) | a full pool keeps a forced exit out cheaply, when a block takes few | open |
 | [GM114](GM114-a-throttle-signs-no-amount.md) | a throttle that lands just after a decree raises the bond locks the new one | open |
@@ -68,6 +68,10 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PA114](PA114-markets-and-import.md) | `markets` showed old fees, and `market import` refused a file with a closed market | fixed |
 | [LV115](LV115-a-providers-default-fee-left-out-its-tip.md) | a provider's default fee left out its tip | fixed |
 | [ER113](ER113-a-restore-revived-revoked-keys.md) | a restore revived revoked keys, and a replaced admin and issuer | fixed |
+| [ER200](ER200-a-purchase-rested-on-a-lenders-word.md) | a verifier vouched for purchases from a state on its lender's word | fixed |
+| [ER201](ER201-a-restore-could-fill-the-backlog.md) | under a long window, a restore could stop trade for days at the backlog's limit | fixed |
+| [ER202](ER202-a-slow-clock-gave-out-account-numbers-again.md) | a restore with slow clocks gave out lost account numbers again | partly fixed |
+| [ER203](ER203-history-was-given-up-on-a-pruned-ledger.md) | history was given up on a pruned ledger while its blocks could still be had | fixed |
 | [ER117](ER117-configure-took-silence-for-no-change.md) | `configure` took a silent ledger for one whose validators had not changed | fixed |
 | [ER118](ER118-a-refill-stalled-or-began-again.md) | a refill stalled for a week, or began again after an outage | fixed |
 | [AP11](AP11-a-sign-up-drew-the-faucet-twice.md) | a sign-up on a slow devnet drew the faucet twice | fixed |

@@ -8,4 +8,5 @@ Status: fixed
 - **Fix.** It writes a filler that is not zeros. A flaw that is filler to the end of a sector was read before it was written, and the log ends there, as on any old disk.
 - **Test.** `wal.TestACopyOfAGrowingLogOpensAsAnOlderLog`.
 - **Rejected.** Ending the log at a run of zeros would also hide a sector that the disk has lost.
-- **What is left.** A copy that runs while old files are being deleted can lack one. That is still called damage, and the node copies its peers' log.
+- **A missing file.** A copy that runs while old files are being deleted can lack one. If its snapshot covers that file, the log now begins after it
+  (`replication.TestACopyMayLackAFileThatItsSnapshotCovers`). Otherwise entries are really missing, which is damage.

@@ -32,3 +32,13 @@ Homes that b792e2f wrote, with withdrawals and deposits under way, raised none t
 Second reading: with each node a process, a watcher took a snapshot from b792e2f after a false root and two true ones. It said that they were on trust, and then raised the alarm.
 It also did after a kill before the check, with `replay/`, `history/` or `on-trust` lost. A history with no room was not tried.
 One case failed, in 2 runs of 2: a home on which b792e2f had itself seen those roots raised no alarm on this release, and `status` was healthy. Its whole history was taken to mean that the roots were checked.
+
+## Keeping the evidence
+
+A ledger node now prunes only below [a snapshot](ER112-a-deep-rollback-of-a-pruned-ledger.md) from a verifier that it lists, and takes no later one while any of them says `diverged`.
+A node whose refill finds block 1 pruned replays from the oldest such snapshot, and so meets the false root (`TestALedgerThatPrunesKeepsWhatShowsATheftToANewNode`).
+What is left needs ledger nodes that list nobody, or a listed verifier with a false state while the honest ones are silent, or a full disk.
+
+**Cost.** After a false root, or one listed verifier's false alarm, nothing more is pruned until the disk is full.
+
+**Weighed, and not built.** A certificate from a third of the validators, without which a new node calls nothing final. It trusts the same verifiers, and no chain that is pruned already could get one.

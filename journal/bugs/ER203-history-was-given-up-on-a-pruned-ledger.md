@@ -1,0 +1,15 @@
+# ER203: History was given up on a pruned ledger while its blocks could still be had
+
+Status: fixed
+
+**How it showed.** In second readings of [VE22](VE22-a-slow-archive-kept-followers-out.md) and [VE62](VE62-history-was-dropped-before-the-first-pruning.md). A returning verifier skipped blocks that one sound node was giving it. Setting `keep_blocks` ended a refill for good.
+
+**Cause.** Every follower had a challenger's deadline, and pruning asked nobody.
+
+**Fix.** A verifier with no key takes no shortcut while it gains on the ledger at all. A ledger node that still has block 1 does not begin to prune while a listed verifier is refilling.
+
+**Cost.** A lone faulty keeper can keep such a verifier catching up for longer. Pruning begins later.
+
+**Not changed.** A verifier with a key still puts its defence first. One that has no room for its old history holds up no pruning.
+
+**Tests.** `follow.TestAFollowerTakesASnapshotIfTheOnlyNodeWithItsBlocksIsSlow` and `verifier.TestPruningDoesNotBeginUnderARefill`.
