@@ -1,6 +1,6 @@
 # SQ113: A stranger's order that expired starved a maker's cancel-all
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a model tester, on 80eb7e1.
 
@@ -8,13 +8,13 @@ Status: partly fixed
 
 **Cause.** A transaction gets the gas that the preview saw it use. There an order had taken the quotes, and it then expired.
 
-**Fix.** A cancel-all gets at least the gas for the orders that it would find in the posted state. That leaves orders which are not posted
-yet: the leader keeps no count of an account's. Giving each cancel-all the most would let 1,100 of them fill a block.
+**Fix.** A cancel-all gets at least the gas for the orders that it would find in the posted state, and for the account's in the
+backlog, of which the leader keeps a list. Giving each cancel-all the most would let 1,100 of them fill a block.
 
 **A fault of the first fix.** It counted those orders for every cancel-all, even one that had expired or followed another. A model tester had a
 light payer refused with four keys' repeats. Each order now counts once in a block (`TestRepeatedCancelAllsDeclareWorkForEachOrderOnce`).
 
 **Cost.** The leader walks an account's posted orders in each block that has a cancel-all of them.
 
-**Test.** `leader.TestAStrangersOrderThatExpiresStarvesNoCancelAll`.
-`TestAStrangersOrderThatExpiresStarvesNoCancelAllOfOrdersThatAreNotPostedYet` is expected to fail.
+**Test.** `leader.TestAStrangersOrderThatExpiresStarvesNoCancelAll`, and
+`TestAStrangersOrderThatExpiresStarvesNoCancelAllOfOrdersThatAreNotPostedYet`.

@@ -152,6 +152,16 @@ func (l *Log) Posted() Mark {
 	return l.Marks[len(l.Marks)-1]
 }
 
+// PostedThrough returns the last ticket that is posted once a chunk is, even if no mark says so yet.
+func (l *Log) PostedThrough(posted Link) uint64 {
+	for _, chunk := range l.Chunks {
+		if chunk.Link == posted {
+			return chunk.lastTicket
+		}
+	}
+	return l.Posted().Ticket
+}
+
 // MarksFrom returns the marks that cover ticket. The first has its height, or
 // a later one if the ticket is older than the marks that are kept.
 func (l *Log) MarksFrom(ticket uint64) []Mark {

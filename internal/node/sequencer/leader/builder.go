@@ -75,6 +75,7 @@ type builder struct {
 
 	surpluses []surplus // of the batch in progress
 	covered   covered
+	unposted  unposted
 
 	// The rules, as of the batch in progress.
 	spread    exchange.Spread
@@ -93,7 +94,7 @@ func newBuilder(o *Options, w *writer, pen *preview.Pen, pace *pace, flights cha
 	log, head, blockTime, limits := o.Replica.Log(), o.View.Head(), o.Genesis.BlockTime(), o.Genesis.Limits
 	return &builder{
 		writer: w, view: o.View, pen: pen, pace: pace, replica: o.Replica, flights: flights, log: o.Log,
-		entry: w.begin(), tickets: log.Tickets, inbox: log.Inbox, covered: covered{},
+		entry: w.begin(), tickets: log.Tickets, inbox: log.Inbox, covered: covered{}, unposted: unposted{byAccount: map[uint64][]placement{}},
 		margins: margins{fading{span: blockTime}}, head: head, room: head.Room, blockTime: blockTime,
 		// A forced order can be kept waiting for no longer than the inbox's blocks.
 		outage: outage{patience: o.Patience, grace: min(o.Patience, time.Duration(limits.InboxBlocks)*blockTime),
@@ -134,6 +135,7 @@ func (b *builder) build(next batch) {
 	if next.head != nil {
 		b.head = next.head
 		clear(b.covered)
+		b.unposted.forget(b.replica.Log().PostedThrough(next.head.Chunk))
 		b.sweeper.newBlock(next.head.Room.Block.Work)
 		b.room, b.runUp = next.head.Room, time.Now().Add(b.blockTime-max(minRunUp, b.blockTime*3/8))
 	}

@@ -1,7 +1,7 @@
 package leader
 
 import (
-	"hash/maphash"
+	"math"
 
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 )
@@ -20,23 +20,25 @@ const (
 	surplusShare  = 1.0 / 16
 	// In a small block that share is a transaction or two, which is no burst.
 	leastBurst = 16
-	// Keys share counters, so many that all the light ones together add little to any.
-	burstCounters = 1 << 14
+	// pageKeys have their counters made together, at 12 bytes each. The key table's limit bounds them all.
+	pageKeys = 1 << 12
 )
-
-var burstSeed = maphash.MakeSeed()
 
 // bursts measures in blocks what has been accepted.
 type bursts struct {
 	block       backlog.Size
-	used        [burstCounters]use
+	used        []*[pageKeys]use // by key
+	blocks      uint32           // how many have come
 	uncommitted []turnLoad
 	turn        float64 // what this one has added
 	backlog     float64 // before that
 }
 
 // use is what a key has lately had, in all and as surplus work.
-type use struct{ all, surplus float32 }
+type use struct {
+	all, surplus float32
+	blocks       uint32 // as of which it has faded
+}
 
 type turnLoad struct {
 	lastTicket uint64
@@ -57,16 +59,24 @@ func (b *bursts) begin(lastTicket uint64, log *backlog.Log, block backlog.Size) 
 	}
 }
 
-// fade is called for each block.
-func (b *bursts) fade() {
-	for i := range b.used {
-		b.used[i] = use{b.used[i].all / 2, b.used[i].surplus / 2}
-	}
-}
+// fade is called for each block, which halves every key's use.
+func (b *bursts) fade() { b.blocks++ }
 
-// of gives each of a run of burstCounters keys a counter of its own, from a secret place.
+// of returns the counter of a key that is in the key table.
 func (b *bursts) of(key uint64) *use {
-	return &b.used[(maphash.Comparable(burstSeed, key/burstCounters)+key)%burstCounters]
+	page := int(key / pageKeys)
+	for len(b.used) <= page {
+		b.used = append(b.used, nil)
+	}
+	if b.used[page] == nil {
+		b.used[page] = new([pageKeys]use)
+	}
+	had := &b.used[page][key%pageKeys]
+	if age := b.blocks - had.blocks; age > 0 {
+		left := float32(math.Ldexp(1, -int(age)))
+		*had = use{had.all * left, had.surplus * left, b.blocks}
+	}
+	return had
 }
 
 // level returns the backlog with all that has been accepted.

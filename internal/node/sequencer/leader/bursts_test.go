@@ -12,7 +12,6 @@ import (
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // Three gates have each let two blocks' work through, since none knew of the others'.
@@ -90,8 +89,6 @@ func asks(firstID, count uint32) (ops []frame.Op) {
 	return ops
 }
 
-const starved = "the cancel-all has left orders"
-
 func TestAStrangersOrderThatExpiresStarvesNoCancelAll(t *testing.T) { // SQ113
 	t.Parallel()
 	cancelBehindASweepThatExpires(t, true)
@@ -99,7 +96,7 @@ func TestAStrangersOrderThatExpiresStarvesNoCancelAll(t *testing.T) { // SQ113
 
 func TestAStrangersOrderThatExpiresStarvesNoCancelAllOfOrdersThatAreNotPostedYet(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, knownbug.Bug{ID: "SQ113", Symptom: starved}, func(t *testing.T) { cancelBehindASweepThatExpires(t, false) })
+	cancelBehindASweepThatExpires(t, false)
 }
 
 func cancelBehindASweepThatExpires(t *testing.T, quotesPosted bool) {
@@ -116,7 +113,7 @@ func cancelBehindASweepThatExpires(t *testing.T, quotesPosted bool) {
 	})
 	r.leader.view.Read(func(posted exchange.View) {
 		account, _ := posted.Account(maker)
-		require.Zero(t, account.OpenOrders, starved)
+		require.Zero(t, account.OpenOrders, "the cancel-all has left orders")
 	})
 }
 

@@ -34,51 +34,15 @@ func (b *builder) weigh(txs []frame.Tx, work []uint32) {
 		tx := &txs[i].Entry
 		fixed := exchange.FixedWork(tx)
 		if tx.CancelAlls > 0 && (tx.LastBlock == 0 || tx.LastBlock > b.head.Height) {
-			work[i] = max(work[i], min(frame.TxWork, fixed+exchange.CancelWork*b.postedOrders(&txs[i])))
+			work[i] = max(work[i], min(frame.TxWork, fixed+exchange.CancelWork*b.ordersToCancel(&txs[i])))
+		}
+		if tx.Orders > 0 {
+			b.unposted.add(&txs[i], b.tickets+uint64(i)+1)
 		}
 		if work[i] > fixed+leastSurplus {
 			b.surpluses = append(b.surpluses, surplus{tx.Key, work[i] - fixed})
 		}
 	}
-}
-
-// postedOrders returns how many orders a transaction's cancel-alls would find in the posted state, up to what they could remove.
-// It gets the work for those, since a stranger's order that took them in the preview may yet expire.
-func (b *builder) postedOrders(tx *frame.Tx) uint32 {
-	count := 0
-	b.view.Read(func(posted exchange.View) {
-		key, known := posted.Key(tx.Key)
-		for ops, op := tx.OpReader(), (frame.Op{}); known && ops.Next(&op); {
-			if op.Kind == frame.CancelAll {
-				count += b.covered.extend(posted, ordersOf{key.Account, op.Market}, frame.TxWork/exchange.CancelWork-1-count)
-			}
-		}
-	})
-	return uint32(count)
-}
-
-// ordersOf is an account's orders in one market, or in all.
-type ordersOf struct {
-	account uint64
-	market  uint16
-}
-
-// covered holds the last posted order that a cancel-all has had work for since the last block, so that none is counted twice.
-type covered map[ordersOf]exchange.Order
-
-// extend covers up to limit more orders, and returns how many.
-func (c covered) extend(posted exchange.View, of ordersOf, limit int) int {
-	last, begun := c[of]
-	repeated := 0
-	if begun {
-		repeated = 1
-	}
-	orders := posted.OrdersFrom(of.account, of.market, last.Market, last.ID, limit+repeated)
-	if len(orders) == 0 {
-		return 0
-	}
-	c[of] = orders[len(orders)-1]
-	return len(orders) - repeated
 }
 
 // reckon ends a turn of the session's count, and adds what the builder has reported.
