@@ -44,6 +44,7 @@ func (l leaveCmd) Run(unhurried context.Context, out *Output) error {
 		case err != nil:
 			return err
 		}
+		out.awaitWrites()
 		left := "nothing"
 		if len(result.Left) > 0 {
 			left = strings.Join(result.Left, " and ")

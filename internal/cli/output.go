@@ -51,6 +51,23 @@ func (o *Output) neverWait() {
 	log.SetOutput(o.stderr) // net/http and other libraries write there
 }
 
+// awaitWrites follows neverWait once the deadlines are over, so that the loss of a result is noticed.
+func (o *Output) awaitWrites() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.stdout = flushing{o.queued[0]}
+}
+
+// flushing waits for each write, for flushPatience at most.
+type flushing struct{ queue *vitals.Log }
+
+func (f flushing) Write(line []byte) (int, error) {
+	ctx, cancel := context.WithTimeoutCause(context.Background(), flushPatience, errors.New("nothing reads standard output"))
+	defer cancel()
+	n, err := f.queue.Write(line)
+	return n, cmp.Or(err, f.queue.Flush(ctx))
+}
+
 func unblocked(stream io.Writer) io.Writer {
 	if file, ok := stream.(*os.File); ok {
 		stream, _ = vitals.Unblock(file) // one that cannot be changed still takes the log

@@ -82,3 +82,18 @@ func TestAKeyInPlaceOfANameIsNeverPrinted(t *testing.T) {
 		require.NoError(t, os.Unsetenv(name))
 	}
 }
+
+func TestTheResultOfACommandThatNeverWaitsIsNotLostInSilence(t *testing.T) { // CL202
+	for _, moved := range []bool{false, true} {
+		var stderr bytes.Buffer
+		out := &Output{stdout: fullDisk{}, stderr: &stderr}
+		out.neverWait()
+		out.sent.Store(moved)
+		out.awaitWrites()
+		require.Equal(t, moved, out.Result(nil, "All is paid") == nil)
+		for _, queue := range out.queued {
+			queue.Close(t.Context())
+		}
+		require.Contains(t, stderr.String(), "All is paid")
+	}
+}

@@ -3,10 +3,13 @@ package demo
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 // The assets and market of devnet.Sample that the story uses.
@@ -71,13 +74,23 @@ func (s *story) join(ctx context.Context, role string, asset uint16, amount uint
 }
 
 func (s *story) do(ctx context.Context, p *person, op client.Op) (*api.Transaction, error) {
-	tx, err := p.Do(ctx, op)
+	tx, err := pastAnyHold(ctx, s.Genesis().BlockTime(), func() (*api.Transaction, error) { return p.Do(ctx, op) })
 	if err != nil {
 		return nil, err
 	}
 	s.report.PostedOps++
 	s.report.Fills += len(tx.Operations[0].Trades)
 	return tx, nil
+}
+
+// pastAnyHold sends again, once a block, while cancels go first. Any stall of the machine brings such a hold.
+func pastAnyHold(ctx context.Context, blockTime time.Duration, send func() (*api.Transaction, error)) (*api.Transaction, error) {
+	for {
+		tx, err := send()
+		if failed, ok := errors.AsType[*client.OutcomeError](err); !ok || failed.Outcome != "reopening" || !clock.Sleep(ctx, blockTime) {
+			return tx, err
+		}
+	}
 }
 
 // proceeds is what the carrier withdraws.

@@ -82,13 +82,21 @@ func (l *Log) drain() {
 // Close waits until what is queued has been written, or ctx ends.
 func (l *Log) Close(ctx context.Context) {
 	defer logs.Delete(l)
+	_ = l.Flush(ctx) // there is nobody left to tell
+}
+
+// Flush is Close for a log that stays in use. It returns why the last line is not written, if it is not.
+func (l *Log) Flush(ctx context.Context) error {
 	for emptied := l.emptied.Next(); l.busy(); emptied = l.emptied.Next() {
 		select {
 		case <-emptied:
 		case <-ctx.Done():
-			return
+			return context.Cause(ctx)
 		}
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.failure
 }
 
 func (l *Log) busy() bool {
