@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -83,13 +84,13 @@ func steps(op Op, edition uint32) (first, more []Op, _ error) {
 }
 
 // Canceller returns a signer that needs no verifier, and sends only cancels and revocations. With a nil account, it is
-// for the one that key opened. Its Account may be a sequencer's word, so never send money there.
+// for the key's own: see [Client.OwnKey]. Its Account may be a sequencer's word, so never send money there.
 func (c *Client) Canceller(ctx context.Context, key ed25519.PrivateKey, account *uint64) (*Signer, error) {
 	entry, err := c.FindKeyToCancel(ctx, AddressOf(key), Signs(account))
 	if err != nil {
 		return nil, err
 	} else if entry == nil {
-		return nil, fmt.Errorf("%w has key %s, or the key was revoked", ErrNoAccount, AddressOf(key).Short())
+		return nil, fmt.Errorf("%w has key %s, or the key was revoked; if it was added to one, name that", ErrNoAccount, AddressOf(key).Short())
 	}
 	s, err := c.SignerFor(ctx, key, entry)
 	if err == nil {
@@ -98,10 +99,16 @@ func (c *Client) Canceller(ctx context.Context, key ed25519.PrivateKey, account 
 	return s, err
 }
 
-// Signs picks the entries that work in an account or, if that is nil, in one that they opened.
+// Signs picks the entries that work in an account or, if that is nil, in the key's own: see [Client.OwnKey].
+// It must then be shown one public key's entries, from the oldest.
 func Signs(account *uint64) func(*api.Key) bool {
+	var oldest atomic.Pointer[api.Key] // a verifier's and a sequencer's may come at once
 	return func(key *api.Key) bool {
-		return !key.Revoked && (account == nil && key.OpenedAccount || account != nil && key.Account == *account)
+		if account != nil {
+			return !key.Revoked && key.Account == *account
+		}
+		oldest.CompareAndSwap(nil, key)
+		return !key.Revoked && key.OpenedAccount && key.Index <= oldest.Load().Index
 	}
 }
 

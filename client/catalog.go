@@ -110,6 +110,9 @@ func (c *Client) learn(has func(*known) bool) (*known, error) {
 		ctx, cancel := context.WithTimeout(c.life, learnTimeout)
 		defer cancel()
 		_, cache.failure = c.readCatalog(ctx, cache.Load().Catalog)
+		if cache.failure != nil && c.NamesFromVerifiers {
+			c.learnFromVerifier(cache.Load().Catalog)
+		}
 		cache.asked, cache.height = time.Now(), seen
 	}
 	now := cache.Load()
@@ -117,6 +120,22 @@ func (c *Client) learn(has func(*known) bool) (*known, error) {
 		return now, nil
 	}
 	return now, cache.failure
+}
+
+// learnFromVerifier extends a catalog by a verifier's word, if it can. What the ledger has told stands.
+func (c *Client) learnFromVerifier(all Catalog) {
+	ctx, cancel := context.WithTimeout(c.life, learnTimeout)
+	defer cancel()
+	chain, err := c.chainNow(ctx)
+	if err != nil || len(chain.Assets) < len(all.Assets) || len(chain.Markets) < len(all.Markets) {
+		return
+	}
+	rest := &api.LedgerGetCatalogResponse{Revision: chain.CatalogRevision, Assets: chain.Assets[len(all.Assets):], Markets: chain.Markets[len(all.Markets):]}
+	all.Assets, all.Markets = slices.Clip(all.Assets), slices.Clip(all.Markets)
+	if catalog.Extend(&all, rest) == nil {
+		c.readPin.Keep()
+		c.known.keep(all)
+	}
 }
 
 // AssetInfo returns an asset's entry, if it is listed. Its issuer may be out of date: see [Client.Catalog].

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 
 	"github.com/tidewell/quayside/api"
@@ -34,9 +33,11 @@ func (c *Client) Deposit(ctx context.Context, payer ed25519.PrivateKey, account 
 // DepositTo is Deposit into the account that owner opened. If there is none, it
 // opens one. It refuses a key that was revoked in its own: see [ErrRevoked]. It returns the account that was credited.
 func (c *Client) DepositTo(ctx context.Context, payer ed25519.PrivateKey, owner Address, asset uint16, amount uint64) (uint64, error) {
-	switch key, err := c.OwnKey(ctx, owner); {
-	case errors.Is(err, ErrRevoked), err != nil && !errors.Is(err, ErrNoAccount):
+	switch key, err := c.FindKey(ctx, owner, (*api.Key).GetOpenedAccount); {
+	case err != nil:
 		return 0, err
+	case key.GetRevoked():
+		return 0, revokedOwner(owner, key)
 	case key != nil:
 		return c.deposit(ctx, payer, wallet.Deposit{Account: key.Account, Asset: asset, Amount: amount})
 	}

@@ -48,3 +48,17 @@ func TestOneFalseHeightFromAVerifierStopsNoRead(t *testing.T) { // CL111
 		require.Equal(t, height, c.atLeast().Height)
 	}
 }
+
+func (b *boaster) GetAccounts(context.Context, *api.GetAccountsRequest) (*api.GetAccountsResponse, error) {
+	b.lied.Store(true)
+	return &api.GetAccountsResponse{Position: &api.Position{Height: 1e9}, Accounts: []*api.GetAccountResponse{{}}}, nil
+}
+
+func TestOneFalseHeightInASharedReadStopsNoOther(t *testing.T) { // CL111
+	c := among(t, handler(apiconnect.NewVerifierServiceHandler(new(boaster))))
+	c.askMerged(new(mergedRead))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := c.Position(ctx)
+	require.NoError(t, err)
+}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,19 +17,26 @@ var (
 )
 
 // OwnKey returns the key-table entry of the first account that was opened with this public key.
-// If the key was revoked there it fails, since a later account may be its thief's.
-//
-// It ignores accounts to which the key was only added. Anyone can add your public
-// key to their own account, and money sent there would be theirs to take.
+// Anyone can add your public key to their own account, or open an account for it. So this fails
+// if the key was added to another account before, or was revoked in that one: name the account then.
 func (c *Client) OwnKey(ctx context.Context, public Address) (*api.Key, error) {
-	key, err := c.FindKey(ctx, public, (*api.Key).GetOpenedAccount)
+	var oldest *api.Key
+	opener, err := c.FindKey(ctx, public, func(key *api.Key) bool {
+		oldest = cmp.Or(oldest, key)
+		return key.OpenedAccount
+	})
 	switch {
-	case key.GetRevoked():
-		return nil, revokedOwner(public, key)
-	case key != nil || err != nil:
-		return key, err
+	case err != nil:
+		return nil, err
+	case opener == nil:
+		return nil, fmt.Errorf("%w was opened with key %s; open one with a deposit, or name the account that the key was added to", ErrNoAccount, public.Short())
+	case opener.Revoked:
+		return nil, revokedOwner(public, opener)
+	case opener != oldest:
+		return nil, fmt.Errorf("%w is known to be key %s's: it was added to account %s, and account %s was then opened for it. Anyone can do either, so name the account",
+			ErrNoAccount, public.Short(), FormatAccount(oldest.Account), FormatAccount(opener.Account))
 	}
-	return nil, fmt.Errorf("%w was opened with key %s; open one with a deposit, or name the account that the key was added to", ErrNoAccount, public.Short())
+	return opener, nil
 }
 
 func revokedOwner(public Address, entry *api.Key) error {

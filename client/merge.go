@@ -107,6 +107,7 @@ func (c *Client) askMerged(m *mergedRead) {
 	ctx, cancel := context.WithTimeout(c.life, mergePatience)
 	defer cancel()
 	node := c.verifiers.nodes[c.verifiers.at(c.verifiers.turn.Load())]
+	floor := c.newDoubt()
 	got, err := node.GetAccounts(ctx, &api.GetAccountsRequest{Accounts: m.accounts, AtLeast: c.atLeast()})
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
 		c.accountReads.mu.Lock()
@@ -116,7 +117,7 @@ func (c *Client) askMerged(m *mergedRead) {
 	if err != nil || got.Freshness.GetStale() || len(got.Accounts) == 0 {
 		return
 	}
-	c.saw(got.Position.GetHeight())
+	floor.answered(got.Position.GetHeight())
 	for place, account := range m.accounts {
 		if len(got.Accounts) > 0 && got.Accounts[0].Account == account {
 			m.answers[place], got.Accounts = got.Accounts[0], got.Accounts[1:]

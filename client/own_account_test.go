@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"crypto/ed25519"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,4 +26,30 @@ func TestARevokedKeysLaterAccountIsNotItsOwn(t *testing.T) { // CL150
 	require.EqualValues(t, 2, openers[public].Account)
 	_, err = c.OwnKey(t.Context(), public)
 	require.ErrorIs(t, err, ErrRevoked)
+}
+
+// sameKeys has the same entries for any public key.
+type sameKeys struct {
+	apiconnect.UnimplementedVerifierServiceHandler
+	keys []*api.Key
+}
+
+func (s sameKeys) FindKeys(context.Context, *api.FindKeysRequest) (*api.FindKeysResponse, error) {
+	return &api.FindKeysResponse{Keys: s.keys}, nil
+}
+
+func TestNothingIsSignedForAnAccountThatAStrangerOpenedLater(t *testing.T) { // CL200
+	for name, first := range map[string]*api.Key{
+		"a trading key":   {Index: 2, Account: 2, TradeOnly: true},
+		"a revoked owner": {Index: 2, Account: 2, OpenedAccount: true, Revoked: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := among(t, handler(apiconnect.NewVerifierServiceHandler(sameKeys{keys: []*api.Key{first, {Index: 9, Account: 7, OpenedAccount: true}}})))
+			key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+			_, err := c.Canceller(t.Context(), key, nil)
+			require.ErrorIs(t, err, ErrNoAccount)
+			_, err = c.Signer(t.Context(), key)
+			require.ErrorIs(t, err, ErrNoAccount)
+		})
+	}
 }

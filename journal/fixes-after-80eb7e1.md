@@ -33,6 +33,3 @@ Nobody but their authors has tried these on real processes:
 - No hold follows 30 s in which both followers' disks were frozen.
 - A storm of TLS handshakes makes challengers and sequencers wait among strangers. Two seats for snapshots are never evicted.
 - A revoked trading key's tripped dead man's switch may outlive it, and the app cannot reset it.
-- A stranger can open an account for a trading key, and `order cancel-all` with no `--account` then acts on that.
-- A Python feed whose client has closed times out, and then ends in silence.
-- `quayside demo` stops with `reopening` if a hold follows a stall. That was seen twice, on a starved machine.

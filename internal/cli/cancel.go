@@ -218,6 +218,7 @@ func (orderCancelCmd) Help() string {
 
 func (o orderCancelCmd) Run(ctx context.Context, out *Output) error {
 	return o.with(ctx, func(ctx context.Context, c *client.Client) error {
+		c.NamesFromVerifiers = true
 		market, err := c.Market(o.Market)
 		if err != nil {
 			return usage(err)
@@ -239,6 +240,7 @@ func (orderCancelAllCmd) Help() string {
 
 func (o orderCancelAllCmd) Run(ctx context.Context, out *Output) error {
 	return o.with(ctx, func(ctx context.Context, c *client.Client) (err error) {
+		c.NamesFromVerifiers = true
 		market := uint16(client.AllMarkets)
 		if o.Market != "" {
 			if market, err = c.Market(o.Market); err != nil {
@@ -246,7 +248,7 @@ func (o orderCancelAllCmd) Run(ctx context.Context, out *Output) error {
 			}
 		}
 		return o.cancel(ctx, out, c, client.CancelAll(market), func(done client.Cancelled) string {
-			return fmt.Sprintf("All are cancelled, as of block %d.", done.AsOf)
+			return fmt.Sprintf("All are cancelled in account %s, as of block %d.", client.FormatAccount(done.Transaction.Account), done.AsOf)
 		})
 	})
 }

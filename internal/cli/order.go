@@ -150,6 +150,7 @@ func (orderListCmd) Help() string { return "Example:\n\n  quayside order list --
 
 func (o orderListCmd) Run(ctx context.Context, out *Output) error {
 	return o.with(ctx, func(ctx context.Context, c *client.Client) error {
+		c.NamesFromVerifiers = true
 		account, err := o.account(ctx, c)
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ Status: partly fixed
 - **Fix:** once every verifier has had a try, a height that only one answer has named is sent as hearsay. The verifier asks the ledger, and the client forgets a height that is disproved.
 - **Cost:** a client that has read only once follows a ledger that has lost those blocks with no restore.
 - **Tests:** "one false height from a verifier stops no read", in all three clients.
+- **A gap in that fix:** Go took one answer to a shared read of accounts as sure (`TestOneFalseHeightInASharedReadStopsNoOther`).
 
 ## What is left
 

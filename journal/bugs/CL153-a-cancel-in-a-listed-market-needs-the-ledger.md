@@ -1,8 +1,11 @@
-# CL153: a cancel in a listed market needs the ledger
+# CL153: a cancel in a listed market needed the ledger
 
-Status: open
+Status: fixed
 
 - **Found by:** A model tester, on 80eb7e1.
-- **Showed:** With no link to the ledger, `order cancel SHA-USD 7` exits with 2, and the order rests. `order list` shows it in "units of asset 65535".
-- **Cause:** The Go client takes names from the ledger alone, since a false one would misdirect money. For a cancel it could only cancel the wrong order, so a verifier's word would do.
-- **Test:** `cli.TestACancelFindsAListedMarketWithoutTheLedger`, which is expected to fail.
+- **Showed:** With no link to the ledger, `order cancel SHA-USD 7` exited with 2, and the order rested. `order list` showed it in "units of asset 65535".
+- **Cause:** The Go client took names from the ledger alone, since a false one would misdirect money.
+- **Fix:** `order list`, `cancel` and `cancel-all` take a verifier's names once the ledger has not answered for 5 s. So does a Go client with `NamesFromVerifiers`.
+- **Not taken:** doing that in every client, as the first test asked. `Market` cannot tell whether its number is for a cancel or an order.
+- **Cost:** while the ledger is out of reach, a lying verifier can turn a cancel to another market.
+- **Test:** `cli.TestACancelFindsAListedMarketWithoutTheLedger`, which also sees `order place` refused.

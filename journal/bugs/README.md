@@ -9,12 +9,10 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
-| [SQ130](SQ130-a-key-shares-anothers-burst.md) | a key that shares a counter is refused for another's burst | partly fixed |
 | [CL111](CL111-a-verifiers-false-height.md) | a verifier's false height stops a client's reads | open |
 | [CL112](CL112-a-liar-under-two-names.md) | a lying ledger node that is listed under two names can be believed | open |
 | [PA115](PA115-a-long-shared-invoice-has-two-references.md) | a long invoice number that payees share has two references | open |
 | [AP12](AP12-a-held-spare-key-needs-a-fee-to-replace.md) | a spare key that a lost phone holds cannot be replaced without a fee | open |
-| [CL153](CL153-a-cancel-in-a-listed-market-needs-the-ledger.md) | a cancel in a listed market needs the ledger | open |
 | [ER116](ER116-a-restore-can-still-undo-a-change-of-rights.md) | a restore can still undo a change of rights | open |
 | [ER119](ER119-replacing-verifiers-loses-the-final-state.md) | Under a long window, replacing every verifier leaves no final state to start from | fixed |
 | [ER120](ER120-a-restore-under-edition-1-waits-for-a-far-upgrade.md) | a chain that is restored under edition 1 waits for an upgrade that was decreed for much later | open |
@@ -26,7 +24,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [RU104](RU104-a-market-buy-overflowed-at-its-own-price.md) | a market buy overflowed at its own price | open |
 | [RU105](RU105-a-payer-signed-no-highest-fee.md) | a payer signed no highest fee | open |
 | [RU106](RU106-an-unseen-addition-outlasts-a-revocation.md) | an addition that no node reports outlasts its key's revocation | open |
-| [SQ113](SQ113-an-order-that-expired-starved-a-cancel-all.md) | a stranger's order that expired starved a maker's cancel-all | open |
 | [SQ116](SQ116-a-lost-payment-is-called-posted-for-seconds.md) | For some seconds after a quick restore, a lost payment is still called posted | open |
 | [UP87](UP87-a-half-signed-act-blocks-finishing.md) | a half-signed act keeps its signers from finishing a block | fixed |
 | [GM91](GM91-false-deeds-stop-sales.md) | false deeds stop every sale for a window | open |
@@ -111,6 +108,13 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [GM111](GM111-a-strangers-throttle-was-renewed.md) | a challenger paid for a stranger's throttle, on a chain under the safe limit | fixed |
 | [GM112](GM112-a-standby-locked-a-second-bond.md) | a new standby locked a second bond | fixed |
 | [GM115](GM115-leave-paid-its-fee-twice.md) | `leave` that was repeated within a block paid its fee twice | fixed |
+| [CL200](CL200-a-cancel-ran-in-a-strangers-account.md) | a cancel ran in an account that a stranger had opened for the key | fixed |
+| [CL201](CL201-a-closed-clients-feed-ended-in-silence.md) | a closed client's feed timed out, or ended in silence | fixed |
+| [CL202](CL202-leave-lost-its-result-in-silence.md) | `leave` lost its result in silence | fixed |
+| [CL203](CL203-the-demo-stopped-at-a-hold.md) | the demo stopped if its machine stalled | fixed |
+| [CL153](CL153-a-cancel-in-a-listed-market-needs-the-ledger.md) | a cancel in a listed market needs the ledger | fixed |
+| [SQ130](SQ130-a-key-shares-anothers-burst.md) | a key that shares a counter is refused for another's burst | partly fixed |
+| [SQ113](SQ113-an-order-that-expired-starved-a-cancel-all.md) | a stranger's order that expired starved a maker's cancel-all | fixed |
 | [LV100](LV100-the-checker-resumed-a-book-with-no-height.md) | the checker resumed a book with no height | fixed |
 | [LV101](LV101-a-feed-of-blocks-copied-every-book.md) | a feed of blocks copied every book | fixed |
 | [LV102](LV102-answers-were-charged-only-once-encoded.md) | Answers were charged only once they were encoded | fixed |

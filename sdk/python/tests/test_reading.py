@@ -52,6 +52,12 @@ async def test_an_account_opened_for_a_key_after_its_revocation_is_not_its_own(s
         await stage.signer(await stage.node(FindKeys=lambda _: both))
 
 
+async def test_nor_is_one_that_a_stranger_opened_for_a_trading_key(stage):
+    both = v.FindKeysResponse(keys=[{"index": 2, "account": 2}, {"index": 9, "account": 7, "opened_account": True}])
+    with pytest.raises(q.NoAccountError, match="name the account"):
+        await stage.signer(await stage.node(FindKeys=lambda _: both))
+
+
 @pytest.mark.parametrize(("stale", "told"), [(False, q.NoAccountError), (True, q.NodeError)])
 async def test_only_a_current_verifier_can_say_that_a_key_has_no_account_of_its_own(stage, stale, told):
     strangers = v.FindKeysResponse(keys=[{"index": 7, "account": 66}], freshness={"stale": stale})
@@ -160,6 +166,39 @@ async def test_closing_ends_calls_with_an_error_and_feeds_without(stage, monkeyp
     for call in read, client.signer(KEY):
         with pytest.raises(q.ClosedError):
             await call
+
+
+async def test_a_feed_cannot_begin_on_a_closed_client(stage):
+    client = await stage.client(await stage.node())
+    feeds = client.watch_payments(3), client.watch_trades(), client.watch_book(0), client.live("trades/0").updates()
+    await client.close()
+    for feed in feeds:
+        with pytest.raises(q.ClosedError):
+            await anext(feed, None)
+
+
+@pytest.mark.parametrize("waiting", [False, True])
+async def test_closing_ends_a_running_feed_without_a_timeout(stage, monkeypatch, waiting):
+    monkeypatch.setattr("quayside._node.PATIENCE_S", 1000)
+    ended = asyncio.Event()
+
+    async def stream():
+        yield bytes(5)  # an empty message
+        await ended.wait()
+
+    node = await stage.node(
+        WatchPayments=lambda _: web.Response(body=stream(), content_type="application/connect+proto")
+    )
+    stage.callback(ended.set)
+    client = await stage.client(node)
+    feed = client.watch_payments(3, start=0)
+    await anext(feed)
+    rest = anext(feed, None)
+    if waiting:
+        rest = asyncio.ensure_future(rest)
+        await client.position()
+    await client.close()
+    assert await asyncio.wait_for(rest, 60) is None
 
 
 async def test_a_network_s_own_authority_is_trusted_and_files_from_windows_work(stage, tmp_path):

@@ -128,9 +128,17 @@ type FindKeys = (from: bigint) => Promise<{ keys: Key[]; more: boolean; freshnes
 async function entryOf(publicKey: string, account: Whole | undefined, find: FindKeys): Promise<Key> {
   plainHex(publicKey, "publicKey");
   const wanted = (key: Key) => (account === undefined ? key.openedAccount : key.account === whole("account", account));
+  let oldest: Key | undefined;
   for (let from = 0n, more = true; more;) {
     const page = await find(from);
     for (const key of page.keys) {
+      oldest ??= key;
+      if (account === undefined && key.openedAccount && key !== oldest) {
+        throw new NoAccountError(
+          `key ${publicKey} was added to account ${oldest.account}, and account ${key.account} was then opened for it. ` +
+            "Anyone can do either, so name the account",
+        );
+      }
       if (!key.revoked && wanted(key)) {
         return key;
       }

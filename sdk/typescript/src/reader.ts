@@ -658,11 +658,15 @@ export class Reader {
     }
   }
 
-  /** Runs a feed until its caller or the client ends it, which is no error. */
+  /** Runs a feed until its caller or the client ends it, which is no error. Beginning one on a closed client is. */
   protected async *until<T>(
     stop: AbortSignal | undefined,
     feed: (signal: AbortSignal) => AsyncIterable<T> | Promise<AsyncIterable<T>>,
   ) {
+    const closed = this.life.cause();
+    if (closed) {
+      throw closed;
+    }
     const { signal, release } = this.life.begin({ signal: stop, timeoutMs: Infinity });
     try {
       yield* await feed(signal);

@@ -238,6 +238,24 @@ test("an account that was opened for a key after its revocation is not its own",
   await assert.rejects(client.signer(key), { name: "NoAccountError" });
 });
 
+test("nor is one that a stranger opened for a trading key", async (t) => {
+  const keys = [
+    { index: 2n, account: 3n },
+    { index: 9n, account: 7n, openedAccount: true },
+  ];
+  const { client } = await scripted(t, { verifier: { findKeys: () => ({ keys }) } });
+  await assert.rejects(client.signer(key), { name: "NoAccountError" });
+});
+
+test("a feed cannot begin on a closed client", async (t) => {
+  const { client } = await scripted(t, {});
+  const feeds = [client.watchPayments(3), client.watchTrades(), client.watchBook(0)];
+  client.close();
+  for (const feed of feeds) {
+    await assert.rejects(feed.next(), { name: "ClosedError" });
+  }
+});
+
 test("only a current verifier can say that a key has no account", async (t) => {
   for (const [stale, name] of [
     [true, "ConnectError"],

@@ -160,9 +160,16 @@ class Client(Reader):
 
     async def _entry_of(self, public_key: str, account: int | None, deadline: float) -> v.Key:
         start = 0
+        oldest: v.Key | None = None
         while True:
             page = await self._entries(public_key, start, deadline)
             for entry in page.keys:
+                oldest = oldest or entry
+                if account is None and entry.opened_account and entry.index != oldest.index:
+                    raise NoAccountError(
+                        f"key {public_key} was added to account {oldest.account}, and account {entry.account} was then "
+                        "opened for it. Anyone can do either, so name the account"
+                    )
                 if not entry.revoked and (entry.opened_account if account is None else entry.account == account):
                     return entry
                 if account is None and entry.opened_account:  # a later account may be its thief's

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import AsyncGenerator, Callable
 from functools import wraps
-from typing import Any, ParamSpec, TypeVar
+from typing import Any, Concatenate, ParamSpec, Protocol, TypeVar
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -12,8 +12,14 @@ T = TypeVar("T")
 class Feed(AsyncGenerator[T, None]):
     """Takes each step of a generator in a task, which the next wait takes over if this one is cancelled."""
 
-    def __init__(self, source: AsyncGenerator[T, None], delivering: Callable[[], None] = lambda: None) -> None:
+    def __init__(
+        self,
+        source: AsyncGenerator[T, None],
+        beginning: Callable[[], None],
+        delivering: Callable[[], None] = lambda: None,
+    ) -> None:
         self._source = source
+        self._beginning: Callable[[], None] | None = beginning
         self._delivering = delivering
         self._step: asyncio.Future[T] | None = None
         self._waiting = False
@@ -21,6 +27,9 @@ class Feed(AsyncGenerator[T, None]):
     async def asend(self, _: None) -> T:
         if self._waiting:
             raise RuntimeError("another task is already waiting for this feed")
+        if self._beginning:  # a close ends a running feed, but one that comes too late is a mistake
+            self._beginning()
+            self._beginning = None
         if not self._step:
             self._step = asyncio.ensure_future(anext(self._source))
             self._step.add_done_callback(lambda step: step.cancelled() or step.exception())  # nobody may come for it
@@ -47,9 +56,18 @@ class Feed(AsyncGenerator[T, None]):
             self._step.get_loop().call_soon_threadsafe(self._step.cancel)
 
 
-def lasting(start: Callable[P, AsyncGenerator[T, None]]) -> Callable[P, AsyncGenerator[T, None]]:
+class _Client(Protocol):
+    def _check_open(self) -> None: ...
+
+
+C = TypeVar("C", bound=_Client)
+
+
+def lasting(
+    start: Callable[Concatenate[C, P], AsyncGenerator[T, None]],
+) -> Callable[Concatenate[C, P], AsyncGenerator[T, None]]:
     @wraps(start)
-    def follow(*args: P.args, **kwargs: P.kwargs) -> AsyncGenerator[T, None]:
-        return Feed(start(*args, **kwargs))
+    def follow(client: C, /, *args: P.args, **kwargs: P.kwargs) -> AsyncGenerator[T, None]:
+        return Feed(start(client, *args, **kwargs), client._check_open)
 
     return follow

@@ -142,7 +142,7 @@ class Live:
                 raise StopAsyncIteration
             self._undelivered = None
 
-        return Feed(read(), delivering)
+        return Feed(read(), self._verifiers.ring.link.check_open, delivering)
 
     async def _follow(self, reading: int) -> AsyncGenerator[LiveUpdate, None]:
         failures = strangers = 0

@@ -6,6 +6,7 @@ from base64 import b64decode
 from collections.abc import AsyncGenerator, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from ssl import SSLContext
+from weakref import WeakSet
 
 import aiohttp
 from google.protobuf.message import Message
@@ -34,6 +35,7 @@ class Link:
 
     def __init__(self, chain_id: str, ssl: SSLContext | None) -> None:
         self.chain_id = chain_id
+        self.answers: WeakSet[aiohttp.ClientResponse] = WeakSet()
         self._closed = asyncio.Event()
         self._http = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, ssl=ssl or True),
@@ -58,6 +60,8 @@ class Link:
 
     async def close(self) -> None:
         self._closed.set()
+        for answer in list(self.answers):  # closing the session would not wake their readers
+            answer.close()
         await self._http.close()
 
 
@@ -101,7 +105,9 @@ class Node:
                     yield decode(kind, await _next_message(response))
 
     async def _post(self, method: str, data: bytes, headers: Mapping[str, str]) -> aiohttp.ClientResponse:
-        return await self._link.http.post(self._base + method, data=data, headers=headers, allow_redirects=False)
+        answer = await self._link.http.post(self._base + method, data=data, headers=headers, allow_redirects=False)
+        self._link.answers.add(answer)
+        return answer
 
     async def _check(self, response: aiohttp.ClientResponse, content_type: str, patience: asyncio.Timeout) -> None:
         headers, ok = response.headers, response.status == 200

@@ -406,6 +406,9 @@ class Reader:
                     book = (Book() if message.reset else book).changed(bids, asks)
                     yield BookUpdate(book, message.next, message.freshness)
 
+    def _check_open(self) -> None:
+        self._verifiers.ring.link.check_open()
+
     async def _read_in(
         self,
         market: str | int | None,
