@@ -51,7 +51,7 @@ func playArchive(r *Run) {
 
 	r.archiveUnderFaults(s, ledgers)
 	for _, fault := range shuffled(r.rng, []storeFault{down, hanging, lying}) {
-		r.failStore(s, fault, ledgers[3:])
+		r.failStore(s, fault)
 	}
 	r.wholeAgain("ARCH-2", "the store is sound again", keepers...)
 	r.damageArchives(append(shuffled(r.rng, ledgers)[:3], pick(r.rng, verifiers)))
@@ -99,14 +99,13 @@ func (r *Run) namesArchive(fault string) {
 	r.check("ARCH-4", "status names an archive that "+fault, named, done)
 }
 
-// failStore keeps the fault until a liar has come and gone. The liar must first replay the chain,
-// so it alone asks only the nodes that do not use the store.
-func (r *Run) failStore(s *store, fault storeFault, spared []*Node) {
+// failStore keeps the fault until a liar has come and gone. The liar must first replay the chain, past the nodes whose store fails.
+func (r *Run) failStore(s *store, fault storeFault) {
 	r.healthy("ARCH-4", "the store's last fault") // or that one would be named for this
 	s.set(fault)
 	r.during(Span{Kind: "minority", Promise: "ARCH-3", Detail: fmt.Sprint("a store that is ", fault)}, func() {
 		batch := r.ledger("GetCursors", "").SealedBatch + 6
-		r.attack(Gang{Lie: "invented-withdrawal", Count: 1, Styles: "prompt", Batch: batch, Ledgers: spared})
+		r.attack(Gang{Lie: "invented-withdrawal", Count: 1, Styles: "prompt", Batch: batch})
 		if !r.within(3*r.chain.WindowBlocks, func() bool { return len(r.rivals(r.verifiers()[0], batch)) > 1 }) {
 			abort("the liar did not come")
 		}

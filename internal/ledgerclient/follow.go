@@ -156,7 +156,6 @@ func (c *Client) tryBlock(ctx context.Context, height uint64, timeout time.Durat
 		arriving  atomic.Int32 // answers whose bytes have begun
 		cutShort  atomic.Int32 // of those, the ones that ran out of time
 		gone      atomic.Int32
-		began     = time.Now()
 		existed   = height <= c.Tip().Height
 		atHand    = c.atHand.Load()
 		path      = fmt.Sprintf("/v1/blocks/%d", height)
@@ -200,7 +199,7 @@ func (c *Client) tryBlock(ctx context.Context, height uint64, timeout time.Durat
 		}
 		return ReadBlock(c.validatorsAt(height), response.Body, response.ContentLength, height)
 	}
-	block, err := first(ctx, c, hedge, func(ctx context.Context, n *node) (Block, error) {
+	fetch := func(ctx context.Context, n *node) (Block, error) {
 		known := c.Eras.List().At(height).ID
 		block, err := download(ctx, n)
 		if !errors.Is(err, signed.ErrUnsigned) {
@@ -211,7 +210,18 @@ func (c *Client) tryBlock(ctx context.Context, height uint64, timeout time.Durat
 			return block, err
 		}
 		return download(ctx, n)
+	}
+	// A node is timed from when it was asked, or one that outran several that hang would be left as slow.
+	type answer struct {
+		block Block
+		asked time.Time
+	}
+	got, err := first(ctx, c, hedge, func(ctx context.Context, n *node) (answer, error) {
+		asked := time.Now()
+		block, err := fetch(ctx, n)
+		return answer{block, asked}, err
 	})
+	block := got.block
 	if err != nil && int(cutShort.Load()) >= min(len(c.panel()), c.faulty()+1) { // more than faulty nodes can explain
 		return Block{}, errThinLink
 	} else if err != nil {
@@ -222,7 +232,7 @@ func (c *Client) tryBlock(ctx context.Context, height uint64, timeout time.Durat
 			return Block{}, err
 		}
 	}
-	if existed && time.Since(began) > max(blockTime/4, minPatience)+time.Duration(block.Size())*bytePatience {
+	if existed && time.Since(got.asked) > max(blockTime/4, minPatience)+time.Duration(block.Size())*bytePatience {
 		c.Rotate() // so that no node can make catching up crawl
 	}
 	return block, nil
