@@ -22,6 +22,7 @@ type benchDrillCmd struct {
 	Swell int `group:"A hostile operator" default:"100" help:"The percentage of the state's room that it has used up before the first block."`
 
 	Mob        int    `group:"The liars" default:"1215" help:"Liars who back one root, and all duel the verifier at once."`
+	MoreMobs   int    `group:"The liars" placeholder:"N" help:"Further such mobs, one after another, while the first batch's window is open."`
 	Apart      int    `group:"The liars" default:"200" help:"Liars who then come one by one, anywhere in the window."`
 	FalseRoots int    `group:"The liars" default:"201" help:"Liars of the crowd, who come last and together, each with a root of its own."`
 	Batches    int    `group:"The liars" default:"18" help:"Spread the crowd over this many batches."`
@@ -37,7 +38,7 @@ type benchDrillCmd struct {
 	BlockTime    time.Duration     `group:"A cluster of its own" default:"2s" help:"Time between ledger blocks. A run takes about 380 blocks."`
 	VerifierCPUs string            `group:"A cluster of its own" name:"verifier-cpus" placeholder:"LIST" help:"Hold the verifier to these CPUs, such as 0-7. Linux only."`
 	AVX512       bool              `group:"A cluster of its own" name:"avx512" default:"true" negatable:"" help:"Let the verifier use AVX-512, if the processor has it."`
-	Reads        bool              `group:"A cluster of its own" help:"Have the challenger keep history too, as after init --no-split."`
+	Reads        bool              `group:"A cluster of its own" default:"true" negatable:"" help:"Have the challenger keep history too, as watch --key does. A new cluster's challengers keep none."`
 	Disk         string            `group:"A cluster of its own" type:"existingdir" placeholder:"DIR" help:"Put the verifier's files under this folder, and not with the rest. It should be on a real disk."`
 	DiskGB       int               `group:"A cluster of its own" name:"disk-gb" placeholder:"N" help:"If that disk cannot hold a window: keep files past N GB in memory, and read as much from the disk whenever one is opened. It needs root."`
 	Keep         string            `group:"A cluster of its own" type:"path" help:"Put its files and logs in this new folder, and keep them."`
@@ -57,7 +58,7 @@ func (c *benchDrillCmd) Run(ctx context.Context, out *Output) (err error) {
 	gctune.Keep(ctx)
 	config := bench.DrillConfig{
 		Hostile: c.config(c.Attack, c.Swell), Overtime: c.Overtime, MemoryGB: c.MemoryGB, Seed: seedOrDraw(c.Seed), Progress: out.Progress,
-		Liars:   siege.Plan{Mob: c.Mob, Apart: c.Apart, Crowd: c.FalseRoots, Batches: c.Batches, Delay: c.Delay},
+		Liars:   siege.Plan{Mob: c.Mob, MoreMobs: c.MoreMobs, Apart: c.Apart, Crowd: c.FalseRoots, Batches: c.Batches, Delay: c.Delay},
 		Genesis: load.Genesis(c.BlockTime), Accounts: c.Accounts, Ledgers: c.Ledger, Keep: c.Keep,
 		VerifierCPUs: c.VerifierCPUs, NoAVX512: !c.AVX512, Reads: c.Reads, Disk: c.Disk, DiskGB: c.DiskGB,
 	}

@@ -77,7 +77,7 @@ func (t *teller) look(ctx context.Context) error {
 	if t.next == 0 {
 		return nil
 	}
-	list, err := t.node.ListBatches(ctx, &api.ListBatchesRequest{From: t.next, Limit: watchBatches, Periods: true})
+	list, err := t.node.ListBatches(ctx, &api.ListBatchesRequest{From: t.next, Limit: watchBatches, Periods: true, Partial: true})
 	for _, batch := range list.GetBatches() {
 		t.tell(batch, status.SafetyBlocks)
 	}

@@ -66,7 +66,7 @@ type DrillConfig struct {
 	Genesis           *genesis.Genesis
 	Accounts, Ledgers int
 	VerifierCPUs      string // as for taskset
-	Reads             bool   // it also keeps history, which a new cluster's challengers do not
+	Reads             bool   // it also keeps history, as `watch --key` does
 	NoAVX512          bool   // for the verifier
 	Disk              string // a folder on the disk that the verifier is to use; by default, the cluster's
 	DiskGB            int    // if it is not 0, files past so much of that disk are spilled
@@ -152,7 +152,7 @@ func Drill(ctx context.Context, c DrillConfig) (*DrillResult, error) {
 
 func (c *DrillConfig) checkLiars(p game.Params) error {
 	switch l := c.Liars; {
-	case min(l.Mob, l.Apart, l.Crowd) < 0 || l.Mob+l.Crowd == 0 || l.Batches < 1:
+	case min(l.Mob, l.MoreMobs, l.Apart, l.Crowd) < 0 || l.MoreMobs > p.Tables.Stakes || l.Mob+l.Crowd == 0 || l.Batches < 1:
 		return errors.New("a drill needs a mob or a crowd of false roots, and at least one batch for them")
 	case max(l.Apart, l.Crowd) >= p.Tables.Seats:
 		return fmt.Errorf("at most %d liars with roots of their own all meet the verifier; put more in the mob", p.Tables.Seats-1)

@@ -15,6 +15,7 @@ package siege
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 )
@@ -35,19 +36,23 @@ const resendBlocks = 10
 // Plan describes a gang.
 type Plan struct {
 	Mob, Apart, Crowd int // the stakes of each wave
+	// MoreMobs follow the first, each once the last is out, for as long as the first batch can be backed.
+	MoreMobs int
 	// The crowd is spread over the oldest Batches that it can back. It comes Delay blocks after the first batch is sealed.
 	Batches int
 	Delay   uint64
 }
 
 // Stakes returns how many the gang locks.
-func (p Plan) Stakes() int { return p.Mob + p.Apart + p.Crowd }
+func (p Plan) Stakes() int { return p.mobs() + p.Apart + p.Crowd }
+
+func (p Plan) mobs() int { return p.Mob * (1 + p.MoreMobs) }
 
 // Targets says what to ask of [Shadow.Replay] for a batch.
 func (p Plan) Targets(batch uint64) (count int, splitsFirst bool) {
 	const usual = 80
 	if batch == 1 && p.Mob > 0 {
-		return p.Mob + usual, true
+		return p.mobs() + usual, true
 	}
 	return max(usual, p.Crowd/max(p.Batches, 1)), false
 }
@@ -91,7 +96,8 @@ type liar struct {
 // NewGang returns a gang for a key that has no stake yet, on a chain that seals a batch every batchBlocks.
 func NewGang(key game.Key, plan Plan, batchBlocks, seed uint64) *Gang {
 	g := &Gang{plan: plan, key: key, batchBlocks: batchBlocks, rng: rand.New(rand.NewPCG(seed, 2))}
-	for _, w := range []wave{{name: Mob, stakes: plan.Mob}, {name: Apart, stakes: plan.Apart}, {name: Crowd, stakes: plan.Crowd}} {
+	mobs := slices.Repeat([]wave{{name: Mob, stakes: plan.Mob}}, 1+plan.MoreMobs)
+	for _, w := range append(mobs, wave{name: Apart, stakes: plan.Apart}, wave{name: Crowd, stakes: plan.Crowd}) {
 		if w.stakes > 0 {
 			g.coming = append(g.coming, w)
 		}
@@ -132,11 +138,14 @@ func (g *Gang) Step(s *game.State) (o Orders) {
 		return o
 	}
 	if g.wave == nil {
+		if open := g.open(s); len(g.liars) > 0 && len(open) > 0 && open[0].Number > 1 {
+			g.coming = slices.DeleteFunc(g.coming, func(w wave) bool { return w.name == Mob })
+		}
 		if len(g.coming) == 0 || !g.isDue(s, g.coming[0].name) {
 			return Orders{Over: len(g.coming) == 0}
 		}
 		g.wave, g.coming = &g.coming[0], g.coming[1:]
-		g.wave.began = s.Height()
+		g.wave.began, g.wave.killed = s.Height(), g.wave.name == Mob && len(g.liars) > 0 // liars cannot order a restart for each mob
 	}
 	g.recruit(s)
 	moves, kill := g.moves(s)

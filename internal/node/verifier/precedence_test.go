@@ -55,11 +55,13 @@ func TestReplayAndReadsWaitForALateMove(t *testing.T) {
 	requireWon(t, honest.dispute(1), 1)
 }
 
+func longClock(g *genesis.Genesis) { g.Game.Window, g.Game.Clock = 100, 300 }
+
 // A liar could otherwise keep a slow verifier busy with moves, and bring a false root for a batch that it never replays.
 func TestReplayWaitsNoLongerThanHalfAWindow(t *testing.T) {
 	t.Parallel()
-	const window = 100
-	w := newWorld(t, setup{genesis: func(g *genesis.Genesis) { g.Game.Window, g.Game.Clock = window, 300 }})
+	w := newWorld(t, setup{genesis: longClock})
+	window := w.ledger.Genesis.Game.Window
 	honest, moves, heldBack := w.starved()
 	honest.start()
 	moves.shut(t)

@@ -148,6 +148,7 @@ func (s *Store) Append(b *Block) error {
 // Skip passes over the blocks up to a position, unless they are already there.
 // Views then start there, until a [Filler] has closed the gap.
 func (s *Store) Skip(to Position) error {
+	s.encoder.runs = nil // their memory may be why
 	return s.advance(to, to, func(log *segmentlog.Log) error { return log.Skip(to) })
 }
 

@@ -48,9 +48,10 @@ type Historian struct {
 	historyRoom *semaphore.Weighted
 	allowance   *rate.Limiter
 	recorders   recorders
-	// The size of the queue. Tests change it before the run.
+	// The size of the queue, and of a block that is always recorded. Tests change them before the run.
 	QueueBlocks int
 	QueueBytes  int64
+	LightBlock  uint64
 
 	transactions, operations, trades, shedBlocks prometheus.Counter
 }
@@ -59,11 +60,12 @@ type Historian struct {
 func NewHistorian(r *replica.Replica, keeping Keeping) *Historian {
 	h := &Historian{
 		Replica: r, keeping: keeping, Recorded: replica.NewLatest[history.View](), unsynced: replica.NewLatest[uint64](), synced: replica.NewLatest[uint64](),
-		recorders: newRecorders(), QueueBlocks: replica.MaxQueuedBlocks, QueueBytes: historyQueueBytes, ballastWarnings: rate.Sometimes{Interval: time.Minute},
-		transactions: r.Metrics.Counter("transactions_total", "Transactions replayed and recorded."),
-		operations:   r.Metrics.Counter("operations_total", "Operations replayed and recorded."),
-		trades:       r.Metrics.Counter("trades_total", "Trades replayed and recorded."),
-		shedBlocks:   r.Metrics.Counter("history_shed_blocks_total", "Blocks left out of history because the disk was too slow."),
+		recorders: newRecorders(), QueueBlocks: replica.MaxQueuedBlocks, QueueBytes: historyQueueBytes, LightBlock: lightBlock,
+		ballastWarnings: rate.Sometimes{Interval: time.Minute},
+		transactions:    r.Metrics.Counter("transactions_total", "Transactions replayed and recorded."),
+		operations:      r.Metrics.Counter("operations_total", "Operations replayed and recorded."),
+		trades:          r.Metrics.Counter("trades_total", "Trades replayed and recorded."),
+		shedBlocks:      r.Metrics.Counter("history_shed_blocks_total", "Blocks left out of history because the disk was too slow, or a duel needed the cores or the memory."),
 	}
 	r.Recorder, h.keeper = h, keeper{h, call.NewClient()}
 	r.OnceOpen(h.record, h.syncHistory, h.refill, h.keepRoom, h.keeper.run)
@@ -123,8 +125,15 @@ func (h *Historian) Open(base *ledger.State, engine *replay.Engine) (_ uint64, e
 	return h.Recorded.Get().End().Height, nil
 }
 
-// Results implements [replica.Recorder].
-func (h *Historian) Results() *exchange.Recorder { return h.recorders.get() }
+// Results implements [replica.Recorder]. A block that gets none is left out of history.
+func (h *Historian) Results(b *replica.Block) *exchange.Recorder {
+	if why := h.cannotAfford(b); why != nil {
+		h.noteShed(b, why)
+		h.recorders.drop()
+		return nil
+	}
+	return h.recorders.get()
+}
 
 // StoredBatch implements [replica.Recorder].
 func (h *Historian) StoredBatch() uint64 { return h.storedBatch.Load() }

@@ -45,11 +45,15 @@ func (h *Historian) Take(ctx context.Context, replayed *replica.Block) error {
 	b := queued{Block: replayed, bytes: int64(replayed.Summary.Bytes)}
 	if r := b.Results; r != nil {
 		b.bytes += int64(uintptr(cap(r.Txs))*unsafe.Sizeof(exchange.TxResult{}) + uintptr(cap(r.Events))*unsafe.Sizeof(exchange.Event{}))
+	} else if len(b.Frames) > 0 {
+		h.shed(b)
+		return nil
 	}
 	b.bytes = min(b.bytes, h.QueueBytes)
 	for len(h.toRecord) == cap(h.toRecord) || !h.historyRoom.TryAcquire(b.bytes) {
 		h.allowance.SetBurst(h.historyStretch(h.Ledger.Get().Params))
 		if h.historyHangs(replayed) || h.atRisk() && !h.allowance.Allow() {
+			h.noteShed(replayed, errSlowDisk)
 			h.shed(b)
 			return nil
 		}
@@ -60,10 +64,13 @@ func (h *Historian) Take(ctx context.Context, replayed *replica.Block) error {
 	return replica.Send(ctx, h.toRecord, b)
 }
 
+func (h *Historian) noteShed(b *replica.Block, why error) {
+	h.shedBlocks.Inc()
+	h.Log.Warn("a block is left out of history, and will be refilled later", "block", b.Height, "why", why)
+}
+
 // shed leaves a block out of history. If the queue is too full even to say so, the next block shows the gap.
 func (h *Historian) shed(b queued) {
-	h.shedBlocks.Inc()
-	h.Log.Warn("history fell too far behind replay, and will be refilled later; the disk is too slow", "block", b.Height)
 	b.shed, b.bytes, b.Frames, b.Results, b.Decided = true, 0, nil, nil, nil
 	select {
 	case h.toRecord <- b:

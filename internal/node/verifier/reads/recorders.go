@@ -30,3 +30,13 @@ func (spare recorders) put(r *exchange.Recorder) {
 	default:
 	}
 }
+
+// drop lets go of them all.
+func (spare recorders) drop() {
+	for range cap(spare) {
+		select {
+		case <-spare:
+		default:
+		}
+	}
+}

@@ -115,6 +115,9 @@ func (r *refiller) run(ctx context.Context) error {
 	if err := r.giveWay(ctx, 0); err != nil {
 		return err
 	}
+	if err := h.lacksMemory(uint64(h.Engine.CopyBytes())); err != nil {
+		return err
+	}
 	if _, err := os.Stat(r.Path); err != nil { // asking costs less than loading the opening state in vain
 		if _, err := h.Up.Block(ctx, 1); err != nil {
 			return err
@@ -204,6 +207,11 @@ func (r *refiller) Execute(ctx context.Context, followed *follow.Block) error {
 		return err
 	}
 	b := replica.NewBlock(followed)
+	if b.Seals {
+		if err := r.historian.lacksMemory(0); err != nil { // which lets go of this state
+			return err
+		}
+	}
 	unchecked, _ := r.historian.History.Borrowed()
 	if (r.inGap(b.Height) || unchecked.Has(b.Height)) && len(b.Frames) > 0 {
 		b.Results = &r.results

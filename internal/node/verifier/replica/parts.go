@@ -33,7 +33,7 @@ type Recorder interface {
 	// Open is called once the engine is, and before anything is published. It returns the last block that it has.
 	Open(base *ledger.State, engine *replay.Engine) (height uint64, _ error)
 	// Results returns where to note what a block's frames do, or nil.
-	Results() *exchange.Recorder
+	Results(b *Block) *exchange.Recorder
 	// Take is given each block once it is replayed, and replay waits for it.
 	Take(ctx context.Context, b *Block) error
 	// StoredBatch returns the last final batch whose story the replica need not keep.
@@ -51,7 +51,7 @@ func (unrecorded) Adopting(follow.Start) (func() error, error) {
 	return func() error { return nil }, nil
 }
 func (unrecorded) Open(*ledger.State, *replay.Engine) (uint64, error) { return 0, nil }
-func (unrecorded) Results() *exchange.Recorder                        { return nil }
+func (unrecorded) Results(*Block) *exchange.Recorder                  { return nil }
 func (unrecorded) Take(context.Context, *Block) error                 { return nil }
 func (u unrecorded) StoredBatch() uint64                              { return u.replica.Head.Get().Final.Batch }
 func (unrecorded) AwaitSynced(context.Context, uint64)                {}

@@ -53,7 +53,7 @@ func (r *Replica) replay(ctx context.Context) error {
 	tasks.Go(func() error {
 		return Each(ctx, prepared, func(b *Block) error {
 			if len(b.Frames) > 0 {
-				b.Results = r.Recorder.Results()
+				b.Results = r.Recorder.Results(b)
 			}
 			r.Engine.Run(b.prepared, b.Batch, b.Results)
 			return Send(ctx, ran, b)
