@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
 
@@ -33,6 +34,10 @@ func (s *State) judge() merkle.Hash {
 	}
 	return s.image
 }
+
+// HasEdition3 reports whether the ledger's own rules of edition 3 have begun. They wait for the upgrade's
+// hold, through which challengers of earlier releases must be able to follow the ledger.
+func (s *State) HasEdition3() bool { return retired.Edition(s.judge()) >= 3 }
 
 // interim returns the terms that an amendment brings while the game in force goes on.
 func (s *State) interim(a *Amendment) genesis.Terms {

@@ -26,6 +26,7 @@ func decodePlay(r *reader) (Body, error) {
 func (s *State) gameConfig() game.Config {
 	config := game.Config{Params: s.Terms().Game, Opening: s.genesis.Opening.Root, BackingFrom: s.moved.BackingFrom, HoldAfter: s.hold.Through}
 	config.PaysAtOnce = func() bool { return s.Edition() < 2 }
+	config.Edition3 = s.HasEdition3
 	if !config.Params.Ranked() {
 		return config
 	}

@@ -32,6 +32,7 @@ type Block struct {
 	Rules    game.Params // of the game, after it
 	Ended    uint64      // the last batch whose period has ended, after it
 	Staked   uint64      // the money in stakes, after it
+	Restarts uint64      // the most that a window has, after it
 	Evidence int         // proofs in it that a validator signed twice
 
 	// Slots and Bytes measure the block as it was signed, where a bundle of moves is one transaction.
@@ -62,6 +63,7 @@ func Blocks(dir string, g *genesis.Genesis) iter.Seq2[Block, error] {
 			effects, err := b.Apply(base)
 			return Block{
 				Effects: effects, State: base.Hash(), Rules: base.Game().Params(), Staked: base.Game().Held(), Ended: base.Game().Sealed(),
+				Restarts: base.Game().MaxRestarts(),
 				Evidence: len(b.Record.Block.Evidence.Evidence), Slots: len(b.Txs), Bytes: sizeOf(b), Limits: limits,
 			}, err
 		}

@@ -34,6 +34,7 @@ type disputes struct {
 	out          map[game.StakeID]bool
 	lied         map[game.StakeID]uint64 // the first batch for which a stake backed a false root
 	rules        game.Params             // in force
+	restarts     uint64                  // that a window has, by the edition in force
 	stakes       stakeBooks
 }
 
@@ -88,6 +89,7 @@ func (j *judge) endPeriod(b Block) {
 
 func (j *judge) checkGame(b Block) {
 	d := &j.game
+	d.restarts = b.Restarts
 	j.endPeriod(b)
 	j.checkDeadline(b.Height)
 	for _, event := range b.Game {
@@ -97,6 +99,8 @@ func (j *judge) checkGame(b Block) {
 			j.backed(b.Height, e.Backing)
 		case game.Out:
 			d.out[e.Stake.ID] = true
+		case game.Restarted:
+			d.retry(e, b.Height)
 		case game.Removed:
 			if d.valid(e.Entry) && !d.offTrueChain(e.Backing) {
 				j.violate(NoValidRemoved, "block %d removes %s, the valid root of batch %d", b.Height, e.Root.Short(), e.Batch)
@@ -151,11 +155,23 @@ func (d *disputes) live(b game.Backing) bool { return !d.out[b.Stake] }
 // restart opens a batch's window again, if it has live backers and none of them came early, and it has a restart left.
 func (d *disputes) restart(b *batch, height uint64) {
 	first := slices.IndexFunc(b.backers, d.live)
-	if first < 0 || b.restarts >= d.rules.MaxRestarts() || b.backers[first].At <= b.opened+d.rules.Early() {
+	if first < 0 || b.restarts >= max(d.restarts, d.rules.MaxRestarts()) || b.backers[first].At <= b.opened+d.rules.Early() {
 		return
 	}
 	if b.opened = height; b == d.batches[d.next()] && d.batches[d.final].decided < height {
 		b.restarts++
+	}
+}
+
+// retry takes the ledger's word for a retrial, if there has been a crowd and some backer of the batch is out.
+func (d *disputes) retry(e game.Restarted, height uint64) {
+	if !e.Retrial || e.Batch >= uint64(len(d.batches)) || d.stakes.most <= d.rules.Tables.Seats {
+		return
+	}
+	b := d.batches[e.Batch]
+	onTrueChain := slices.ContainsFunc(b.backers, func(k game.Backing) bool { return k.Stake == e.Stake })
+	if onTrueChain && slices.ContainsFunc(b.backers, func(k game.Backing) bool { return !d.live(k) }) {
+		b.opened = height
 	}
 }
 

@@ -151,7 +151,7 @@ func (r *referee) block(v *ledgerView) {
 		return bytes.Equal(ed25519.PubKey(key[:]).Address(), v.Record.Block.ProposerAddress)
 	})
 	undecided, movesBefore := !r.decided(s), r.HonestMoves
-	r.DisputeBlocksBound = s.Params().Bound()
+	r.DisputeBlocksBound, _ = s.Bounds()
 	for _, event := range v.effects.Game {
 		r.duelEvent(event, now)
 		r.rootEvent(event, now)

@@ -12,13 +12,17 @@ import (
 type restartChecker struct {
 	backers  map[uint64][]game.Backing // by batch, but for late ones
 	window   map[uint64]uint64         // by undecided batch: when it last opened
-	out      map[game.StakeID]bool
 	decided  uint64
 	restarts int // of the next batch
+
+	outAt map[game.StakeID]uint64
+	timed map[game.StakeID]bool // it is out by the clock
 }
 
 func newRestartChecker() restartChecker {
-	return restartChecker{backers: map[uint64][]game.Backing{}, window: map[uint64]uint64{}, out: map[game.StakeID]bool{}}
+	return restartChecker{
+		backers: map[uint64][]game.Backing{}, window: map[uint64]uint64{}, outAt: map[game.StakeID]uint64{}, timed: map[game.StakeID]bool{},
+	}
 }
 
 // onTrueFork reports whether a stake has told no lie before a batch.
@@ -30,12 +34,38 @@ func (c *checker) onTrueFork(stake game.StakeID, batch uint64) bool {
 func (c *checker) next() uint64 { return c.periodOf(c.decided + 1) }
 
 func (c *checker) mayRestart(batch uint64) bool {
-	return batch > c.next() || c.restarts < c.Params.Tables.Seats-1
+	return batch > c.next() || c.restarts < c.mostRestarts()
+}
+
+func (c *checker) mostRestarts() int {
+	t := c.Params.Tables
+	return max(t.Seats-1, t.Stakes*int(bit(c.Edition3)))
+}
+
+// checkRetrial requires a crowd, and an early backer that lost on the clock after the close. If the window
+// began with a final parent, and an early backer is still in, the retrial must also have been paid for.
+func (c *checker) checkRetrial(batch uint64) error {
+	opened, t := c.window[batch], c.Params.Tables
+	left, defended, out := false, false, 0
+	for _, b := range c.backers[batch] {
+		early := b.At <= opened+c.Params.Early()
+		left = left || early && c.timed[b.Stake] && c.outAt[b.Stake] >= opened+c.Params.Window
+		defended = defended || early && c.outAt[b.Stake] == 0
+		out += int(bit(c.outAt[b.Stake] > opened))
+	}
+	switch {
+	case !c.Edition3 || !left || c.result.Stakes <= t.Seats:
+		return fmt.Errorf("R3: batch %d has a retrial, and nobody can have gone unheard", batch)
+	case defended && batch == c.next() && opened >= c.finalAt && out < t.Seats/2:
+		return fmt.Errorf("GAME-5: a retrial of batch %d cost only %d stakes", batch, out)
+	}
+	c.result.Retrials++
+	return nil
 }
 
 // firstLive returns a batch's oldest live backer, if it has one, and whether that came early in its window.
 func (c *checker) firstLive(batch uint64) (found, early bool) {
-	at := slices.IndexFunc(c.backers[batch], func(b game.Backing) bool { return !c.out[b.Stake] })
+	at := slices.IndexFunc(c.backers[batch], func(b game.Backing) bool { return c.outAt[b.Stake] == 0 })
 	return at >= 0, at >= 0 && c.backers[batch][at].At <= c.window[batch]+c.Params.Early()
 }
 
@@ -65,12 +95,16 @@ func (c *checker) restartEvent(e game.Event, now uint64) error {
 		}
 		c.backers[e.Batch] = append(c.backers[e.Batch], e.Backing)
 	case game.Out:
-		c.out[e.Stake.ID] = true
+		c.outAt[e.Stake.ID], c.timed[e.Stake.ID] = now, e.Stake.Out == game.ByClock
 	case game.Restarted:
 		if !c.onTrueFork(e.Stake, e.Batch) {
 			return nil
 		}
-		if !c.owedRestart(e.Batch) {
+		if e.Retrial {
+			if err := c.checkRetrial(e.Batch); err != nil {
+				return err
+			}
+		} else if !c.owedRestart(e.Batch) {
 			return fmt.Errorf("R3: the window of batch %d restarted, and has an early backer or no restart left", e.Batch)
 		}
 		c.openWindow(e.Batch, now)
@@ -94,7 +128,7 @@ func (c *checker) checkRestarts(s *game.State) error {
 			return fmt.Errorf("R3: batch %d has only late backers, and its window has not restarted", batch)
 		}
 	}
-	if left := c.Params.Tables.Seats - 1 - c.restarts; s.RestartsLeft() != uint64(left) {
+	if left := c.mostRestarts() - c.restarts; s.RestartsLeft() != uint64(left) {
 		return fmt.Errorf("R3: the next batch has %d restarts left, not %d", left, s.RestartsLeft())
 	}
 	if c.mayRestart(c.next()) {

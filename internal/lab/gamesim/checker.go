@@ -26,6 +26,7 @@ type Result struct {
 	BackingWait uint64 // most blocks from an honest entry's sending to its landing
 	Load        int    // of the fullest block's moves
 	Capped      int    // batches decided with no early backer, since no restart was left
+	Retrials    int    // on the true chain
 	Rows        int    // deals in rows
 	Lost        uint64 // blocks in which it was down or cut off
 	Spent       uint64 // most of an allowance that it lacked at a deal
@@ -207,7 +208,7 @@ func (c *checker) rootEvent(e game.Event, now uint64) error {
 		}
 	case game.Restarted:
 		if _, held := c.opened[e.Batch]; held && c.onTrueFork(e.Stake, e.Batch) {
-			if c.restarted[e.Batch] {
+			if c.restarted[e.Batch] && !e.Retrial {
 				return fmt.Errorf("GAME-5: batch %d has an honest backer, and its window restarted twice", e.Batch)
 			}
 			c.opened[e.Batch], c.restarted[e.Batch] = now, true

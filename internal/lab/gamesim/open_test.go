@@ -72,6 +72,7 @@ func TestProductionGame(t *testing.T) {
 			}
 			t.Parallel()
 			sc := Standard(a.count)
+			sc.Edition3 = !*edition2
 			sc.Faulty, sc.Attack.Styles, sc.Attack.Arrival = 2, []cast.Style{a.style}, a.arrival
 			if a.patch != nil {
 				a.patch(&sc)

@@ -25,6 +25,7 @@ type Scenario struct {
 	Siege     bool // every bond that is left tries to keep the first verifier's backing out
 	SiegeLies bool // with false roots
 	Relay     int  // restarts of batch 1 that liars use up before anybody else starts
+	Edition3  bool // the game has retrials, and a restart for every stake
 	Pace      *Pace
 	Cuts      Cuts
 }

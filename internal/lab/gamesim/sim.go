@@ -101,7 +101,7 @@ func newSim(sc Scenario) *sim {
 			m.balances[grieferKey(i)] = 2 * sc.Params.MinBond
 		}
 	}
-	m.config = game.Config{Params: sc.Params, Opening: m.toy.Root(0)}
+	m.config = game.Config{Params: sc.Params, Opening: m.toy.Root(0), Edition3: func() bool { return sc.Edition3 }}
 	for i, v := range sc.Verifiers {
 		m.balances[verifierKey(i)] = v.Stake
 	}

@@ -14,6 +14,7 @@ import (
 var (
 	firstSeed = flag.Uint64("first", 1, "the first seed of TestRandom")
 	seeds     = flag.Uint64("seeds", 3000, "how many seeds TestRandom plays")
+	edition2  = flag.Bool("edition2", false, "play TestProductionGame by the rules of edition 2")
 	large     = flag.Bool("large", false, "also run the attacks and searches that take half a minute or more")
 )
 
@@ -58,6 +59,18 @@ func TestRandom(t *testing.T) {
 	t.Logf("the production game took at most %d blocks, and %d of the honest clock", full.Decided, full.HonestClock)
 	if out[game.ByRank] > 0 || *seeds >= 1000 && min(out[game.ByProof], out[game.ByClock]) == 0 {
 		t.Error("a stake lost by rank, or some way of losing was never reached")
+	}
+}
+
+func TestRandomWithRetrials(t *testing.T) {
+	retrials := 0
+	playSeeds(t, *seeds/3, func(seed uint64) Scenario {
+		sc := Random(seed)
+		sc.Edition3 = true
+		return sc
+	}, func(_ Scenario, r Result) { retrials += r.Retrials })
+	if t.Logf("%d retrials", retrials); *seeds >= 1000 && retrials == 0 {
+		t.Error("no run had a retrial")
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -24,10 +25,26 @@ const MaxOverFloor = 8
 type Brake struct {
 	Through uint64
 	Tag     uint32
+	Most    uint64 // that it may lock, from edition 3; 0 for any bond
 }
 
 // Append implements Tx.
-func (t *Brake) Append(b []byte) []byte { return appendInts(b, kindBrake, t.Through, uint64(t.Tag)) }
+func (t *Brake) Append(b []byte) []byte {
+	if b = appendInts(b, kindBrake, t.Through, uint64(t.Tag)); t.Most != 0 {
+		b = appendInts(b, t.Most)
+	}
+	return b
+}
+
+func readBrake(r *reader) *Brake {
+	brake := &Brake{Through: r.uint(), Tag: uint32(r.upTo(math.MaxUint32))}
+	if len(r.rest) > 0 {
+		if brake.Most = r.uint(); brake.Most == 0 {
+			r.fail()
+		}
+	}
+	return brake
+}
 
 // Braked reports a brake that added Blocks to the braked time. Stake has its new debt.
 type Braked struct {
@@ -57,6 +74,8 @@ func (s *State) checkBrake(env Env, signer Key, tx *Brake) (verdict, error) {
 	switch braked := max(s.brakedThrough, s.now()); {
 	case !env.HasFloor:
 		return verdict{}, fmt.Errorf("%w: this chain has no floor to brake to", ErrOtherGame)
+	case tx.Most != 0 && !s.renewed():
+		return verdict{}, fmt.Errorf("%w: a brake can name the most that it may lock only from edition 3", ErrOtherGame)
 	case tx.Through <= braked:
 		return verdict{}, fmt.Errorf("%w: it is through block %d, and must pass block %d", ErrBraked, tx.Through, braked)
 	case tx.Through > s.now()+s.params.PaceWindow():
@@ -67,6 +86,9 @@ func (s *State) checkBrake(env Env, signer Key, tx *Brake) (verdict, error) {
 		if s.mayBrake(k) && (oldest == nil || k.ID < oldest.ID) {
 			oldest = k
 		}
+	}
+	if oldest == nil && tx.Most != 0 && tx.Most < s.params.MinBond {
+		return verdict{}, fmt.Errorf("%w: the key has no stake that may brake, a bond is %d, and the brake may lock %d", ErrBond, s.params.MinBond, tx.Most)
 	}
 	if balance := env.Balance(signer); oldest == nil && balance < s.params.MinBond {
 		return verdict{}, fmt.Errorf("%w: the key has no stake that may brake, a bond is %d, and it has %d", ErrFunds, s.params.MinBond, balance)

@@ -8,7 +8,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/dispute/player"
 	"github.com/tidewell/quayside/internal/core/merkle"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // Released, the second bond would come back less its debt, and be too small to lock again.
@@ -38,12 +37,15 @@ func TestABarredPlayerKeepsTheStakeThatItBrakesWith(t *testing.T) { // R13
 	require.Equal(t, []*game.Release{{Stake: 2}}, player.Releases(g.State, hal))
 }
 
-func TestABrakeLocksNoLargerBondThanItsSignerSaw(t *testing.T) {
-	knownbug.Expect(t, knownbug.Bug{ID: "GM114", Symptom: "it locked"}, func(t *testing.T) {
-		g, raised, brake := newTable(t, smallOpen, 0), smallOpen, &game.Brake{Through: 20}
-		g.env.HasFloor, raised.MinBond = true, 10*bond
-		g.take(g.Reopen(raised))
-		_, _ = g.Apply(g.env, hal, brake) // a refusal would be right
-		require.LessOrEqual(t, g.Held(), uint64(bond), "it locked")
-	})
+func TestABrakeLocksNoLargerBondThanItsSignerSaw(t *testing.T) { // R13
+	g, raised := newTable(t, smallOpen, 0), smallOpen
+	g.env.HasFloor, raised.MinBond = true, 10*bond
+	brake, err := game.Decode((&game.Brake{Through: 20, Most: bond}).Append(nil))
+	require.NoError(t, err)
+	g.refuse(hal, brake, game.ErrOtherGame)
+	g.edition3 = true
+	require.NoError(t, g.Check(g.env, hal, brake))
+	g.take(g.Reopen(raised))
+	g.refuse(hal, brake, game.ErrBond)
+	require.Zero(t, g.Held())
 }

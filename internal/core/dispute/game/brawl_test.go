@@ -116,7 +116,7 @@ func (b *brawl) judge() bool {
 				stayed := b.upSince != 0 && b.upSince+p.Clock <= e.Opened
 				require.False(b.t, stayed, "a false root of batch %d is final, beside a verifier that stayed", e.Batch)
 				fewStakes := len(b.chains)+b.bonds <= p.Tables.Seats
-				require.False(b.t, b.promised[e.Batch] && fewStakes, "a false root of batch %d is final, though its last window was watched", e.Batch)
+				require.False(b.t, b.promised[e.Batch] && (fewStakes || b.edition3), "a false root of batch %d is final, though its last window was watched", e.Batch)
 				return false
 			}
 			b.windows, b.opened = 0, 0
@@ -127,7 +127,7 @@ func (b *brawl) judge() bool {
 		if fork.Opened != b.opened {
 			b.windows, b.opened = b.windows+1, fork.Opened
 		}
-		require.LessOrEqual(b.t, b.windows, p.MaxRestarts()+1)
+		require.LessOrEqual(b.t, b.windows, b.MaxRestarts()+1)
 		require.Less(b.t, b.Height(), max(fork.Opened, b.Final().Height)+p.WindowBound())
 	}
 	b.events, b.capped = nil, b.capped || b.RestartsLeft() == 0
@@ -137,6 +137,10 @@ func (b *brawl) judge() bool {
 func playBrawl(t *testing.T, seed uint64) (capped bool) { return brawlUnder(t, seed, 36, game.Long{}) }
 
 func brawlUnder(t *testing.T, seed, window uint64, long game.Long) (capped bool) {
+	return brawlIn(t, seed, window, long, false)
+}
+
+func brawlIn(t *testing.T, seed, window uint64, long game.Long, edition3 bool) (capped bool) {
 	r, p := rand.New(rand.NewPCG(seed, 1)), smallOpen
 	p.Window, p.Clock, p.Tables.Stakes, p.Tables.Moves, p.Tables.Backings = window, 14, 256, 256, 64
 	p.Long = long
@@ -144,6 +148,7 @@ func brawlUnder(t *testing.T, seed, window uint64, long game.Long) (capped bool)
 	p.Tables.Duels = max(2, p.Tables.Seats-1)
 	batches, liars, pace := 1+r.Uint64N(6), 2+r.IntN(1<<r.IntN(6)), 2+r.IntN(20)
 	b := &brawl{table: newTable(t, p, int(batches)), r: r, promised: map[uint64]bool{}}
+	b.edition3 = edition3
 	for going := true; going; going = b.judge() {
 		require.Less(t, b.Height(), uint64(20_000))
 		b.foretell()
@@ -199,4 +204,8 @@ func TestAWindowThatIsWatchedIsWonWhateverCameBefore(t *testing.T) { // R3, GAME
 	capped := countBrawls(t, *brawls, playBrawl)
 	t.Logf("%d games used up a batch's restarts", capped)
 	require.NotZero(t, capped)
+}
+
+func TestAWindowThatIsWatchedIsWonAgainstAnyNumberOfStakes(t *testing.T) { // R3, GAME-4, GAME-5
+	require.Zero(t, countBrawls(t, *brawls/2, func(t *testing.T, seed uint64) bool { return brawlIn(t, seed, 36, game.Long{}, true) }))
 }

@@ -151,3 +151,31 @@ func fewestAtTables(largest, second, n, tables int) int {
 	}
 	return out + upset
 }
+
+// All who are not on the winning root go out, and so do those on it whom the unheard backer was dealt.
+func TestNoRetrialCostsLessThanHalfATable(t *testing.T) { // GAME-5
+	for _, seats := range []int{4, 5, 7, 8, 12, 16, 33} {
+		p := Tables{Seats: seats, Duels: seats - 1}
+		checkRetrialCost(t, p, 1)
+	}
+	checkRetrialCost(t, DefaultParams().Tables, 997)
+}
+
+func checkRetrialCost(t *testing.T, p Tables, step int) {
+	for m := 1; m < p.RetrialCost(); m++ {
+		for n := p.Seats + 1; n < p.Seats+m*p.RetrialCost(); n += step {
+			for _, losers := range [][]int{{m}, slices.Repeat([]int{1}, m)} {
+				duels, _ := deal(append([]int{n - m}, losers...), roomFor(n, p.largeRoom()), p.Duels)
+				met := make([]int, m)
+				for _, d := range duels {
+					if d[0] < n-m {
+						met[d[1]-(n-m)]++
+					}
+				}
+				if out := m + slices.Min(met); out < p.RetrialCost() {
+					t.Fatalf("with %d seats, %d stakes of which %d lose buy a retrial for %d", p.Seats, n, m, out)
+				}
+			}
+		}
+	}
+}

@@ -225,8 +225,12 @@ func (s *State) runClocks() {
 		}
 	}
 	slices.SortFunc(late, byTurn)
+	early := s.earlyDuels(late)
 	for _, d := range late {
 		if d.running() {
+			if k := d.stakes[d.Depth%2]; early != nil {
+				s.markUnheard(k, early[k])
+			}
 			s.lose(d, d.stakes[d.Depth%2], ByClock)
 		}
 	}

@@ -53,6 +53,8 @@ type claim struct {
 	root merkle.Hash
 	live int   // backers that are not out
 	next *fork // what its backers built on it
+
+	unheard bool // one of its backings is
 }
 
 type claimName struct {
@@ -67,6 +69,7 @@ type backing struct {
 	allowance  uint64
 	late       bool
 	replaced   bool // it was late, and has been sent again in time
+	unheard    bool // it was its claim's first to go out in this window without having met every early rival
 }
 
 func (b *backing) live() bool { return !b.late && b.stake.Out == NotOut }
@@ -187,6 +190,7 @@ func (s *State) back(k *stake, signer Key, tx *Back) {
 			b.Opened = f.opened
 		} else if f != nil {
 			s.spendRestart(f) // it opens even if none is left, or the batch could never be decided
+			s.forgetUnheard(f)
 		}
 		b.Allowance = s.params.AllowanceAt(b.At - b.Opened)
 		s.insert(k, b)

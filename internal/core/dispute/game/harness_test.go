@@ -32,13 +32,14 @@ type table struct {
 	env      game.Env
 	balances map[game.Key]uint64
 	events   []game.Event
+	edition3 bool
 }
 
 // newTable returns the game after block 1, which sealed that many batches.
 func newTable(t testing.TB, p game.Params, batches int) *table {
 	g := &table{t: t, toy: gamesim.Toy{Real: 12}, balances: map[game.Key]uint64{hal: funds, lia: funds, mia: funds, cal: funds}}
 	g.truth = cast.Truth{Trace: g.toy, Roots: func(n uint64) (merkle.Hash, bool) { return g.toy.Root(n), true }}
-	g.config = game.Config{Params: p, Opening: g.toy.Root(0)}
+	g.config = game.Config{Params: p, Opening: g.toy.Root(0), Edition3: func() bool { return g.edition3 }}
 	g.env = game.Env{Step: g.toy.Step, Balance: func(k game.Key) uint64 { return g.balances[k] }}
 	g.State = game.New(g.config)
 	for range batches {

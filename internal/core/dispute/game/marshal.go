@@ -50,10 +50,16 @@ func (k *stake) append(b []byte, f format) []byte {
 	return appendHashes(b, merkle.Hash(k.Owner), merkle.Hash(k.BeatenBy))
 }
 
+// A backing has at most one of these marks.
+const (
+	markLate    = 1
+	markUnheard = 2
+)
+
 func (b *backing) append(to []byte, p *Params) []byte {
 	to = appendInts(to, uint64(b.stake.ID), b.at, b.opened)
 	if !p.Ranked() {
-		to = appendInts(to, bit(b.late))
+		to = appendInts(to, markLate*bit(b.late)+markUnheard*bit(b.unheard))
 	}
 	to = appendHashes(to, b.claim.fork.parent, b.claim.root)
 	if p.IsLong() {
@@ -142,7 +148,7 @@ func Unmarshal(cfg Config, b []byte) (*State, error) {
 	s.height, s.final.Batch, s.final.Height, s.sealed = r.uint(), r.uint(), r.uint(), r.uint()
 	s.lastStake, s.lastDuel = StakeID(r.uint()), DuelID(r.uint())
 	if s.format() == openFormat {
-		s.crowdedAt, s.calmAt, s.brakedThrough, s.restarts = r.uint(), r.uint(), r.uint(), r.upTo(s.params.MaxRestarts())
+		s.crowdedAt, s.calmAt, s.brakedThrough, s.restarts = r.uint(), r.uint(), r.uint(), r.upTo(s.MaxRestarts())
 	}
 	s.final.Root = r.hash()
 	if s.sealed < s.final.Batch {
@@ -208,10 +214,13 @@ func (s *State) readStakes(r *reader) {
 }
 
 func (s *State) readBackings(r *reader, n uint64) {
+	lastMark := max(markLate, markUnheard*bit(s.retries()))
 	for range r.count() {
-		b := Backing{Stake: StakeID(r.uint()), At: r.uint(), Opened: r.uint(),
-			Late:  s.format() == openFormat && r.bool(),
-			Batch: n, Parent: r.hash(), Root: r.hash()}
+		b, mark := Backing{Stake: StakeID(r.uint()), At: r.uint(), Opened: r.uint(), Batch: n}, uint64(0)
+		if s.format() == openFormat {
+			mark = r.upTo(lastMark)
+		}
+		b.Late, b.Parent, b.Root = mark == markLate, r.hash(), r.hash()
 		if s.params.IsLong() {
 			b.Allowance = r.upTo(s.params.Long.Allowance)
 		}
@@ -221,6 +230,10 @@ func (s *State) readBackings(r *reader, n uint64) {
 			return
 		}
 		s.insert(k, b)
+		if mark == markUnheard {
+			filed := k.backingOf(n)
+			filed.unheard, filed.claim.unheard = true, true
+		}
 	}
 }
 

@@ -62,11 +62,12 @@ func (p Params) duelSteps() uint64 {
 func (p Params) Grace() uint64 { return max(2*p.Clock, p.Long.Round) + 2 }
 
 // LongestDispute returns the most blocks for which a batch can have a final parent and a live root,
-// and be undecided, whoever plays (GAME-5).
+// and be undecided, whoever plays, before edition 3 (GAME-5). See [State.Bounds].
 func (p Params) LongestDispute() uint64 { return (p.MaxRestarts() + 1) * p.WindowBound() }
 
 // Bound returns the most blocks to a fork's decision, from the opening of a window in which a verifier backs it and stays.
 // It counts from the parent's decision, if that is later, and allows for one restart: after that the verifier is early.
+// [State.Bounds] allows for retrials too.
 func (p Params) Bound() uint64 { return 2 * p.WindowBound() }
 
 // WindowBound is like Bound, for one window: by then its fork is decided, or the window has restarted.

@@ -16,6 +16,8 @@ type Restarted struct {
 	Parent merkle.Hash
 	Was    uint64
 	Stake  StakeID // the fork's first live backer
+	// Retrial says that it has early backers, and a rival of theirs went unheard.
+	Retrial bool
 }
 
 func (Restarted) event() {}
@@ -36,7 +38,7 @@ func (p Params) Early() uint64 {
 	return p.Window / 4
 }
 
-// MaxRestarts returns how often the next batch's window can start again. Each time takes one more stake, so
+// MaxRestarts is [State.MaxRestarts] before edition 3. Each time takes one more stake, so
 // those that one table seats cannot use them up. With no limit, each bond that a liar gave up would buy a window.
 func (p Params) MaxRestarts() uint64 {
 	if p.Ranked() {
@@ -45,8 +47,17 @@ func (p Params) MaxRestarts() uint64 {
 	return uint64(p.Tables.Seats - 1)
 }
 
+// MaxRestarts returns how often the next batch's window can start again. Each time takes a stake,
+// which is held until the decision, so from edition 3 all the money in use cannot use them up.
+func (s *State) MaxRestarts() uint64 {
+	if s.renewed() {
+		return max(uint64(s.params.Tables.Stakes), s.params.MaxRestarts())
+	}
+	return s.params.MaxRestarts()
+}
+
 // RestartsLeft returns how often the next batch's window can still start again.
-func (s *State) RestartsLeft() uint64 { return s.params.MaxRestarts() - s.restarts }
+func (s *State) RestartsLeft() uint64 { return s.MaxRestarts() - s.restarts }
 
 // spendRestart counts a new window of f, and reports whether one was left. Later batches need no limit, since they wait anyway.
 func (s *State) spendRestart(f *fork) bool {
@@ -60,7 +71,7 @@ func (s *State) spendRestart(f *fork) bool {
 	return true
 }
 
-// restartWindows opens again the window of each fork that has live backers and no early one.
+// restartWindows opens again the window of each fork that has live backers and no early one, or owes a retrial.
 // Age belongs to a backer and not to its root, or one liar could age a root for another.
 func (s *State) restartWindows() {
 	early := s.params.Early()
@@ -70,9 +81,11 @@ func (s *State) restartWindows() {
 				continue
 			}
 			first := f.backings[slices.IndexFunc(f.backings, (*backing).live)]
-			if first.at > f.opened+early && s.spendRestart(f) {
-				s.emit(Restarted{Batch: f.batch, Parent: f.parent, Was: f.opened, Stake: first.stake.ID})
+			allLate := first.at > f.opened+early
+			if (allLate || f.owesRetrial()) && s.spendRestart(f) {
+				s.emit(Restarted{Batch: f.batch, Parent: f.parent, Was: f.opened, Stake: first.stake.ID, Retrial: !allLate})
 				f.opened = s.now()
+				s.forgetUnheard(f)
 			}
 		}
 	}

@@ -215,18 +215,8 @@ func TestALinkIsSentAgainWhenItsWindowRestarts(t *testing.T) { // R2, R3
 func TestATrueRootOutlastsAVerifierThatLeavesForGood(t *testing.T) {
 	knownbug.Expect(t, knownbug.Bug{ID: "GM1", Symptom: "a false root of batch 1 is final"}, func(t *testing.T) {
 		w := newWatch(t, game.DefaultParams(), 1, visit{batch: 1, after: 299})
-		w.oneVisit = true
+		w.oneVisit, w.edition3 = true, true
 		w.play()
-	})
-}
-
-func TestAVerifierThatIsUpOnlyInWindowsBeatsMoreLiarsThanOneTableSeats(t *testing.T) {
-	knownbug.Expect(t, knownbug.Bug{ID: "GM2", Symptom: "a false root of batch 1 is final"}, func(t *testing.T) {
-		visits := make([]visit, 300)
-		for i := range visits {
-			visits[i] = visit{batch: 1, after: 60, lie: uint64(i)}
-		}
-		newWatch(t, game.DefaultParams(), 1, visits...).play()
 	})
 }
 

@@ -74,8 +74,7 @@ func (s *State) dealAll() {
 	s.keepDuels(func(d *duel) bool { return housed[d.fork] })
 	for _, r := range rooms {
 		if f := r.fork; len(f.duels) == 0 || f.last == s.now() || f.room != r.load {
-			f.room = r.load
-			s.dealFork(f)
+			s.dealFork(f, r.load)
 		}
 	}
 	s.duels = slices.DeleteFunc(s.duels, func(d *duel) bool { return d.dropped })
@@ -95,21 +94,28 @@ func (s *State) keepDuels(wanted func(*duel) bool) {
 	}
 }
 
-// dealFork begins a round. Two who meet again go on with their duel.
-func (s *State) dealFork(f *fork) {
+// dealFork begins a round. Two who meet again go on with their duel. A late backer waits
+// sooner than end an early duel, or a liar could go unheard without beating anybody.
+func (s *State) dealFork(f *fork, room int) {
+	lastEarly := s.lastEarly(f)
+	mayWait := f.room == room && s.now() > lastEarly && s.retries()
+	f.room = room
 	list, sizes := f.lineUp()
 	places, tables := deal(sizes, roomFor(len(list), f.room), s.params.Tables.Duels)
 	missing := make(map[pair]bool, len(places))
 	for _, p := range places {
 		missing[pair{list[p[0]].stake, list[p[1]].stake}] = true
 	}
+	parted := func(d *duel) bool { return !missing[d.stakes] && !missing[pair{d.stakes[1], d.stakes[0]}] }
+	if mayWait && slices.ContainsFunc(f.duels, func(d *duel) bool { return d.Started <= lastEarly && parted(d) }) {
+		return
+	}
 	f.duels = slices.DeleteFunc(f.duels, func(d *duel) bool {
-		swapped := pair{d.stakes[1], d.stakes[0]}
-		if !missing[d.stakes] && !missing[swapped] {
+		if parted(d) {
 			s.drop(d)
 		}
 		delete(missing, d.stakes)
-		delete(missing, swapped)
+		delete(missing, pair{d.stakes[1], d.stakes[0]})
 		return d.dropped
 	})
 	s.emit(Dealt{Batch: f.batch, Parent: f.parent, Stakes: len(list), Roots: len(sizes), Tables: tables, Duels: len(places)})

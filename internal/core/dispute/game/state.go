@@ -18,6 +18,8 @@ type Config struct {
 	HoldAfter uint64
 	// PaysAtOnce, if it is set, says whether the chain still runs the rules that paid half of a forfeit to whoever won the duel.
 	PaysAtOnce func() bool
+	// Edition3, if it is set, says whether the chain has reached the rules that have retrials, and a restart for every stake.
+	Edition3 func() bool
 }
 
 // Env is all that the game knows of the ledger around it.
@@ -44,6 +46,7 @@ type State struct {
 	params     Params
 	charters   []Key
 	paysAtOnce func() bool
+	edition3   func() bool
 	// backingFrom is the first block in which a batch can be backed.
 	backingFrom uint64
 	holdAfter   uint64
@@ -79,6 +82,7 @@ func New(cfg Config) *State {
 		params:      cfg.Params,
 		charters:    slices.Clone(cfg.Charters),
 		paysAtOnce:  cfg.PaysAtOnce,
+		edition3:    cfg.Edition3,
 		rewards:     rewardTable{byLoser: map[StakeID]reward{}},
 		backingFrom: cfg.BackingFrom,
 		holdAfter:   cfg.HoldAfter,

@@ -46,7 +46,7 @@ const (
 const (
 	MaxTxSize   = 64 + max(MaxProof, MaxParts*32)
 	MaxBackSize = 32 + MaxEntries*(10+64+len(Basis{}))
-	BrakeSize   = 1 + 10 + 5
+	BrakeSize   = 1 + 10 + 5        // without Most, for which one backing's bound has the slack
 	moveHead    = 17 + len(Basis{}) // all of a Move but its hashes and its proof
 )
 
@@ -160,7 +160,7 @@ func Decode(b []byte) (Tx, error) {
 	case kindRelease:
 		tx = &Release{Stake: StakeID(r.uint())}
 	case kindBrake:
-		tx = &Brake{Through: r.uint(), Tag: uint32(r.upTo(math.MaxUint32))}
+		tx = readBrake(r)
 	default:
 		return nil, fmt.Errorf("%w: unknown kind %d", ErrMalformed, kind)
 	}

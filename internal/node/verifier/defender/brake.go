@@ -8,6 +8,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/dispute/player"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/verifier/replica"
 	"github.com/tidewell/quayside/internal/sys/clock"
@@ -59,12 +60,20 @@ func (b *brakeman) look(ctx context.Context) {
 	if brake == nil || pace.Sure && brake.Through <= pace.BrakedThrough {
 		return
 	}
-	brake.Tag = tag
+	brake.Tag, brake.Most = tag, b.most()
 	ctx, cancel := b.patience(ctx)
 	defer cancel()
 	if err := b.Up.Submit(ctx, ledger.Sign(b.cfg.Key, b.Up.Eras.List().Newest().SigningID, &ledger.Play{Tx: brake})); err != nil {
 		b.Log.Debug("the ledger did not take a brake", "through", brake.Through, "error", err)
 	}
+}
+
+// most returns the key's limit, once the chain is known to take a brake that names one.
+func (b *brakeman) most() uint64 {
+	if view := b.Ledger.Get(); retired.Edition(b.Genesis.Image) >= 3 || view != nil && view.Edition3 {
+		return b.cfg.Stake
+	}
+	return 0
 }
 
 // swapHeartbeats says that this node keeps up, if it does. Otherwise it asks when a standby last said so.

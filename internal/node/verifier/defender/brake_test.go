@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/node/verifier/replica"
 )
 
@@ -16,4 +17,14 @@ func TestABrakeIsHeldToTheLimitByThePresentBond(t *testing.T) { // GM110
 		_, _, able := b.means(bond)
 		require.Equal(t, want, able, bond)
 	}
+}
+
+func TestABrakeNamesTheLimitFromEdition3(t *testing.T) { // GM114
+	g := genesis.Default()
+	b := brakeman{Defender: &Defender{Replica: &replica.Replica{Genesis: g, Ledger: replica.NewLatest[replica.LedgerView]()}, cfg: Config{Stake: 7}}}
+	require.EqualValues(t, 7, b.most())
+	g.Image = retired.Images()[2].Hash
+	require.Zero(t, b.most())
+	b.Ledger.Set(&replica.LedgerView{Edition3: true})
+	require.EqualValues(t, 7, b.most())
 }

@@ -24,8 +24,8 @@ func OvertimeOf(g *game.State) *Overtime {
 		return nil
 	}
 	params, from := g.Params(), max(fork.Opened, g.Final().Height)
-	last := from + (g.RestartsLeft()+1)*params.WindowBound()
-	return &Overtime{Fork: fork, Since: fork.First + params.Window, DecidedBy: last, Defended: min(last, from+params.Bound())}
+	defended, anyway := g.Bounds()
+	return &Overtime{Fork: fork, Since: fork.First + params.Window, DecidedBy: from + anyway, Defended: from + defended}
 }
 
 // Blocks returns how long the overtime has lasted at a height. It is 0 for nil.
@@ -43,7 +43,7 @@ func (o *Overtime) Tell(height uint64, blockTime time.Duration) *api.Overtime {
 	}
 	why := fmt.Sprintf("%d stakes still back %d different roots for it, and it is final once duels have left one", o.Live, o.LiveRoots)
 	if o.LiveRoots < 2 && o.Opened > o.First {
-		why = fmt.Sprintf("its early backers were beaten, so its window started again in block %d", o.Opened)
+		why = fmt.Sprintf("early backers were beaten, so its window started again in block %d", o.Opened)
 	} else if o.LiveRoots < 2 {
 		why = "a crowd of backings is holding its window open, so that none of them is shut out"
 	}

@@ -40,6 +40,7 @@ type Facts struct {
 	InboxPlaced   uint64
 	NextSigningID frame.ChainID // of the next block
 	Image         merkle.Hash   // of the guest in force
+	Edition3      bool          // the ledger's own rules of that edition have begun
 	LacksImage    bool          // so the node only defends the periods from before it
 	Params        game.Params   // in force
 	HeldParams    game.Params   // of the batches after HeldAfter
@@ -66,7 +67,7 @@ func factsOf(base *ledger.State) Facts {
 		Duels: base.Game().Counts().Duels, InboxPlaced: base.InboxPlaced(),
 		Excess: base.Excess(), Slowed: base.Slowed(), Image: base.Image(), NextSigningID: base.SigningID(),
 		Fees: base.Fees(), OpeningFee: base.OpeningFee(), BackingFrom: base.BackingFrom(), PostingKey: base.Operator(),
-		StateHash: base.Hash(), SalesClosed: base.CheckSalesOpen(), LacksImage: base.CheckImage() != nil,
+		StateHash: base.Hash(), SalesClosed: base.CheckSalesOpen(), LacksImage: base.CheckImage() != nil, Edition3: base.HasEdition3(),
 		Params: base.Game().Params(), HeldParams: next, HeldAfter: hold.Through, Overtime: disputelog.OvertimeOf(base.Game()),
 	}
 }
