@@ -19,7 +19,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [ER112](ER112-a-deep-rollback-of-a-pruned-ledger.md) | a pruned ledger that goes back far may leave no state to rebuild the exchange from | partly fixed |
 | [ER114](ER114-homes-that-predate-the-chain.md) | Homes that were copied before the chain began can found it again | open |
 | [GM113](GM113-a-full-pool-keeps-a-forced-exit-out.md) | a full pool keeps a forced exit out cheaply, when a block takes few | open |
-| [GM114](GM114-a-throttle-signs-no-amount.md) | a throttle that lands just after a decree raises the bond locks the new one | open |
 | [LV114](LV114-a-look-up-by-number-names-no-history.md) | a program's look-up by number names no history | open |
 | [RU104](RU104-a-market-buy-overflowed-at-its-own-price.md) | a market buy overflowed at its own price | open |
 | [RU105](RU105-a-payer-signed-no-highest-fee.md) | a payer signed no highest fee | open |
@@ -32,7 +31,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | partly fixed |
 | [DP3](DP3-a-late-validator-fetched-chunks-twice.md) | a late validator went on downloading chunks that it had | partly fixed |
 | [GM1](GM1-verifier-leaves-for-good.md) | a true root is removed if all its backers leave for good in a dispute | open |
-| [GM2](GM2-crowd-outlasts-the-window.md) | with over 211 stakes, a verifier must stay past the window | open |
+| [GM200](GM200-a-crowd-outlasts-a-long-window.md) | under a long window, with over 211 stakes, a verifier must stay past the window | open |
 | [K11](K11-user-behind-a-forgers-proxy.md) | an overloaded cluster served under 90% of its capacity, and a forger slows those on its connection | partly fixed |
 | [K7](K7-state-that-can-be-filled.md) | state could be filled, and then nobody could replace a key | partly fixed |
 | [K8](K8-thin-links.md) | on thin links, full blocks cost honest proposers their turns | partly fixed |
@@ -107,6 +106,10 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [GM110](GM110-a-throttle-locked-more-than-the-limit.md) | a returning challenger locked ten times its `--stake` | fixed |
 | [GM111](GM111-a-strangers-throttle-was-renewed.md) | a challenger paid for a stranger's throttle, on a chain under the safe limit | fixed |
 | [GM112](GM112-a-standby-locked-a-second-bond.md) | a new standby locked a second bond | fixed |
+| [GM2](GM2-crowd-outlasts-the-window.md) | with over 211 stakes, a verifier had to stay past the window | fixed in edition 3 |
+| [GM114](GM114-a-throttle-signs-no-amount.md) | a throttle that landed just after a decree raised the bond locked the new one | fixed in edition 3 |
+| [GM201](GM201-history-took-a-challengers-cores-and-memory.md) | history took a challenger's cores and memory | fixed |
+| [GM202](GM202-a-reader-left-the-only-sound-node.md) | replay crawled while some ledger archives hung | fixed |
 | [GM115](GM115-leave-paid-its-fee-twice.md) | `leave` that was repeated within a block paid its fee twice | fixed |
 | [CL200](CL200-a-cancel-ran-in-a-strangers-account.md) | a cancel ran in an account that a stranger had opened for the key | fixed |
 | [CL201](CL201-a-closed-clients-feed-ended-in-silence.md) | a closed client's feed timed out, or ended in silence | fixed |

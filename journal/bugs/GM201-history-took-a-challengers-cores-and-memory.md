@@ -1,0 +1,21 @@
+# GM201: history took a challenger's cores and memory
+
+Status: fixed
+
+**How it showed.** A challenger with history [failed the drill](../million.md#the-runs) on memory, and used 89 blocks of its clock in the mob, against 76. The drill then dropped history, but `watch --key` kept it. A model reader of the journal noticed.
+
+**Cause.** History gave way only to a slow disk. It still noted and encoded every block while moves were late, and kept its buffers. A refill took another copy of the state without asking whether a duel would still fit.
+
+**Fix.** A challenger notes nothing of a heavy block while a move is late, while it is behind in a duel, or while memory is short, and lets go of its buffers. A refill starts only if a duel would still fit, and ends if that changes.
+The drill's challenger keeps history again.
+
+| option | why not |
+| --- | --- |
+| `watch --key` keeps no history | its explorer, its verdicts and the commands that use its folder all read it, and released homes do both too |
+| `watch --key` runs two processes | twice the state and the replay, on one machine |
+| leave out every block in a duel | one bond would then make a gap in an ordinary chain's history |
+
+**Tests.** `verifier.TestAChallengerRecordsNoHeavyBlockWhileAMoveIsLate` and `TestHistoryLeavesAChallengerTheMemoryOfADuel`. Both failed before.
+
+**Cost.** Reads that need the gap are refused until it is refilled, which needs a lender or an unpruned ledger node. A challenger with no memory for a second state never refills, nor checks the roots before its snapshot, and its status says so.
+Light blocks are always recorded, so history can still take about a seventh of what it took at the default caps.
