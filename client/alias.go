@@ -23,11 +23,14 @@ import (
 // After is 0 unless you know that the payment is none of the chain's first so many with a reference.
 // Each alias costs as much work as the reference, so 64 such payments always fit a transaction.
 func PayUnlessSimilar(to uint64, asset uint16, amount uint64, reference string, after uint64) Op {
-	op := Pay(to, asset, amount, reference)
+	op, aliases := Pay(to, asset, amount, reference), AliasesOf(InvoiceOf(reference, to))
+	if op.Aliases.Count == longReference { // release 0.3.0 hashed it whole, with this alias
+		op.Reference, aliases = frame.NewReference(ShortReference(reference, to)), append(aliases[:min(len(aliases), frame.MaxAliases-1)], AliasesOf(reference)[0])
+	}
 	if CheckLetters(reference) != nil {
 		op.Aliases.Count = unknownAliases
 	} else if op.HasReference() && op.Aliases.Count != untidyReference {
-		op.Aliases.Count, op.Aliases.After = uint8(copy(op.Aliases.Names[:], AliasesOf(InvoiceOf(reference, to)))), after
+		op.Aliases.Count, op.Aliases.After = uint8(copy(op.Aliases.Names[:], aliases)), after
 	}
 	return op
 }
@@ -36,11 +39,13 @@ func PayUnlessSimilar(to uint64, asset uint16, amount uint64, reference string, 
 const (
 	unknownAliases = frame.MaxAliases + 1 + iota
 	untidyReference
+	longReference
 )
 
 var unsendable = map[uint8]error{
 	unknownAliases:  errUnknownLetter,
 	untidyReference: errors.New("the reference has odd spaces or marks that cannot be seen, so a command would post another; use TidyReference"),
+	longReference:   errors.New("the reference would be hashed together with its payee's number, so a command would post another; use ShortReference"),
 }
 
 var errUnknownLetter = errors.New("the reference has a character that is not in Unicode " + unicode.Version + ", so its other spellings are unknown; leave that out")

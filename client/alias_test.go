@@ -43,7 +43,12 @@ func TestInvoicesAreThoseOfTheSharedCases(t *testing.T) {
 		}
 		require.Equal(t, want.Invoice, InvoiceOf(want.Typed, want.Payee))
 		require.Equal(t, want.Shown, InvoiceOf(want.Shared, want.Payee))
-		require.Equal(t, fmt.Sprint(want.Aliases), fmt.Sprint(op.Aliases.Names[:op.Aliases.Count]), want.Typed)
+		if want.Whole != nil {
+			require.Equal(t, want.Shared, op.Reference.String())
+			require.ErrorContains(t, shop.checkOps([]Op{Pay(want.Payee, 0, 1, want.Typed)}), "hashed together")
+		}
+		require.Equal(t, want.Shared, ShortReference(fmt.Sprint(want.Invoice, " @", want.Payee), want.Payee))
+		require.Equal(t, fmt.Sprint(append(want.Aliases, want.Whole...)), fmt.Sprint(op.Aliases.Names[:op.Aliases.Count]), want.Typed)
 	}
 }
 
@@ -54,6 +59,8 @@ func FuzzInvoiceOf(f *testing.F) {
 	f.Fuzz(func(t *testing.T, reference string, payee uint64) {
 		invoice := InvoiceOf(reference, payee)
 		require.Equal(t, invoice, InvoiceOf(invoice, payee))
+		short := ShortReference(reference, payee)
+		require.Equal(t, short, ShortReference(short, payee))
 		require.Equal(t, reference == "", invoice == "")
 	})
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
 	"regexp"
@@ -9,6 +10,8 @@ import (
 	"unicode"
 
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/tidewell/quayside/internal/core/frame"
 )
 
 var qualified = regexp.MustCompile(`(?s)^(?:#([\w-]{21}[AQgw])|(.+) )@(\d+)(?:/\d)?$`)
@@ -28,6 +31,20 @@ func InvoiceOf(reference string, payee uint64) string {
 		reference = match[2]
 	}
 	return reference
+}
+
+// ShortReference returns what is posted for a reference that ends in its payee's number. If "März @42" were hashed whole,
+// [InvoiceOf] could not read it, so only "März" is. Any other reference comes back as it is.
+func ShortReference(reference string, payee uint64) string {
+	if !strings.Contains(reference, "@") || ReferenceOf(reference) == reference {
+		return reference
+	}
+	match := qualified.FindStringSubmatch(reference)
+	if match == nil || match[2] == "" || match[3] != strconv.FormatUint(payee, 10) {
+		return reference
+	}
+	digest := sha256.Sum256([]byte(match[2]))
+	return "#" + base64.RawURLEncoding.EncodeToString(digest[:frame.ReferenceDigestSize]) + reference[len(match[2])+1:]
 }
 
 // TidyReference returns a reference without what cannot be seen: spaces at its ends, odd or

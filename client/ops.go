@@ -49,12 +49,14 @@ func Transfer(to uint64, asset uint16, amount uint64) Op {
 
 // Pay is a [Transfer] under a reference, such as an invoice's number. The chain makes it once,
 // whichever key or program sends it again: see [ErrRepeated]. References are public, and
-// both parties' statements show them. An empty one is none. It must be as from [TidyReference].
+// both parties' statements show them. An empty one is none. It must be as from [TidyReference] and [ShortReference].
 func Pay(to uint64, asset uint16, amount uint64, reference string) Op {
 	op := Transfer(to, asset, amount)
 	op.Reference = frame.NewReference(reference)
 	if reference != TidyReference(reference) {
 		op.Aliases.Count = untidyReference
+	} else if reference != ShortReference(reference, to) { // shortening it here would pay twice for a retry that spans an upgrade
+		op.Aliases.Count = longReference
 	}
 	return op
 }

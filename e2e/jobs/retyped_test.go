@@ -13,7 +13,6 @@ import (
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/ops/deploy"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // Edition 1 has no aliases, and nor have the payments of release 0.2.0.
@@ -156,32 +155,26 @@ func TestAllOfAnAccountsReferencesAreListedThoughTheyFillPages(t *testing.T) {
 	}
 }
 
-// The rules compare only aliases, which a program need not send.
-func TestASpellingWithNoAliasesThatAnotherKeySendsAtOnceIsPaidOnce(t *testing.T) {
+func TestASpellingWithNoAliasesThatAnotherKeySendsAtOnceIsPaidOnce(t *testing.T) { // CL20
 	t.Parallel()
-	payTwoSpellingsAtOnce(t, "inv-1", "INV-1")
-}
-
-const bothPaid = "both spellings are paid"
-
-func TestAHashedSpellingWithNoAliasesThatAnotherKeySendsAtOnceIsPaidOnce(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, knownbug.Bug{ID: "CL20", Symptom: bothPaid}, func(t *testing.T) { payTwoSpellingsAtOnce(t, "märz-1", "MÄRZ-1") })
-}
-
-func payTwoSpellingsAtOnce(t *testing.T, typed, plain string) {
 	w := smallChain(t, len(machine.Editions())-1)
 	second := w.withSecondKey(t)
+	for i, spellings := range [][2]string{{"inv-1", "INV-1"}, {"märz-1", "MÄRZ-1"}, {"märz-2", "MARZ-2"}, {"INV-2027-0142", "INV20270142"}} {
+		w.payTwoSpellingsAtOnce(t, second, uint64(20+i), spellings[0], spellings[1])
+	}
+}
+
+func (w *world) payTwoSpellingsAtOnce(t *testing.T, second string, payee uint64, typed, plain string) {
 	link, network := w.detour(t)
-	command := w.command("transfer --to 20 1 USD --reference " + typed + second + network)
+	command := w.command(fmt.Sprint("transfer --to ", payee, " 1 USD --reference ", typed, second, network))
 	check(t, command.Start())
 	select {
 	case <-link.held:
 	case <-w.ctx.Done():
 	}
-	must(w.signer(t, house).Do(w.ctx, client.Pay(20, usd, 100, plain)))(t)
+	must(w.signer(t, house).Do(w.ctx, client.Pay(payee, usd, 100, plain)))(t)
 	close(link.open)
 	_ = command.Wait() // the balance tells
 	w.sync(t)
-	require.EqualValues(t, riches+100, w.balance(t, 20), bothPaid)
+	require.EqualValues(t, riches+100, w.balance(t, int(payee)), "both %s and %s are paid", typed, plain)
 }

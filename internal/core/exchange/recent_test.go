@@ -1,6 +1,9 @@
 package exchange_test
 
 import (
+	"crypto/sha512"
+	"encoding/binary"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,6 +28,48 @@ func TestTwoSpellingsPayOnceIfEitherHasAliases(t *testing.T) { // CL20
 	another := spelt("BILL-7", 1)
 	another.Aliases.After = x.NextReference()
 	x.expect(exchange.OK, 1, another)
+}
+
+func TestHashedSpellingsPayOnceIfOneHasAliases(t *testing.T) { // CL20, PA115
+	for _, texts := range [][2]string{{"märz-1", "MÄRZ-1"}, {"#hLEyV3JvJddKBnD_IpFjRw@0", "März 2027 @0"}} {
+		x := open(t)
+		x.expect(exchange.OK, 1, spelt(texts[0], 1), spelt("INV-1", 0))
+		x.expect(exchange.SimilarReference, 1, spelt(texts[1], 0))
+		x.expect(exchange.OK, 2, spelt(texts[1], 0), spelt("Jänner", 0))
+		x.expect(exchange.SimilarReference, 2, spelt(texts[0], 1))
+	}
+}
+
+func TestACheckedTransferMissesNoEqualPaymentSinceItsCheck(t *testing.T) { // CL20
+	setup, rich := testSetup, []exchange.Holding{{Asset: usd, Amount: funds}}
+	setup.ReferenceRoom = 64
+	x := openWith(t, setup, nil, rich, rich)
+	checked := func(text string) frame.Op {
+		op := spelt(text, 1)
+		op.Aliases.Checked, op.Aliases.After = true, x.NextReference()
+		return op
+	}
+	row := func(payer uint32, amount uint64) uint64 {
+		le := binary.LittleEndian
+		sum := sha512.Sum512(le.AppendUint16(le.AppendUint32(le.AppendUint32(le.AppendUint64(nil, amount), payer), 0), usd))
+		return le.Uint64(sum[:]) % uint64(setup.ReferenceRoom)
+	}
+	fillRowOf := func(payer uint32) {
+		for amount, left := uint64(51), 4; left > 0; amount++ {
+			if op := spelt(fmt.Sprint(payer, "/", amount), 0); row(1, amount) == row(payer, 50) {
+				op.Amount, left = amount, left-1
+				x.expect(exchange.OK, 1, op)
+			}
+		}
+	}
+	held := checked("INV-2027-0142")
+	x.expect(exchange.OK, 1, spelt("INV20270142", 0))
+	x.expect(exchange.SimilarReference, 1, held)
+	fillRowOf(1)
+	x.expect(exchange.SimilarReference, 1, held)
+	x.expect(exchange.OK, 1, checked("INV-8"))
+	fillRowOf(2)
+	x.expect(exchange.OK, 2, held) // strangers alone cannot stop it
 }
 
 func TestAReferenceCostsNoMoreThanItsPayerSignedFor(t *testing.T) { // RU105

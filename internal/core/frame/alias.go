@@ -8,6 +8,9 @@ const MaxAliases = 3
 // withAliases is the flag of a transfer whose reference is followed by aliases.
 const withAliases = 4
 
+// checkedAliases is added to their count for [Aliases.Checked].
+const checkedAliases = 0x10
+
 // Aliases are looser names for a payment than its reference, which the payer makes as it likes. The rules refuse
 // a transfer that shares one with an earlier payment of the same payer, payee, asset and amount. The zero value is none.
 type Aliases struct {
@@ -15,6 +18,9 @@ type Aliases struct {
 	// After is how many of the chain's referenced payments, from its first on, are known not to be this one.
 	After uint64
 	Count uint8
+	// Checked has the rules also refuse the transfer for any equal payment from After on that has no aliases,
+	// however it is spelt. It is for a payer that has just looked at the earlier ones. It needs edition 3.
+	Checked bool
 }
 
 func appendAliases(dst []byte, a *Aliases) []byte {
@@ -22,6 +28,9 @@ func appendAliases(dst []byte, a *Aliases) []byte {
 		return dst
 	}
 	dst = append(dst, a.Count)
+	if a.Checked {
+		dst[len(dst)-1] += checkedAliases
+	}
 	for _, name := range a.Names[:min(a.Count, MaxAliases)] {
 		dst = binary.LittleEndian.AppendUint64(dst, name)
 	}
@@ -32,6 +41,9 @@ func (c *cursor) aliases(a *Aliases) {
 	const size = 8
 	c.edition = max(c.edition, 2)
 	count := c.byte()
+	if a.Checked = count >= checkedAliases; a.Checked {
+		count, c.edition = count-checkedAliases, max(c.edition, CapsEdition)
+	}
 	if count == 0 || count > MaxAliases {
 		c.fail(flawAliases)
 		return

@@ -50,10 +50,12 @@ func TestGuestNativeAndModelAgreeOnSpellingsAndHighestFees(t *testing.T) {
 	for n := range uint64(900) {
 		var text string
 		for range 1 + g.rng.IntN(4) {
-			text += []string{"a", "A", "z", "0", "1", "-", " @", " @2", "[", "`"}[g.rng.IntN(10)]
+			text += []string{"a", "A", "z", "0", "1", "-", " @", " @2", "[", "`", "ä", "#hLEyV3JvJddKBnD_IpFjRw@"}[g.rng.IntN(12)]
 		}
 		op := frame.Op{Kind: frame.Transfer, Account: 2, Asset: 1, Amount: 1, Reference: frame.NewReference(text), Capped: g.rng.IntN(3) == 0, MaxFee: g.rng.Uint64N(3)}
 		op.Aliases = frame.Aliases{Count: uint8(g.rng.IntN(2)), Names: [frame.MaxAliases]uint64{n}, After: g.rng.Uint64N(2) * exchange.NewView(g.host.State).NextReference()}
+		op.Aliases.After, op.Aliases.Checked = op.Aliases.After-min(op.Aliases.After, g.rng.Uint64N(3)), g.rng.IntN(3) == 0
+		op.Amount += g.rng.Uint64N(2) * uint64(op.Aliases.Count) * g.rng.Uint64N(50) // some share only a row
 		height, sorts = height+g.rng.Uint64N(17), append(sorts, fmt.Sprint(op.Aliases.Count, op.Capped))
 		g.add(frame.Placed{Kind: frame.Forced, First: true, Height: height, Bytes: frame.Sign(seeded.PrivateKey(1, 0), testChain, frame.DomainForced, 0, n, []frame.Op{op})}, true)
 	}

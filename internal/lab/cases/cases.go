@@ -38,10 +38,11 @@ type Address struct {
 // Invoice is what a reference that is Typed for a Payee stands for, and the Aliases that its payment carries, unless that
 // must be Refused. If its number has served another payee it is posted as Shared, whose invoice is then read as Shown.
 // If it has a Tidy form, commands and the app post that, and only the libraries refuse it.
+// Whole is set if it would be hashed with its payee's number. A plain transfer then refuses it, and one with aliases posts Shared, and adds this alias.
 type Invoice struct {
 	Typed, Invoice, Shared, Shown, Tidy, Refused string
 	Payee                                        uint64
-	Aliases                                      []string
+	Aliases, Whole                               []string
 }
 
 // Story is what one new client does for a new payer, who has 100 USD, and a new payee.

@@ -3,6 +3,7 @@ package payrun
 import (
 	"fmt"
 
+	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/user/sheet"
 )
 
@@ -15,8 +16,8 @@ func (r *Row) spellings(to []string, used uses) []string {
 	if r.reference == "" {
 		return append(to, r.onChain)
 	}
-	if invoice := withoutPayee(r.reference, r.Account); invoice != r.reference {
-		to = append(to, qualified(invoice, r.Account))
+	if short := client.ShortReference(r.reference, r.Account); short != r.reference {
+		to = append(to, short)
 	}
 	first := len(to)
 	to = variants(to, r.reference, r.original)
@@ -62,7 +63,7 @@ func (f *File) place(rows []*Row, used uses) error {
 		case claimed[row.reference]:
 			row.onChain = ""
 		default:
-			row.onChain, claimed[row.reference] = row.reference, true
+			row.onChain, claimed[row.reference] = client.ShortReference(row.reference, row.Account), true
 		}
 		if other, ok := used[row.onChain]; ok && other.Account != row.Account && row.unpaid() {
 			changed.Add(row.Number, fmt.Errorf("it would go under %q, which has paid %s; give it another reference", row.onChain, f.describe(other)))

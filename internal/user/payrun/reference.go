@@ -1,9 +1,6 @@
 package payrun
 
 import (
-	"crypto/sha256"
-	"encoding/base64"
-	"fmt"
 	"strconv"
 	"strings"
 	"unicode"
@@ -12,7 +9,6 @@ import (
 	"golang.org/x/text/encoding/charmap"
 
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/core/frame"
 )
 
 // paddedDigits is the longest number from which a spreadsheet is expected to have taken leading zeros.
@@ -21,13 +17,8 @@ const paddedDigits = 10
 const noBreakSpace = 0xa0 // in Windows-1252
 
 // qualified is what goes on the chain for a payee whose invoice number the payer has already used for another.
-// [client.InvoiceOf] undoes it. So where the two would be hashed together, only the invoice's number is.
 func qualified(invoice string, payee uint64) string {
-	if text := spelledOut(invoice, payee); client.ReferenceOf(text) == text {
-		return text
-	}
-	digest := sha256.Sum256([]byte(invoice))
-	return fmt.Sprintf("#%s@%d", base64.RawURLEncoding.EncodeToString(digest[:frame.ReferenceDigestSize]), payee)
+	return client.ShortReference(spelledOut(invoice, payee), payee)
 }
 
 func spelledOut(invoice string, payee uint64) string {
@@ -39,7 +30,7 @@ func withoutPayee(reference string, payee uint64) string {
 	return strings.TrimSuffix(reference, spelledOut("", payee))
 }
 
-// qualifiedForms appends [qualified], and the hash of both together that a program or an earlier release posts in its place.
+// qualifiedForms appends [qualified], and the hash of both together that an earlier release posts in its place.
 func qualifiedForms(to []string, invoice string, payee uint64) []string {
 	ours, theirs := qualified(invoice, payee), spelledOut(invoice, payee)
 	if ours == theirs {

@@ -153,6 +153,7 @@ func (r *Row) transfer(rules *api.FindReferencesResponse, maxFee uint64) client.
 		op.Aliases.Count, op.Aliases.After = uint8(copy(op.Aliases.Names[:], r.aliases())), rules.NextNumber
 	}
 	if rules.RulesEdition >= frame.CapsEdition {
+		op.Aliases.Checked = true
 		return client.CapFee(op, maxFee)
 	}
 	return op

@@ -50,9 +50,9 @@ func (s Single) Check(ctx context.Context) (op client.Op, _ error) {
 	if err != nil {
 		return op, err
 	}
-	short := qualified(row.reference, s.Account)
-	if row.onChain != row.reference && slices.ContainsFunc(rules.Used, func(use *api.UsedReference) bool { return use.Reference == short }) {
-		row.onChain = short // which the chain refuses
+	whole := client.ReferenceOf(client.TidyReference(s.Typed)) // as an earlier release posted it
+	if slices.ContainsFunc(rules.Used, func(use *api.UsedReference) bool { return use.Reference == whole }) {
+		row.onChain = whole // which the chain refuses
 	}
 	op = row.transfer(rules, rules.Fee)
 	for _, use := range rules.Used {
@@ -80,7 +80,7 @@ func (s Single) Check(ctx context.Context) (op client.Op, _ error) {
 func (s Single) row() Row {
 	typed := client.TidyReference(s.Typed)
 	return Row{
-		Payment: s.Payment, onChain: typed, said: s.After,
+		Payment: s.Payment, onChain: client.ShortReference(typed, s.Account), said: s.After,
 		reference: withoutPayee(typed, s.Account), original: withoutPayee(unmangled(s.Typed), s.Account),
 	}
 }

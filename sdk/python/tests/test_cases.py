@@ -53,8 +53,13 @@ def test_invoice(case):
         return
     assert q.invoice_of(typed, payee) == case["invoice"]
     assert q.invoice_of(case["shared"], payee) == case["shown"]
-    aliases = [int(alias).to_bytes(8, "little") for alias in case["aliases"]]
+    assert q.short_reference(f"{case['invoice']} @{payee}", payee) == case["shared"]
+    aliases = [int(alias).to_bytes(8, "little") for alias in case["aliases"] + case.get("whole", [])]
     payment = q.transfer_unless_similar(payee, q.Amount(0, 1), reference=typed)
+    if "whole" in case:
+        assert case["shared"].encode() in payment.fields
+        with pytest.raises(q.InputError, match="hashed together"):
+            q.transfer(payee, q.Amount(0, 1), reference=typed)
     assert payment.fields.endswith(bytes([len(aliases), *b"".join(aliases), 0]))
 
 

@@ -1,6 +1,7 @@
 /** The aliases of docs/programmers/signing.md. */
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
+import { referenceOf } from "./encoding.js";
 import { InputError } from "./errors.js";
 
 const PLAIN_NUMBER = /^\d[\d.,' ]*$/;
@@ -22,6 +23,16 @@ export function invoiceOf(reference: string, payee: bigint | number): string {
   }
   const bytes = atob(digest.replaceAll("-", "+").replaceAll("_", "/"));
   return `sha256:${bytesToHex(Uint8Array.from(bytes, (byte) => byte.charCodeAt(0)))}`;
+}
+
+/** Returns what is posted for a reference that ends in its payee's number: of "März @42", only "März" is hashed. */
+export function shortReference(reference: string, payee: bigint | number): string {
+  const [, , text, to] = (referenceOf(reference) !== reference && QUALIFIED.exec(reference)) || [];
+  if (text === undefined || to !== String(payee)) {
+    return reference;
+  }
+  const digest = btoa(String.fromCharCode(...sha256(utf8ToBytes(text)).subarray(0, 16)));
+  return `#${digest.replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "")}${reference.slice(text.length + 1)}`;
 }
 
 /**

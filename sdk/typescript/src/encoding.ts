@@ -40,6 +40,7 @@ const DIGEST_REFERENCE = 0x20;
 const OPEN_ONCE = 0x10;
 const WITH_ALIASES = 0x40;
 const MAX_ALIASES = 3;
+const CHECKED = 0x10;
 const DIGEST_BYTES = 16;
 const DIGEST_PREFIX = "sha256:";
 /** A short text in printable ASCII goes as it is, and so does a digest. */
@@ -116,8 +117,8 @@ function encodeReference(text = ""): { flags: number; bytes: number[] } {
     : { flags: TEXT_REFERENCE, bytes: [shown.length, ...utf8ToBytes(shown)] };
 }
 
-function encodeAliases({ reference, aliases, after }: Operation & { kind: "transfer" }): number[] {
-  if (aliases === undefined && after === undefined) {
+function encodeAliases({ reference, aliases, after, checked }: Operation & { kind: "transfer" }): number[] {
+  if (aliases === undefined && after === undefined && !checked) {
     return [];
   }
   if (!reference || !aliases?.length || aliases.length > MAX_ALIASES) {
@@ -125,7 +126,7 @@ function encodeAliases({ reference, aliases, after }: Operation & { kind: "trans
   }
   const names = new DataView(new ArrayBuffer(8 * aliases.length));
   aliases.forEach((alias, i) => names.setBigUint64(8 * i, whole("an alias", alias), true));
-  return [aliases.length, ...new Uint8Array(names.buffer), ...varint("after", after ?? 0)];
+  return [aliases.length | (checked ? CHECKED : 0), ...new Uint8Array(names.buffer), ...varint("after", after ?? 0)];
 }
 
 /** The low byte of an asset or a market. */
@@ -193,7 +194,7 @@ function encodeTerms(order: Order, timesInForce: Map<string, number>): { flags: 
 const ORDER_FIELDS = ["kind", "market", "orderId", "side", "price", "lots", "timeInForce", "lastBlock"];
 /** The operations with a field that may be left out, where a misspelling would go unnoticed. */
 const FIELDS: Partial<Record<Operation["kind"], string[]>> = {
-  transfer: ["kind", "account", "asset", "amount", "reference", "aliases", "after", "maxFee"],
+  transfer: ["kind", "account", "asset", "amount", "reference", "aliases", "after", "checked", "maxFee"],
   place_order: [...ORDER_FIELDS, "slippageBps"],
   replace: ORDER_FIELDS,
   open_account: ["kind", "publicKey", "once"],

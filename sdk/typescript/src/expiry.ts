@@ -29,7 +29,7 @@ const needsEdition2 = (op: Operation) =>
 
 const needsEdition3 = (op: Operation) =>
   ["revoke_public_key", "keep_key", "revoke_other_keys", "revoke_grants"].includes(op.kind) ||
-  (op.kind === "transfer" && op.maxFee !== undefined);
+  (op.kind === "transfer" && (op.maxFee !== undefined || op.checked === true));
 
 /** Returns the first edition of the rules that can read a transaction. */
 const editionFor = (operations: readonly Operation[]) =>

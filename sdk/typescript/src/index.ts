@@ -12,7 +12,7 @@
  */
 export { formatAccount, parseAccount } from "./account.js";
 export { formatAddress, parseChecksummed, parseChecksummed as parseAddress } from "./address.js";
-export { aliasesOf, invoiceOf, tidyReference } from "./aliases.js";
+export { aliasesOf, invoiceOf, shortReference, tidyReference } from "./aliases.js";
 export type { Book, Levels } from "./book.js";
 export { Catalog, type Amount } from "./catalog.js";
 export { Client, type ClientOptions } from "./client.js";

@@ -1,4 +1,4 @@
-import { aliasesOf, invoiceOf, tidyReference } from "./aliases.js";
+import { aliasesOf, invoiceOf, shortReference, tidyReference } from "./aliases.js";
 import type { Amount } from "./catalog.js";
 import { InputError } from "./errors.js";
 import { checkNames } from "./names.js";
@@ -67,6 +67,8 @@ export type Operation =
       reference?: string;
       aliases?: readonly Whole[];
       after?: Whole;
+      /** Any equal payment from `after` on that has no aliases stops it too. It needs edition 3 of the rules. */
+      checked?: boolean;
       maxFee?: Whole;
     }
   | ({ kind: "place_order" } & Order)
@@ -107,6 +109,10 @@ export function transfer(account: Whole, { asset, units }: Amount, options: { re
       "the reference has odd spaces or marks that cannot be seen; use tidyReference, as commands do",
     );
   }
+  // Shortening it here would pay twice for a retry that spans an upgrade.
+  if (typeof reference === "string" && reference !== shortReference(reference, account)) {
+    throw new InputError("the reference would be hashed together with its payee's number; use shortReference");
+  }
   return { kind: "transfer", account, asset, amount: units, ...(reference === undefined ? {} : { reference }) };
 }
 
@@ -125,11 +131,12 @@ export function transferUnlessSimilar(
   if (typeof reference !== "string") {
     throw new InputError("aliases need a reference");
   }
-  return {
-    ...transfer(account, amount, { reference }),
-    aliases: aliasesOf(invoiceOf(reference, account)),
-    after,
-  } as Operation;
+  const short = reference === tidyReference(reference) ? shortReference(reference, account) : reference;
+  const plain = transfer(account, amount, { reference: short });
+  const own = aliasesOf(invoiceOf(reference, account));
+  // Release 0.3.0 hashed a long one whole, with this alias.
+  const aliases = short === reference ? own : [...own.slice(0, 2), aliasesOf(reference)[0]];
+  return { ...plain, aliases, after } as Operation;
 }
 
 /**

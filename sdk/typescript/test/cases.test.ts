@@ -41,7 +41,7 @@ test("amounts", () => {
 });
 
 test("invoices", () => {
-  for (const { typed, payee, invoice, shared = "", shown, aliases, refused, tidy } of table.invoices) {
+  for (const { typed, payee, invoice, shared = "", shown, aliases = [], whole = [], refused, tidy } of table.invoices) {
     assert.equal(quayside.tidyReference(typed), tidy ?? typed);
     const pay = () => quayside.transferUnlessSimilar(payee, amount("1 USD"), { reference: typed });
     if (refused) {
@@ -50,7 +50,12 @@ test("invoices", () => {
     }
     assert.equal(quayside.invoiceOf(typed, payee), invoice);
     assert.equal(quayside.invoiceOf(shared, payee), shown);
-    assert.deepEqual(pay(), { ...pay(), aliases: aliases?.map(BigInt) }, typed);
+    assert.equal(quayside.shortReference(`${invoice} @${payee}`, payee), shared);
+    assert.deepEqual(pay(), { ...pay(), aliases: [...aliases, ...whole].map(BigInt) }, typed);
+    if (whole.length > 0) {
+      assert.deepEqual(pay(), { ...pay(), reference: shared });
+      assert.throws(() => quayside.transfer(payee, amount("1 USD"), { reference: typed }), /hashed together/);
+    }
   }
 });
 

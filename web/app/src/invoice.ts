@@ -1,10 +1,6 @@
-import { sha256 } from "@noble/hashes/sha2.js";
-import { utf8ToBytes } from "@noble/hashes/utils.js";
-import { base64urlnopad } from "@scure/base";
-import { aliasesOf, type Client, invoiceOf, referenceOf, tidyReference, type verifier } from "@tidewell/quayside";
+import { aliasesOf, type Client, invoiceOf, referenceOf, shortReference, tidyReference, type verifier } from "@tidewell/quayside";
 
 const LONGEST_INVOICE = 100;
-const DIGEST_BYTES = 16;
 const LATER_PARTS = [2, 3, 4, 5, 6, 7, 8, 9];
 
 /** Reads an invoice's number as typed or pasted, without what cannot be seen. Reading the result changes nothing. */
@@ -19,11 +15,7 @@ export function readInvoice(text: string): string {
 
 /** The references of docs/programmers/signing.md under which an invoice can be paid. */
 export function referencesOf(invoice: string, payee: bigint) {
-  const digest = base64urlnopad.encode(sha256(utf8ToBytes(invoice)).subarray(0, DIGEST_BYTES));
-  const qualified = (part: string) => {
-    const text = `${invoice} @${payee}${part}`;
-    return referenceOf(text) === text ? text : `#${digest}@${payee}${part}`;
-  };
+  const qualified = (part: string) => shortReference(`${invoice} @${payee}${part}`, payee);
   const shared = qualified("");
   const parts = LATER_PARTS.map((part) => qualified(`/${part}`));
   return { shared, parts, all: [...new Set([invoice, shared, `${invoice} @${payee}`, ...parts])] };

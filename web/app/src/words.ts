@@ -25,7 +25,7 @@ const OUTCOMES = new Map(
     duplicate_reference: "This invoice had been paid already, so it was not paid again.",
     reference_conflict: "You had used this invoice number for another payee or amount, so nothing was paid.",
     similar_reference:
-      "You had paid this account the same amount under a very similar invoice number, so nothing was paid.",
+      "You had paid this account the same amount under a very similar invoice number, or by a program, so nothing was paid.",
     expired: "It reached the ledger too late, and had no effect.",
     no_such_account: "There is no such account.",
     key_revoked: "This phone’s key had been revoked.",

@@ -40,7 +40,7 @@ func (v View) Extents() []state.Extent {
 	}
 	if v.Edition() >= frame.EndStateEdition {
 		extents = append(extents, byAccount(keyringRegion, notesPerCell), extent(keyNoteRegion, 0, uint64(c.keys)/notesPerCell+1),
-			extent(recentRegion, 0, read[terms](v, termsIndex).recentCells()))
+			extent(recentRegion, 0, 2*read[terms](v, termsIndex).recentRows()))
 	}
 	markets := read[params](v, paramsIndex).markets
 	hasListed := read[listed](v, listedIndex).markets != 0

@@ -10,7 +10,9 @@ type keyring struct {
 	keysFrom uint32 // a key below this works only if it was kept in this round
 	day      uint32 // of this round
 	waived   bool   // it has had a key without the fee
-	Unused   [15]byte
+	Unused   [7]byte
+
+	plainNext uint64 // 1 + the number of its last reference that had no aliases; the annex has no room for it
 }
 
 // keyNote is more of a key.

@@ -7,61 +7,110 @@ import (
 )
 
 // Aliases guard only against payments that carry some. A person's payment does and a program's may not, so if the two spell one
-// invoice differently, neither sees the other. The rules therefore fold each readable reference themselves, and keep the latest
+// invoice differently, neither sees the other. The rules therefore fold each reference themselves, and keep the latest
 // in a small table. A payment is refused only for one of the other sort, so programs' ids are still compared exactly.
+//
+// Folding cannot match every spelling, and the table forgets. So a second table has the payments without aliases by their money
+// alone, for a payer that has compared all up to some number itself: see [frame.Aliases.Checked]. That one never misses a payment.
 
-// RecentCells is the most that the table has.
-const RecentCells = 1 << 18
+const (
+	recentRows = 1 << 18
+	// RecentCells is the most that the two tables have.
+	RecentCells = 2 * recentRows
 
-// recentCell has the last payments whose folded names lead to it, newest first.
+	moneySize = 8 + 4 + 4 + 2 // amount, payer, payee, asset
+	// shortHashSize is that of "#" and a digest in base64.
+	shortHashSize = 1 + 22
+)
+
+// recentCell has the last payments whose names lead to it, newest first.
 type recentCell [4]recentPayment
 
 type recentPayment struct {
-	mark uint64 // of its folded name, with the lowest bit set if it carried aliases
+	mark uint64 // of its name, with the lowest bit set if it carried aliases
 	next uint64 // 1 + the number of its reference
 }
 
-// recentClaim is where a transfer goes in the table. Its index is 0 if its reference is a digest.
-type recentClaim struct{ index, mark uint64 }
+// recentPlace is where a transfer goes in a table.
+type recentPlace struct{ index, mark uint64 }
 
-func (t *terms) recentCells() uint64 { return min(uint64(t.referenceRoom), RecentCells) }
+type recentClaim struct{ byText, byMoney recentPlace }
 
-// hasRecentTwin names a transfer, and reports whether the table has one of the other sort that its payer has not ruled out.
+func (t *terms) recentRows() uint64 { return min(uint64(t.referenceRoom), recentRows) }
+
+// find lays the two tables' rows in turn.
+func (p *recentPlace) find(t *terms, table uint64, spelling []byte, op *frame.Op) {
+	name := digestOf(spelling)
+	p.index, p.mark = recentRegion+name.low%t.recentRows()*2+table, name.high&^1|uint64(min(op.Aliases.Count, 1))
+}
+
+// hasRecentTwin names a transfer, and reports whether there is one of the other sort that its payer has not ruled out.
 func (x *exchange) hasRecentTwin(c *recentClaim, t *terms, op *frame.Op) bool {
-	const head = 8 + 4 + 4 + 2 // amount, payer, payee, asset
-	text := op.Reference.Text()
-	if len(text) == 0 {
-		return false
-	}
-	var spelling [head + frame.MaxReferenceText]byte
+	var spelling [moneySize + frame.MaxReferenceText]byte
 	binary.LittleEndian.PutUint64(spelling[:], op.Amount)
 	binary.LittleEndian.PutUint32(spelling[8:], x.account)
 	binary.LittleEndian.PutUint32(spelling[12:], uint32(op.Account))
 	binary.LittleEndian.PutUint16(spelling[16:], op.Asset)
-	name := digestOf(spelling[:head+fold(spelling[head:], withoutPayee(text))])
-	c.index, c.mark = recentRegion+name.low%t.recentCells(), name.high&^1|uint64(min(op.Aliases.Count, 1))
-
-	var recent recentCell
-	x.host.Load(c.index, raw(&recent))
-	for i := range recent {
-		if recent[i].mark == c.mark^1 && recent[i].next > t.forgotten && (op.Aliases.Count == 0 || recent[i].next > op.Aliases.After) {
-			return true
-		}
+	size := 1
+	if text := op.Reference.Text(); isHashed(text) {
+		spelling[moneySize] = '#' // any two may be one invoice
+	} else {
+		size = fold(spelling[moneySize:], withoutPayee(text))
 	}
-	return false
+	c.byText.find(t, 0, spelling[:moneySize+size], op)
+
+	from := t.forgotten
+	if op.Aliases.Count > 0 {
+		from = max(from, op.Aliases.After)
+	}
+	twin, _ := x.searchRecent(&c.byText, from)
+	if twin || op.Aliases.Count > 0 && (!op.Aliases.Checked || !x.hasPaidPlainly(from)) {
+		return twin
+	}
+	if c.byMoney.find(t, 1, spelling[:moneySize], op); op.Aliases.Count == 0 {
+		return false
+	}
+	twin, unknown := x.searchRecent(&c.byMoney, from)
+	return twin || unknown
+}
+
+// searchRecent looks for a payment of the other sort, from a number on. If all of the row is as new, one may have been pushed out.
+func (x *exchange) searchRecent(p *recentPlace, from uint64) (found, unknown bool) {
+	var recent recentCell
+	x.host.Load(p.index, raw(&recent))
+	for i := range recent {
+		found = found || recent[i].mark == p.mark^1 && recent[i].next > from
+	}
+	return found, recent[len(recent)-1].next > from
+}
+
+func (x *exchange) hasPaidPlainly(from uint64) bool {
+	next := x.host.keyring(x.account).plainNext
+	x.host.Commit()
+	return next > from
 }
 
 // noteRecent enters the payment whose reference is the next.
-func (x *exchange) noteRecent(c *recentClaim, t *terms) {
-	if c.index == 0 {
-		return
+func (x *exchange) noteRecent(c *recentClaim, t *terms, op *frame.Op) {
+	x.pushRecent(&c.byText, t)
+	if op.Aliases.Count == 0 {
+		x.host.editKeyring(x.account).plainNext = t.references + 1
+		x.pushRecent(&c.byMoney, t)
 	}
-	recent := edit[recentCell](x.host, c.index)
+}
+
+func (x *exchange) pushRecent(p *recentPlace, t *terms) {
+	recent := edit[recentCell](x.host, p.index)
 	for i := len(recent) - 1; i > 0; i-- {
 		recent[i] = recent[i-1]
 	}
-	recent[0].mark, recent[0].next = c.mark, t.references+1
+	recent[0].mark, recent[0].next = p.mark, t.references+1
 	x.host.Commit()
+}
+
+// isHashed takes the text of a reference, which a digest lacks. An invoice that payees share can be posted as "#HASH@42".
+func isHashed(text []byte) bool {
+	return len(text) == 0 || len(text) > shortHashSize && text[0] == '#' && text[shortHashSize] == '@'
 }
 
 func isDigit(b byte) bool { return b-'0' <= 9 }

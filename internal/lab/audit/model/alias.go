@@ -5,12 +5,14 @@ import "slices"
 const (
 	maxAliases = 3
 	aliasBytes = 8
+	checkedBit = 0x10
 	aliasWork  = 16
 	aliasRoom  = 2 // times the room for references
 )
 
 func (r *reader) aliases(o *op) {
 	count := int(r.take(1)[0])
+	o.checked, count = count&checkedBit != 0, count&^checkedBit
 	r.bad = r.bad || count < 1 || count > maxAliases
 	for range min(count, maxAliases) {
 		o.aliases = append(o.aliases, string(r.take(aliasBytes)))

@@ -75,6 +75,7 @@ type op struct {
 	reference     string
 	aliases       []string
 	after         uint64
+	checked       bool
 	orderOptions
 }
 

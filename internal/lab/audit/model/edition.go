@@ -82,7 +82,7 @@ func (x *Exchange) Reads(f Frame) bool {
 	})
 }
 
-func needsEdition3(o op) bool { return o.kind >= revokePublicKey || o.capped }
+func needsEdition3(o op) bool { return o.kind >= revokePublicKey || o.capped || o.checked }
 
 func needsEdition2(o op) bool {
 	return o.wide || o.kind >= replace || o.orderOptions != orderOptions{} || len(o.aliases) > 0 || o.kind == addKey && o.flags&noLimitFlag != 0 ||

@@ -117,8 +117,9 @@ type Exchange struct {
 	references         map[referenceName]payment
 	remembered         []usedReference // oldest first
 	aliases            aliasBook
-	recent             map[uint64][]recentPayment // by row, oldest first
-	openers            map[[32]byte]uint64        // key numbers
+	recent             map[recentRow][]recentPayment // oldest first
+	lastPlain          map[uint64]uint64             // by payer, the number of its last payment with no aliases
+	openers            map[[32]byte]uint64           // key numbers
 	waived             map[exit]bool
 
 	work   budget
@@ -132,7 +133,7 @@ func New(terms Terms) *Exchange {
 	x := &Exchange{
 		terms: terms, books: make([][2]side, len(terms.Markets)), totals: make([]uint64, terms.Assets),
 		references: map[referenceName]payment{}, openers: map[[32]byte]uint64{}, waived: map[exit]bool{}, fees: map[uint16]MarketFees{},
-		recent: map[uint64][]recentPayment{},
+		recent: map[recentRow][]recentPayment{}, lastPlain: map[uint64]uint64{},
 	}
 	x.catalog = catalog{terms.Assets, len(terms.Markets), map[uint16]string{}, map[exit]bool{}, map[exit]bool{}}
 	if terms.Edition >= 1 {

@@ -42,7 +42,7 @@ from ._operations import (
     transfer_unless_similar,
     withdraw,
 )
-from ._references import aliases_of, invoice_of, reference_of, tidy_reference
+from ._references import aliases_of, invoice_of, reference_of, short_reference, tidy_reference
 from ._sent import Sent
 from ._signer import Signer
 from ._signing import SignedTransaction, sign_transaction
@@ -136,6 +136,7 @@ __all__ = [
     "revoke_key",
     "revoke_other_keys",
     "revoke_public_key",
+    "short_reference",
     "sign_transaction",
     "sweep",
     "tidy_reference",

@@ -7,7 +7,7 @@ from typing import Literal
 from ._addresses import parse_owner
 from ._catalog import Amount
 from ._numbers import varint, whole
-from ._references import aliases_of, invoice_of, reference_of, tidy_reference
+from ._references import aliases_of, invoice_of, reference_of, short_reference, tidy_reference
 from .errors import InputError
 
 ALL_MARKETS = 65_535
@@ -60,6 +60,8 @@ def transfer(account: int, amount: Amount, *, reference: str | None = None) -> O
     if reference is None:
         return Operation("transfer", 0x01, fields, asset)
     shown = _tidy(reference)
+    if short_reference(reference, account) != reference:  # shortening it would pay twice for a retry across an upgrade
+        raise InputError("the reference would be hashed together with its payee's number; use short_reference")
     if len(shown) > _LONGEST_REFERENCE:
         return Operation("transfer", 0x21, fields + bytes.fromhex(shown.removeprefix("sha256:")), asset)
     return Operation("transfer", 0x11, fields + bytes((len(shown),)) + shown.encode(), asset)
@@ -70,8 +72,13 @@ def transfer_unless_similar(account: int, amount: Amount, *, reference: str, aft
 
     Leave `after` out, unless you know that the payment is none of the chain's first so many with a reference.
     """
-    plain = transfer(account, amount, reference=_tidy(reference))
-    aliases = [alias.to_bytes(8, "little") for alias in aliases_of(invoice_of(reference, account))]
+    _tidy(reference)
+    short = short_reference(reference, account)
+    plain = transfer(account, amount, reference=short)
+    names = aliases_of(invoice_of(reference, account))
+    if short != reference:  # release 0.3.0 hashed it whole, with this alias
+        names = [*names[:2], aliases_of(reference)[0]]
+    aliases = [alias.to_bytes(8, "little") for alias in names]
     fields = b"".join([plain.fields, bytes((len(aliases),)), *aliases, varint("after", after)])
     return replace(plain, tag=plain.tag | 0x40, fields=fields, edition=2)
 

@@ -2,7 +2,7 @@
 
 import re
 import unicodedata
-from base64 import urlsafe_b64decode
+from base64 import urlsafe_b64decode, urlsafe_b64encode
 from hashlib import sha256
 
 from .errors import InputError
@@ -40,6 +40,15 @@ def invoice_of(reference: str, payee: int) -> str:
             return "sha256:" + urlsafe_b64decode(match[1] + "==").hex()
         reference = match[2]
     return reference
+
+
+def short_reference(reference: str, payee: int) -> str:
+    """Returns what is posted for a reference that ends in its payee's number: of "März @42", only "März" is hashed."""
+    match = _QUALIFIED.fullmatch(reference) if reference_of(reference) != reference else None
+    if not match or not match[2] or match[3] != str(payee):
+        return reference
+    digest = urlsafe_b64encode(sha256(match[2].encode()).digest()[:16]).decode().rstrip("=")
+    return "#" + digest + reference[match.end(2) + 1 :]
 
 
 def aliases_of(reference: str) -> list[int]:

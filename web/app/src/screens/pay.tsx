@@ -83,14 +83,18 @@ async function planInvoice({ client, account }: Session, payment: Payment) {
   const remembered = await client.remembered(account, payee);
   const alike = remembered.filter(({ aliases }) => looks.includes(aliases[0]));
   const others = alike.filter(({ amount }) => !paid.some((part) => part.amount === amount));
-  const after = paid.length > 0 ? nextNumber : 0n;
+  // The chain stops it for an equal payment that is spelt alike, or that a program made, whose spelling is unknown.
+  const own = aliasesOf(invoice);
+  const equal = remembered.filter((one) => one.asset === amount.asset && one.amount === amount.units);
+  const doubtful = equal.some(({ aliases }) => aliases.length === 0 || aliases.some((alias) => own.includes(alias)));
+  const after = doubtful && paid.length === 0 ? 0n : nextNumber;
   const operation =
     rulesEdition >= 2 ? transferUnlessSimilar(payee, amount, { reference: invoice, after }) : transfer(payee, amount);
   const namesake = paid.length > 0 ? undefined : used[0]?.to;
   return {
     ...payment,
     amount,
-    operation: { ...operation, reference, ...(rulesEdition >= 3 && { maxFee: fee }) },
+    operation: { ...operation, reference, ...(rulesEdition >= 3 && { maxFee: fee, checked: true }) },
     fee,
     namesake,
     paid: sumOf(paid),
