@@ -54,10 +54,22 @@ func (c *Client) References(ctx context.Context, account uint64, references []st
 
 func (c *Client) orderBlocks() uint64 { return cmp.Or(c.OrderBlocks, c.genesis.Limits.InboxBlocks) }
 
-// expires reports whether a transaction gets the default expiry.
-func (c *Client) expires(ops []Op, asked uint64) bool {
-	return asked == byDefault && c.orderBlocks() != Forever && slices.ContainsFunc(ops, func(op Op) bool { return op.Places() })
+// lifeOf returns the blocks after which a transaction expires by default, or 0 if it does not.
+func (c *Client) lifeOf(ops []Op, asked uint64) uint64 {
+	life := uint64(Forever)
+	if slices.ContainsFunc(ops, func(op Op) bool { return op.Places() }) {
+		life = c.orderBlocks()
+	}
+	if slices.ContainsFunc(ops, givesRights) {
+		life = min(life, c.rightsBlocks())
+	}
+	if asked != byDefault || life == Forever {
+		return 0
+	}
+	return life
 }
+
+func (c *Client) expires(ops []Op, asked uint64) bool { return c.lifeOf(ops, asked) != 0 }
 
 // news is what each edition of the rules adds to a transaction.
 var news = [...]string{1: "references, expiry and spare keys", 2: "the newer kinds of order, replacements, grants and aliases", 3: "highest fees for references, and the newer operations on keys,"}
@@ -84,7 +96,7 @@ func (c *Client) lastBlock(at *standing, ops []Op, asked uint64) (uint64, error)
 		return 0, oldRules(needed, at.edition)
 	case at.edition > 0 && c.expires(ops, asked):
 		from := max(at.height, c.height.Load())
-		return from + min(c.orderBlocks(), Forever-from), nil
+		return from + min(c.lifeOf(ops, asked), Forever-from), nil
 	case asked == Forever:
 		return 0, nil
 	}
@@ -114,6 +126,8 @@ func (c *Client) forcedLastBlock(ctx context.Context, ops []Op) (uint64, error) 
 	if err != nil {
 		return 0, err
 	}
-	at.height += c.genesis.Limits.InboxBlocks
+	if c.lifeOf(ops, byDefault) < c.rightsBlocks() || !slices.ContainsFunc(ops, givesRights) { // whose life allows for the inbox
+		at.height += c.genesis.Limits.InboxBlocks
+	}
 	return c.lastBlock(at, ops, byDefault)
 }

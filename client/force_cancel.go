@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/tidewell/quayside/api"
@@ -16,6 +17,7 @@ import (
 // cancel early, and an order that they hold behind it. So it waits until every order that was
 // signed before it with the default life has expired, and forces the cancel again if one rests.
 // It does so twice, since a forced order lives twice as long as any other. Under edition 0 none expires, so one can still land later.
+// A [RevokePublicKey] outlasts an earlier addition of that key in the same way.
 //
 // Only that needs verifiers: see [ErrUnconfirmed]. Of entry it needs only the Index.
 // An outcome other than "ok" is an [*OutcomeError]. It passes each transaction that it waits for to progress, if not nil.
@@ -28,13 +30,13 @@ func (c *Client) ForceCancel(ctx context.Context, payer, key ed25519.PrivateKey,
 	if err != nil {
 		return done, err
 	}
-	var lastBlocks []uint64 // of any earlier order, and of any earlier forced one
+	var lastBlocks []uint64 // of any earlier order, and of any earlier forced one or new key
 	for {
 		sent, err := c.forceOrJoin(ctx, payer, key, entry, ops)
 		if err == nil {
-			if lastBlocks == nil && isCancel(cancel) {
+			if lastBlocks == nil {
 				now, life := c.height.Load(), c.genesis.Limits.InboxBlocks
-				lastBlocks = []uint64{now + life, now + 2*life}
+				lastBlocks = []uint64{now + life, now + c.rightsBlocks()}
 			}
 			if progress != nil {
 				progress(sent)
@@ -59,9 +61,8 @@ func (c *Client) ForceCancel(ctx context.Context, payer, key ed25519.PrivateKey,
 			return done, failed
 		}
 		var rests bool
-		done.AsOf, rests, err = c.outlast(ctx, entry.Index, cancel, done.AsOf, lastBlocks)
-		if err != nil {
-			return Cancelled{}, ordersMayRemain(err)
+		if done.AsOf, rests, err = c.outlast(ctx, entry.Index, cancel, done.AsOf, lastBlocks); err != nil {
+			return Cancelled{}, err
 		}
 		if !rests {
 			return done, failed
@@ -99,8 +100,17 @@ func (s *Sent) isTagged(tx []byte) bool {
 	return len(tx) > frame.SignatureSize && bytes.HasPrefix(tx[len(tx)-frame.SignatureSize:], s.tag[:])
 }
 
-// outlast looks for an order that cancel covers, after each last block that the ledger had not passed when it was posted.
+// outlast looks for an order or a key that cancel covers, after each last block that the ledger had not passed when it was posted.
 func (c *Client) outlast(ctx context.Context, key uint64, cancel Op, posted uint64, lastBlocks []uint64) (asOf uint64, rests bool, _ error) {
+	if cancel.Kind == frame.RevokePublicKey {
+		works, err := c.outlastAdditions(ctx, key, cancel.PublicKey, slices.Max(lastBlocks))
+		if err != nil {
+			err = fmt.Errorf("%w: an earlier addition of the key may still land: %s", ErrUnknown, err.Error())
+		}
+		return posted, works, err
+	} else if !isCancel(cancel) {
+		return posted, false, nil
+	}
 	asOf = posted
 	for _, lastBlock := range lastBlocks {
 		if asOf > lastBlock {
@@ -108,7 +118,7 @@ func (c *Client) outlast(ctx context.Context, key uint64, cancel Op, posted uint
 		}
 		list, err := c.ordersAfter(ctx, key, lastBlock)
 		if err != nil {
-			return 0, false, err
+			return 0, false, ordersMayRemain(err)
 		}
 		if list.More || slices.ContainsFunc(list.Orders, func(order *api.Order) bool { return removes(cancel, uint16(order.Market), order.Id) }) {
 			return 0, true, nil

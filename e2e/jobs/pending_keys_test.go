@@ -5,13 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // limit runs a command of the house's that allows a loss of 100 USD.
@@ -61,23 +62,47 @@ func TestALimitOrARevocationOutlastsAChangeThatStillWaits(t *testing.T) { // RU1
 	}
 }
 
-func TestARevocationOutlastsAnAdditionThatNoNodeReports(t *testing.T) {
+func TestARevocationOutlastsAnAdditionThatNoNodeReports(t *testing.T) { // RU106
 	t.Parallel()
-	knownbug.Expect(t, knownbug.Bug{ID: "RU106", Symptom: keyStillWorks}, func(t *testing.T) {
-		w, wrong := chainWith(t, exchange.Edition, 10, func(*devnet.Options) {}), client.AddressOf(keyOf(51))
-		link, network := w.detour(t)
-		adding := w.command("key add --full-rights --key 3.key " + wrong.Checksummed() + network)
-		check(t, adding.Start())
-		select {
-		case <-link.held:
-		case <-w.ctx.Done():
-		}
-		entry := must(w.OwnKey(w.ctx, client.AddressOf(keyOf(house))))(t)
-		must(w.ForceCancel(w.ctx, w.cluster.Faucet, keyOf(house), entry, client.RevokePublicKey(wrong), nil))(t)
-		close(link.open)
-		_ = adding.Wait() // the key table tells
-		require.Nil(t, must(w.FindKey(w.ctx, wrong, client.Signs(&entry.Account)))(t), keyStillWorks)
-	})
+	for edition := 2; edition <= exchange.Edition; edition++ {
+		t.Run(fmt.Sprint("edition ", edition), func(t *testing.T) {
+			t.Parallel()
+			w, owner := chainWith(t, edition, 10, func(*devnet.Options) {}), keyOf(house)
+			bot, wrong := client.AddressOf(keyOf(50)), client.AddressOf(keyOf(51))
+			w.run(t, 0, "send --key .quayside/faucet.key 100 USD --to "+client.AddressOf(owner).Checksummed())
+			w.limit(t, 0, "key add --at RTM-USD=10 "+bot.Checksummed())
+			second := w.withSecondKey(t) // a command locks its key file
+			holdUp := func(line string, more []string, meanwhile func()) {
+				link, network := w.detour(t)
+				held := w.command(line + second + network)
+				held.Args = append(held.Args, more...)
+				check(t, held.Start())
+				select {
+				case <-link.held:
+				case <-w.ctx.Done():
+				}
+				meanwhile()
+				close(link.open)
+				_ = held.Wait() // the key table tells
+				w.sync(t)
+			}
+
+			holdUp("key add --full-rights "+wrong.Checksummed(), nil, func() {
+				if edition < frame.EndStateEdition {
+					w.run(t, 8, "key revoke --force --key 3.key "+wrong.Checksummed())
+					return
+				}
+				entry := must(w.OwnKey(w.ctx, client.AddressOf(owner)))(t)
+				must(w.ForceCancel(w.ctx, w.cluster.Faucet, owner, entry, client.RevokePublicKey(wrong), nil))(t)
+			})
+			assert.Nil(t, must(w.FindKey(w.ctx, wrong, client.Signs(new(uint64(house)))))(t), keyStillWorks)
+
+			holdUp("key limit --at RTM-USD=10 "+bot.Checksummed(), []string{"--max-loss", "100,000 USD"}, func() {
+				w.limit(t, 0, "key limit --force --at RTM-USD=10 "+bot.Checksummed())
+			})
+			require.EqualValues(t, 100_00, must(w.Key(w.ctx, must(w.KeyIn(w.ctx, bot, house))(t).Index))(t).Grants[0].MaxLoss)
+		})
+	}
 }
 
 func TestAnEarlierLimitDoesNotUndoALaterOne(t *testing.T) { // RU100

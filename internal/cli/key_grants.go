@@ -34,6 +34,7 @@ type limiting struct {
 func (f signerFlags) setLimits(ctx context.Context, out *Output, c *client.Client, public client.Address, entry *api.Key, limits []client.Limit) (client.Cancelled, error) {
 	l := limiting{c: c, public: public, entry: entry, limits: limits, refused: map[uint16]*client.OutcomeError{}}
 	changesKey := func(op client.Op) bool { return addsKey(public)(op) || op.Kind == frame.Grant && op.Key == entry.Index }
+	outlast := outlastRights(ctx, out, c, f.Force)
 	ops, _, err := l.plan(ctx)
 	if err == nil && (!f.Force || !slices.Contains(ops, client.RevokeGrants(entry.Index))) { // which would follow any earlier change through the inbox
 		_ = payrun.AwaitPending(ctx, c, entry.Account, changesKey) // the wait below reports what is still held
@@ -43,7 +44,7 @@ func (f signerFlags) setLimits(ctx context.Context, out *Output, c *client.Clien
 		err = l.send(ctx, ops, func(some ...client.Op) (*api.Transaction, error) { return f.do(ctx, out, c, some...) })
 	}
 	if err == nil {
-		err = l.confirm(ctx, changesKey)
+		err = l.confirm(ctx, changesKey, outlast)
 	}
 	if _, failed := errors.AsType[*client.OutcomeError](err); err != nil && !failed && l.done.Transaction != nil {
 		err = fmt.Errorf("%w: key %s may have other limits than these: %s; see `quayside key list`", client.ErrUnknown, public.Short(), err.Error())
@@ -54,12 +55,15 @@ func (f signerFlags) setLimits(ctx context.Context, out *Output, c *client.Clien
 	return l.done, err
 }
 
-func (l *limiting) confirm(ctx context.Context, changesKey func(client.Op) bool) error {
+func (l *limiting) confirm(ctx context.Context, changesKey func(client.Op) bool, outlast outlasting) error {
 	if err := payrun.AwaitPending(ctx, l.c, l.entry.Account, changesKey); err != nil {
 		return err
 	}
-	_, reached, err := l.plan(ctx)
-	if err == nil && !reached {
+	undone, err := outlast(func() (bool, error) {
+		_, reached, err := l.plan(ctx)
+		return !reached, err
+	})
+	if err == nil && undone {
 		return errors.New("another change has followed them")
 	}
 	return err

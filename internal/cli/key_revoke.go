@@ -109,7 +109,7 @@ func addsKey(public client.Address) func(client.Op) bool {
 
 // revokePublic succeeds only once the key has no working entry, and none is on its way.
 func (k keyRevokeCmd) revokePublic(ctx context.Context, out *Output, c *client.Client, key *heldKey, public client.Address) (client.Cancelled, error) {
-	account := key.entry.Account
+	account, outlast := key.entry.Account, outlastRights(ctx, out, c, k.Force)
 	all, err := k.seeThrough(ctx, out, c, key, client.RevokePublicKey(public))
 	if errors.Is(err, client.ErrOldRules) {
 		all, err = k.revokeEach(ctx, out, c, key, public)
@@ -120,7 +120,10 @@ func (k keyRevokeCmd) revokePublic(ctx context.Context, out *Output, c *client.C
 	var had, works bool
 	unread := payrun.AwaitPending(ctx, c, account, addsKey(public))
 	if unread == nil {
-		had, works, unread = keyStanding(ctx, c, public, account)
+		_, unread = outlast(func() (_ bool, err error) {
+			had, works, err = keyStanding(ctx, c, public, account)
+			return works, err
+		})
 	}
 	switch {
 	case unread != nil:
@@ -130,9 +133,26 @@ func (k keyRevokeCmd) revokePublic(ctx context.Context, out *Output, c *client.C
 	case !works:
 		return all, err
 	}
-	rest, err := k.revokeEach(ctx, out, c, key, public)
+	again := k.revokeEach
+	if k.Force { // a second addition may follow that one
+		again = k.revokePublic
+	}
+	rest, err := again(ctx, out, c, key, public)
 	rest.Events = append(all.Events, rest.Events...)
 	return rest, err
+}
+
+type outlasting func(undone func() (bool, error)) (bool, error)
+
+// outlastRights returns what watches whether a forced change of a key is undone, until any addition or grant that
+// silent sequencers now hold has expired. For a change that the sequencers take, it looks once.
+func outlastRights(ctx context.Context, out *Output, c *client.Client, forced bool) outlasting {
+	if !forced {
+		return func(undone func() (bool, error)) (bool, error) { return undone() }
+	}
+	end := c.RightsEnd(ctx)
+	out.Progress("This waits until block %d, by which any earlier addition of the key, or grant to it, has expired.", end)
+	return func(undone func() (bool, error)) (bool, error) { return c.Outlast(ctx, end, undone) }
 }
 
 // keyStanding reports whether an account has ever had a public key, and whether it works there now.

@@ -9,8 +9,11 @@ type Asked = Whole | "never" | undefined;
 /** The share of an order's life that may have passed since the ledger's height was learnt. */
 const STALEST = 1 / 8;
 
-const hasOrder = (operations: readonly Operation[]) =>
-  operations.some(({ kind }) => kind === "place_order" || kind === "replace");
+const isOrder = ({ kind }: Operation) => kind === "place_order" || kind === "replace";
+const givesRights = (op: Operation) => op.kind === "add_key" || op.kind === "grant" || (op.kind === "keep_key" && op.add);
+
+/** How many times `inbox_blocks` a transaction lives by default, or 0 if it never expires. */
+const livesOf = (operations: readonly Operation[]) => (operations.some(isOrder) ? 1 : operations.some(givesRights) ? 2 : 0);
 
 /** No sequencer takes a transaction under an earlier edition of the rules. */
 const OLDEST_EDITION = 1;
@@ -37,8 +40,9 @@ const editionFor = (operations: readonly Operation[]) =>
 
 /**
  * Chooses a transaction's last block. An order lives for `inbox_blocks` from a height that the ledger has reached,
- * so it is dead by the time that a later `quayside order cancel-all --force` reports. That guards against the
- * sequencers, so the height and the rules come from a verifier.
+ * so it is dead by the time that a later `quayside order cancel-all --force` reports. A new key or a grant lives
+ * twice as long, which a forced revocation outwaits. That guards against the sequencers,
+ * so the height and the rules come from a verifier.
  */
 export class Expiry {
   readonly #orderBlocks: number;
@@ -60,7 +64,7 @@ export class Expiry {
       return true;
     }
     const lifeMs = this.#orderBlocks * Number(this.reader.chain.blockTimeMs);
-    return asked === undefined && hasOrder(operations) && performance.now() - this.#standing.learnt > STALEST * lifeMs;
+    return asked === undefined && livesOf(operations) > 0 && performance.now() - this.#standing.learnt > STALEST * lifeMs;
   }
 
   /** For a cancel, what was known on connecting is enough. */
@@ -76,8 +80,8 @@ export class Expiry {
         `${NEWS[needed]} need edition ${needed} of the rules, and this chain has edition ${edition}`,
       );
     }
-    if (asked === undefined && hasOrder(operations)) {
-      return this.reader.verifiedHeight + BigInt(this.#orderBlocks);
+    if (asked === undefined && livesOf(operations) > 0) {
+      return this.reader.verifiedHeight + BigInt(livesOf(operations) * this.#orderBlocks);
     }
     if (asked === undefined || asked === "never") {
       return 0n;

@@ -33,7 +33,7 @@ const ORDERS_PER_CANCEL_ALL = 1023n;
 export interface SendOptions extends CallOptions {
   /**
    * The last ledger block in which the transaction may take effect, or `"never"`. By default, one that places an
-   * order expires within the chain's `inbox_blocks`, a minute, and any other never does.
+   * order expires within the chain's `inbox_blocks`, a minute. A new key or a grant has twice that, and any other never expires.
    */
   lastBlock?: Whole | "never";
 }

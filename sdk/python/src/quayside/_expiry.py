@@ -38,9 +38,17 @@ def covers(cancels: Sequence[Operation], orders: Sequence[Operation]) -> bool:
     )
 
 
+def _lives(op: Operation) -> int:
+    """How many times `inbox_blocks` it lives by default, or 0 if it never expires."""
+    if op.kind in _ORDERS:
+        return 1
+    return 2 if op.kind in ("add_key", "grant") or (op.kind == "keep_key" and op.owner) else 0
+
+
 class Expiry:
     """An order lives for `inbox_blocks`, so it is dead by the time that a later forced cancel reports.
 
+    A new key or a grant lives twice as long, which a forced revocation outwaits.
     That guards against the sequencers, so the height and the rules come from a verifier.
     """
 
@@ -52,7 +60,7 @@ class Expiry:
 
     def needs_news(self, operations: Sequence[Operation], asked: LastBlock) -> bool:
         stale = asked is None and monotonic() > self._fresh_until
-        return any(op.edition > self._edition or (stale and op.kind in _ORDERS) for op in operations)
+        return any(op.edition > self._edition or (stale and _lives(op)) for op in operations)
 
     async def refresh(self) -> None:
         self._edition = max((await self._verifiers.news(inf)).rules_edition, 1)
@@ -63,6 +71,6 @@ class Expiry:
         for op in operations:
             if op.edition > self._edition:
                 raise OldRulesError(f"this {op.kind} needs edition {op.edition}, and the chain has {self._edition}")
-            if asked is None and op.kind in _ORDERS:
-                asked = self._verifiers.verified_height + self._blocks
+        if asked is None and (lives := min(filter(None, map(_lives, operations)), default=0)):
+            asked = self._verifiers.verified_height + lives * self._blocks
         return 0 if asked is None or asked == "never" else asked
