@@ -179,20 +179,40 @@ func (x *venue) requireTurnFits(t testing.TB, serial replayed, did *exchange.Rec
 			break
 		}
 	}
-	if fit, work := fitInTurn(txs[:len(ops)], extras, count); fit < len(ops) { // so compare it with a serial frame that is as short
-		ops = ops[:fit]
+	fit, work := fitInTurn(txs[:len(ops)], extras, count)
+	if fit < len(ops) {
+		if shorter := longestTurn(txs[:len(ops)], extras, count); shorter > 0 { // the rest are then its tail
+			wide.requireTurnAddsLittle(t, p, ops, extras, shorter, serial)
+		}
+		ops = ops[:fit] // for the whole turn, and a serial frame that is as short
 		p.Bytes = withWork(oneKeyFrame(0, ops), work)
-		wide.frames = []frame.Placed{p}
-		runs, _ := wide.replay(t)
-		require.Equal(t, exchange.Applied, runs[0].verdict)
-		serial = runs[0]
+		serial = wide.runAlone(t, p)
 	}
-	p.Bytes = frame.AppendTurn(nil, oneKeyFrame(0, ops), frame.MaxFrameWork, frame.Turn{Txs: min(count, len(ops))}, extras[:len(ops)])
-	wide.frames = []frame.Placed{p}
-	runs, _ := wide.replay(t)
+	wide.requireTurnAddsLittle(t, p, ops, extras, min(count, len(ops)), serial)
+}
+
+func (x *venue) runAlone(t testing.TB, p frame.Placed) replayed {
+	x.frames = []frame.Placed{p}
+	runs, _ := x.replay(t)
 	require.Equal(t, exchange.Applied, runs[0].verdict)
-	t.Logf("%s: a turn adds %d instructions, to make %d", t.Name(), int(runs[0].end.Steps)-int(serial.end.Steps), runs[0].end.Steps)
-	require.LessOrEqual(t, runs[0].end.Steps, serial.end.Steps+turnInstructions)
+	return runs[0]
+}
+
+func (x *venue) requireTurnAddsLittle(t testing.TB, p frame.Placed, ops [][]frame.Op, extras []uint32, turn int, serial replayed) {
+	p.Bytes = frame.AppendTurn(nil, oneKeyFrame(0, ops), frame.MaxFrameWork, frame.Turn{Txs: turn}, extras[:len(ops)])
+	steps := x.runAlone(t, p).end.Steps
+	t.Logf("%s: a turn of %d in %d adds %d instructions, to make %d", t.Name(), turn, len(ops), int(steps)-int(serial.end.Steps), steps)
+	require.LessOrEqual(t, steps, serial.end.Steps+turnInstructions)
+}
+
+// longestTurn returns the longest, up to most, with which a frame can still hold all the transactions.
+func longestTurn(txs []frame.Tx, extras []uint32, most int) int {
+	for ; most > 0; most-- {
+		if fit, _ := fitInTurn(txs, extras, most); fit == len(txs) {
+			break
+		}
+	}
+	return most
 }
 
 // fitInTurn returns how many transactions a frame with that turn can hold, where cancel-alls count for more, and their work.
