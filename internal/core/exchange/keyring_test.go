@@ -124,6 +124,19 @@ func TestAViewListsTheKeysThatWereRevokedSinceADay(t *testing.T) {
 	require.Empty(t, x.RevokedAfter(2*x.height))
 }
 
+func TestTheLedgerCanEndTheGrantsOfAKeyThatWasLimitedSinceADay(t *testing.T) { // ER116
+	x, add := open(t), about(frame.AddKey, 7)
+	bot := x.KeyCount()
+	add.TradeOnly = true
+	x.expect(exchange.OK, 1, add)
+	require.Empty(t, x.LimitedAfter(0))
+	x.expect(exchange.OK, 1, frame.Op{Kind: frame.Grant, Key: bot, Price: 100, Lots: 10})
+	require.Equal(t, []uint64{bot}, x.LimitedAfter(0))
+	require.Empty(t, x.LimitedAfter(exchange.DefaultDayBlocks))
+	x.change(frame.Changes{Revoke: 1 + bot, Keeper: 1 + bot})
+	x.expect(exchange.NoGrant, bot, buy(1, 100, 1))
+}
+
 func TestAForcedOrderRestsButNeverTakes(t *testing.T) { // RU84
 	x := open(t)
 	x.expect(exchange.OK, 1, sell(1, 100, 5))

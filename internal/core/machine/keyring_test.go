@@ -138,12 +138,12 @@ func TestTheLedgerRevokesAKeyAgainOnlyIfItsOwnerKeepsAnother(t *testing.T) { // 
 	setup := testSetup(exchange.Room{NewKeys: 400, Orders: 90, CrowdFee: 5, Outbox: 1})
 	setup.DayBlocks, setup.ReferenceRoom = 2, 24
 	x := newExchangeWith(setup, slices.Repeat([][32]byte{publicKey(0)}, 2))
-	adds := []frame.Op{{Kind: frame.AddKey, PublicKey: publicKey(1)}, {Kind: frame.AddKey, PublicKey: publicKey(2), TradeOnly: true}} // keys 2 and 3
+	adds := []frame.Op{{Kind: frame.AddKey, PublicKey: publicKey(1)}, {Kind: frame.AddKey, PublicKey: publicKey(2), TradeOnly: true, NoLimit: true}} // keys 2 and 3
 	x.add(frame.Placed{Kind: frame.Forced, First: true, Height: 1, Bytes: frame.Sign(seeded.PrivateKey(1, 0), testChain, frame.DomainForced, 0, 0, adds)}, true)
 	for _, step := range []struct {
 		key, keeper uint64
 		revoked     bool
-	}{{2, 1, false}, {2, 2, false}, {2, 3, false}, {2, 4, false}, {4, 0, false}, {3, 0, true}, {2, 0, true}, {2, 0, true}, {0, 2, false}} {
+	}{{2, 1, false}, {2, 2, false}, {2, 3, false}, {2, 4, false}, {4, 0, false}, {3, 3, false}, {3, 0, true}, {2, 0, true}, {2, 0, true}, {0, 2, false}} {
 		item := frame.UpgradeItem{Image: Guest().Hash(), DayBlocks: 2, ReferenceRoom: 24, Revoke: 1 + step.key, Keeper: 1 + step.keeper}
 		x.add(frame.Placed{Kind: frame.Upgrade, First: true, Height: 2, Bytes: item.Append(nil)}, true)
 		key, _ := exchange.NewView(x.host.State).Key(step.key)

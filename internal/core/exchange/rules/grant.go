@@ -213,11 +213,12 @@ func (x *exchange) setGrant(m *market, op *frame.Op) Outcome {
 		at = m.addGrant(op.Key, &key)
 		x.grow(m)
 	}
+	today := x.today()
 	g, note := edit[grantCell](m.host, m.at(at)), m.host.editKeyNote(op.Key)
 	endsOrders := g.orders > 0 || key.flags&limitedKey == 0
 	g.maxLoss, g.lost, g.reserved, g.room[0], g.room[1] = op.Amount, 0, 0, op.Lots, op.Lots
 	g.price, g.serial, g.fees, g.orders = uint32(op.Price), max(g.serial+1, note.grantsFrom, 1), uint32(min(op.MaxFee, math.MaxUint32)), 0
-	g.noted, note.lastSerial = true, max(note.lastSerial, g.serial)
+	g.noted, note.lastSerial, note.limitedOn = true, max(note.lastSerial, g.serial), 1+today
 	m.host.Commit()
 	if endsOrders {
 		x.endOrders(&key, ByNewGrant)

@@ -21,7 +21,8 @@ type keyNote struct {
 	revokedOn  uint32 // 1 + the day, if it was revoked singly under edition 3 or later
 	lastSerial uint32 // the highest of its noted grants
 	grantsFrom uint32 // unless this is 0, a grant counts only if it is noted, with at least this serial
-	Unused     [3]uint32
+	limitedOn  uint32 // 1 + the day on which its grants last changed, under edition 3 or later
+	Unused     [2]uint32
 }
 
 const notesPerCell = 2

@@ -39,14 +39,16 @@ func (x *exchange) markRevoked(index uint64, key *keyCell) {
 }
 
 // revokeAgain repeats a revocation that a restore has lost. It never locks an owner out: the keeper must have full rights
-// on the same account. It is no operation, and so has no event.
+// on the same account. A trading key that is its own keeper loses only its grants. It is no operation, and so has no event.
 func (x *exchange) revokeAgain(index, keeper uint64) {
-	if !x.hasKey(keeper) || index == keeper {
+	if !x.hasKey(keeper) {
 		return
 	}
 	var key keyCell
 	x.host.Load(keyRegion|keeper, raw(&key))
-	if x.account = key.account; !key.tradeOnly && x.isLive(keeper, &key) && x.loadLiveKey(index, &key) {
+	if x.account = key.account; index == keeper {
+		x.endGrants(index, &key)
+	} else if !key.tradeOnly && x.isLive(keeper, &key) && x.loadLiveKey(index, &key) {
 		x.markRevoked(index, &key)
 	}
 }
@@ -162,10 +164,17 @@ func (x *exchange) revokeOtherKeys() Outcome {
 	return swept
 }
 
-// revokeGrants leaves them in their markets, as grants of no lots would be.
 func (x *exchange) revokeGrants(index uint64) Outcome {
 	var key keyCell
-	if !x.loadLiveKey(index, &key) || !key.tradeOnly {
+	if outcome := x.endGrants(index, &key); outcome != OK {
+		return outcome
+	}
+	return x.sweepFor(index, &key)
+}
+
+// endGrants loads a key, and leaves its grants in their markets, as grants of no lots would be.
+func (x *exchange) endGrants(index uint64, key *keyCell) Outcome {
+	if !x.loadLiveKey(index, key) || !key.tradeOnly {
 		return NoSuchKey
 	}
 	last := x.host.keyNote(index).lastSerial
@@ -173,9 +182,11 @@ func (x *exchange) revokeGrants(index uint64) Outcome {
 	if last == math.MaxUint32 {
 		return StateFull
 	}
-	x.host.editKeyNote(index).grantsFrom = last + 1
-	x.endOrders(&key, ByNewGrant)
+	today := x.today()
+	note := x.host.editKeyNote(index)
+	note.grantsFrom, note.limitedOn = last+1, 1+today
+	x.endOrders(key, ByNewGrant)
 	key.flags |= limitedKey
-	x.host.Store(keyRegion|index, raw(&key))
-	return x.sweepFor(index, &key)
+	x.host.Store(keyRegion|index, raw(key))
+	return OK
 }

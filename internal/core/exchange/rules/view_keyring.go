@@ -44,3 +44,17 @@ func (v View) RevokedAfter(height uint64) (keys []uint64) {
 	}
 	return keys
 }
+
+// LimitedAfter is [View.RevokedAfter] for the working keys whose grants have changed.
+func (v View) LimitedAfter(height uint64) (keys []uint64) {
+	if v.Edition() < frame.EndStateEdition {
+		return nil
+	}
+	day := read[terms](v, termsIndex).day(height)
+	for next := v.KeyCount(); next > 0; next-- {
+		if index := next - 1; v.keyNote(index).limitedOn > day && !v.key(index).Revoked {
+			keys = append(keys, index)
+		}
+	}
+	return keys
+}

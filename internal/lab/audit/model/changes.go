@@ -63,10 +63,12 @@ func (x *Exchange) change(changes []byte) {
 }
 
 func (x *Exchange) revokeAgain(index, kept uint64) {
-	if x.terms.Edition < 3 || index == kept || x.Signer(index) == nil || x.Signer(kept) == nil {
+	if x.terms.Edition < 3 || x.Signer(index) == nil || x.Signer(kept) == nil {
 		return
 	}
-	if key, other := x.Keys[index], x.Keys[kept]; key.Account == other.Account && !key.Revoked && !other.Revoked && !other.TradeOnly {
+	if key, other := x.Keys[index], x.Keys[kept]; index == kept {
+		x.endGrants(index)
+	} else if key.Account == other.Account && !key.Revoked && !other.Revoked && !other.TradeOnly {
 		x.markRevoked(index)
 		x.endOrders(index)
 	}

@@ -124,13 +124,20 @@ func (x *Exchange) revokeOthers(signer uint64) string {
 }
 
 func (x *Exchange) revokeGrants(account, index uint64) string {
-	if !x.ownsKey(account, index) || x.Keys[index].Revoked || !x.Keys[index].TradeOnly {
+	if !x.ownsKey(account, index) || !x.endGrants(index) {
 		return "no_such_key"
+	}
+	return x.sweep(account, index)
+}
+
+func (x *Exchange) endGrants(index uint64) bool {
+	if x.Keys[index].Revoked || !x.Keys[index].TradeOnly {
+		return false
 	}
 	x.Keys[index].Limited = true
 	for _, g := range x.Keys[index].Grants {
 		g.revoked = true
 	}
 	x.endOrders(index)
-	return x.sweep(account, index)
+	return true
 }
