@@ -113,6 +113,7 @@ type Client struct {
 	slowRead   atomic.Pointer[time.Time] // see [Client.Briefly]
 
 	accountReads accountReads
+	referenceFee referenceFee
 
 	ledgerTurns turns[Address] // one ledger transaction of an address at a time, since each takes the next number
 	forcedTurns turns[uint64]

@@ -30,6 +30,7 @@ var ErrOldRules = errors.New("this chain's rules are too old for that until they
 type standing struct {
 	height  uint64 // a block that the ledger had reached
 	edition uint32
+	fee     uint64 // for a reference
 	learnt  time.Time
 }
 
@@ -49,7 +50,11 @@ func (c *Client) References(ctx context.Context, account uint64, references []st
 	for _, text := range references {
 		request.References = append(request.References, ReferenceOf(text))
 	}
-	return read(ctx, c, verifier.FindReferences, request)
+	found, err := read(ctx, c, verifier.FindReferences, request)
+	if err == nil {
+		c.referenceFee.learn(found.Fee)
+	}
+	return found, err
 }
 
 func (c *Client) orderBlocks() uint64 { return cmp.Or(c.OrderBlocks, c.genesis.Limits.InboxBlocks) }
@@ -108,7 +113,7 @@ func (c *Client) standing(ctx context.Context) (*standing, error) {
 	if err != nil {
 		return nil, notTaken(err)
 	}
-	return &standing{height: found.GetPosition().GetHeight(), edition: found.RulesEdition, learnt: time.Now()}, nil
+	return &standing{height: found.GetPosition().GetHeight(), edition: found.RulesEdition, fee: found.Fee, learnt: time.Now()}, nil
 }
 
 // suffices reports whether a standing is new enough to sign these transactions by.
@@ -117,17 +122,21 @@ func (c *Client) suffices(at *standing, txs [][]Op, asked uint64) bool {
 	return !slices.ContainsFunc(txs, func(ops []Op) bool { return aged && c.expires(ops, asked) || at.edition < editionFor(ops, asked) })
 }
 
-// forcedLastBlock is lastBlock for a transaction that first waits in the inbox.
-func (c *Client) forcedLastBlock(ctx context.Context, ops []Op) (uint64, error) {
+// forcedTerms returns the operations and the last block to sign, for a transaction that first waits in the inbox.
+func (c *Client) forcedTerms(ctx context.Context, ops []Op) ([]Op, uint64, error) {
 	if reduces(ops) || !c.expires(ops, byDefault) && editionFor(ops, byDefault) == 0 {
-		return 0, nil
+		return ops, 0, nil
 	}
 	at, err := c.standing(ctx)
 	if err != nil {
-		return 0, err
+		return nil, 0, err
+	}
+	if at.edition >= frame.CapsEdition {
+		ops = capAll(ops, at.fee)
 	}
 	if c.lifeOf(ops, byDefault) < c.rightsBlocks() || !slices.ContainsFunc(ops, givesRights) { // whose life allows for the inbox
 		at.height += c.genesis.Limits.InboxBlocks
 	}
-	return c.lastBlock(at, ops, byDefault)
+	lastBlock, err := c.lastBlock(at, ops, byDefault)
+	return ops, lastBlock, err
 }

@@ -68,7 +68,7 @@ func (c *Client) force(ctx context.Context, payer, key ed25519.PrivateKey, entry
 	if err != nil {
 		return nil, err
 	}
-	lastBlock, err := c.forcedLastBlock(ctx, ops)
+	ops, lastBlock, err := c.forcedTerms(ctx, ops)
 	if err != nil {
 		return nil, err
 	}

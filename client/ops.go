@@ -62,7 +62,7 @@ func Pay(to uint64, asset uint16, amount uint64, reference string) Op {
 }
 
 // CapFee makes a [Pay] or a [PayUnlessSimilar] answer "state_full" if its reference would cost more than maxFee units of asset 0.
-// Otherwise it pays whatever is due when it runs: see [Client.References]. It needs edition 3 of the rules.
+// Otherwise a signer names the fee that its client last read, as by [Client.References]. Both need edition 3 of the rules.
 func CapFee(payment Op, maxFee uint64) Op {
 	payment.Capped, payment.MaxFee = true, maxFee
 	return payment

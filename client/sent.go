@@ -194,6 +194,7 @@ func (s *Sent) Outcome(ctx context.Context) (*api.Transaction, error) {
 	case tx.SignatureTag != hex.EncodeToString(s.tag[:]):
 		return nil, fmt.Errorf("%w, and signed the same operations under sequence number %d", ErrOvertaken, s.Sequence)
 	}
+	s.client.referenceFee.doubtAfter(tx)
 	return tx, nil
 }
 

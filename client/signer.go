@@ -50,6 +50,9 @@ type Signer struct {
 	next  uint64    // the next sequence number
 	fresh []*flight // signed, and not yet seen by the sending loop
 	line  []*waiter
+
+	fee      uint64 // for a reference
+	foretold uint64 // the fee stays as it is for the numbers below this, whose ids [Signer.IDAt] has given
 }
 
 // Signer returns a signer for the account that key opened: see [Client.OwnKey].
@@ -137,6 +140,13 @@ func (s *Signer) Next() uint64 {
 // IDAt returns the id that operations with no last block would have from this signer, under a sequence number.
 // A program can save the ids of many transactions at once, and then send them one at a time.
 func (s *Signer) IDAt(sequence uint64, ops ...Op) string {
+	s.learnFee(s.life, ops)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.ContainsFunc(ops, isUncapped) {
+		ops = s.capped(ops)
+		s.foretold = max(s.foretold, sequence+1)
+	}
 	return frame.ID(s.signingID, frame.DomainSequenced, s.salted(sequence, 0, ops)).String()
 }
 
@@ -188,6 +198,7 @@ func (s *Signer) send(ctx context.Context, txs [][]Op, asked uint64, record func
 		} else if s.onlyCancels && !reduces(ops) {
 			return nil, errOnlyCancels
 		}
+		s.learnFee(ctx, ops)
 	}
 	at := s.standing.Load()
 	urgent := !slices.ContainsFunc(txs, func(ops []Op) bool { return !reduces(ops) })
@@ -231,7 +242,7 @@ func (s *Signer) queue(ctx, turn context.Context, txs [][]Op, asked uint64, at *
 		if err != nil {
 			return nil, err
 		}
-		f := &flight{bytes: s.sign(sequence, lastBlock, ops)}
+		f := &flight{bytes: s.sign(sequence, lastBlock, s.capped(ops))}
 		f.sent = s.client.newSent(s.signingID, frame.DomainSequenced, f.bytes, s.Key, sequence)
 		f.sent.wanted = ctx
 		fresh, sent = append(fresh, f), append(sent, f.sent)

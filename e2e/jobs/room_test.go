@@ -83,14 +83,15 @@ func TestPaySaysWhatReferencesWillCostWhenTheirFeeStartsInMidRun(t *testing.T) {
 	require.Contains(t, output.String(), "may have cost up to 0.32 USD in all")
 }
 
-func TestACommandPaysNoMoreForAReferenceThanItSaid(t *testing.T) { // RU105
+func TestNoPayerPaysMoreForAReferenceThanItHasRead(t *testing.T) { // RU105
 	t.Parallel()
 	w := chainWith(t, exchange.Edition, 200, func(o *devnet.Options) { o.Genesis.ReferenceRoom = 8 })
 	other := w.signer(t, maker)
-	use := func(reference string) { must(other.Do(w.ctx, client.Pay(taker, usd, 1, reference)))(t) }
+	use := func(reference string) { must(other.Do(w.ctx, client.CapFee(client.Pay(taker, usd, 1, reference), 100)))(t) }
 	for _, reference := range []string{"a", "b", "c"} {
 		use(reference)
 	}
+	require.Zero(t, must(w.References(w.ctx, maker, nil))(t).Fee)
 	w.write(t, "april.csv", heading+"100,1,USD,INV-100\n")
 	for _, line := range []string{"pay --key 3.key april.csv", "transfer --key 3.key --to 20 1 USD --reference INV-1"} {
 		link, network := w.detour(t)
@@ -107,6 +108,13 @@ func TestACommandPaysNoMoreForAReferenceThanItSaid(t *testing.T) { // RU105
 	}
 	w.wantBalance(t, house, riches)
 	w.run(t, 0, "pay --key 3.key april.csv", "up to 0.16 USD each")
+
+	// A program that names no fee is told once that it has risen.
+	plain := client.Pay(taker, usd, 1, "d")
+	_, err := other.Do(w.ctx, plain)
+	require.ErrorContains(t, err, "state_full", "it has paid a fee that rose")
+	id := other.IDAt(other.Next(), plain)
+	require.Equal(t, id, must(other.Do(w.ctx, plain))(t).Id)
 }
 
 func TestPaymentsInAListedAssetNameTheCrowdFee(t *testing.T) { // AP3

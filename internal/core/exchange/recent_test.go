@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // spelt is a payment of 50 to account 0.
@@ -83,17 +82,4 @@ func TestAReferenceCostsNoMoreThanItsPayerSignedFor(t *testing.T) { // RU105
 	op.MaxFee = 1
 	x.expect(exchange.OK, 1, op)
 	require.EqualValues(t, funds-151, x.Balance(1, usd).Available)
-}
-
-func TestAPaymentThatNamesNoFeePaysNoMoreThanItsPayerRead(t *testing.T) {
-	const symptom = "it has paid a fee that rose"
-	knownbug.Expect(t, knownbug.Bug{ID: "RU105", Symptom: symptom}, func(t *testing.T) {
-		setup, rich := testSetup, []exchange.Holding{{Asset: usd, Amount: funds}}
-		setup.ReferenceRoom = 4
-		x := openWith(t, setup, nil, rich, rich)
-		_, read := x.References()
-		x.expect(exchange.OK, 2, spelt("a", 0), spelt("b", 0))
-		x.do(1, spelt("c", 0))
-		require.GreaterOrEqual(t, x.Balance(1, usd).Available, funds-50-read, symptom)
-	})
 }

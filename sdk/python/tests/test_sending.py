@@ -210,6 +210,19 @@ async def test_a_cancel_stays_behind_an_order_for_which_a_verifier_answers(stage
     assert [one.sequence for one in sent] == [0, 1]
 
 
+async def test_a_payment_is_signed_for_the_fee_that_was_last_read(stage):  # RU105
+    node = await stage.node(FindReferences=lambda _: v.FindReferencesResponse(rules_edition=3, fee=fee))
+    node.chain.rules_edition, fee = 3, 1
+    signer, payment = await stage.signer(node), q.transfer(9, q.Amount(0, 1), reference="a")
+    sent, fee = await signer.send(payment), 4
+    refused = {"id": sent.id, "operations": [{"reference": "a", "outcome": "state_full"}]}
+    node.answers["GetTransaction"] = lambda _: v.GetTransactionResponse(transaction=refused)
+    await sent.outcome()
+    await (await signer.send(payment, q.cap_fee(payment, 9))).posted()
+    assert q.cap_fee(payment, 1).encode(last=True) in node.submitted[0]
+    assert q.cap_fee(payment, 4).encode(last=False) + q.cap_fee(payment, 9).encode(last=True) in node.submitted[-1]
+
+
 async def test_what_the_rules_lack_is_not_sent(stage):
     node = await stage.node(FindReferences=lambda _: v.FindReferencesResponse(rules_edition=1))
     node.chain.rules_edition = 1

@@ -74,8 +74,12 @@ export class Client extends Reader {
     signal: AbortSignal,
     bounds: { forbidden: ReadonlySet<string>; onlyCancels?: boolean },
   ): Promise<Signer> {
+    const capsFees = this.chain.rulesEdition >= 3 && !bounds.onlyCancels;
+    if (capsFees && this.referenceFee === undefined) {
+      await this.references(0, [], { signal, timeoutMs: Infinity });
+    }
     const { next, signingId } = await this.#sequencers.nextSequence(entry.index, signal);
-    const parts = { reader: this, sequencers: this.#sequencers, clientLife: this.life };
+    const parts = { capsFees, reader: this, sequencers: this.#sequencers, clientLife: this.life };
     return new Signer({ ...parts, ...bounds, key, entry, next, signingId });
   }
 

@@ -10,10 +10,12 @@ type Asked = Whole | "never" | undefined;
 const STALEST = 1 / 8;
 
 const isOrder = ({ kind }: Operation) => kind === "place_order" || kind === "replace";
-const givesRights = (op: Operation) => op.kind === "add_key" || op.kind === "grant" || (op.kind === "keep_key" && op.add);
+const givesRights = (op: Operation) =>
+  op.kind === "add_key" || op.kind === "grant" || (op.kind === "keep_key" && op.add);
 
 /** How many times `inbox_blocks` a transaction lives by default, or 0 if it never expires. */
-const livesOf = (operations: readonly Operation[]) => (operations.some(isOrder) ? 1 : operations.some(givesRights) ? 2 : 0);
+const livesOf = (operations: readonly Operation[]) =>
+  operations.some(isOrder) ? 1 : operations.some(givesRights) ? 2 : 0;
 
 /** No sequencer takes a transaction under an earlier edition of the rules. */
 const OLDEST_EDITION = 1;
@@ -64,7 +66,9 @@ export class Expiry {
       return true;
     }
     const lifeMs = this.#orderBlocks * Number(this.reader.chain.blockTimeMs);
-    return asked === undefined && livesOf(operations) > 0 && performance.now() - this.#standing.learnt > STALEST * lifeMs;
+    return (
+      asked === undefined && livesOf(operations) > 0 && performance.now() - this.#standing.learnt > STALEST * lifeMs
+    );
   }
 
   /** For a cancel, what was known on connecting is enough. */

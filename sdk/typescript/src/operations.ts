@@ -140,8 +140,8 @@ export function transferUnlessSimilar(
 }
 
 /**
- * Makes a payment answer `state_full` if its reference would cost more than `maxFee` units of asset 0. Otherwise it
- * pays whatever is due when it runs: see `Reader.references`. It needs edition 3 of the rules.
+ * Makes a payment answer `state_full` if its reference would cost more than `maxFee` units of asset 0. Otherwise a
+ * signer names `Reader.referenceFee`. Both need edition 3 of the rules.
  */
 export function capFee(payment: Operation, maxFee: Whole): Operation {
   if (payment.kind !== "transfer") {

@@ -461,7 +461,18 @@ export class Reader {
   async references(account: Whole, references: readonly string[], options?: CallOptions) {
     checkCall(options);
     const request = { account: whole("account", account), references: references.map(referenceOf) };
-    return this.#read(options, (node, atLeast, call) => node.findReferences({ ...request, atLeast }, call));
+    const found = await this.#read(options, (node, atLeast, call) =>
+      node.findReferences({ ...request, atLeast }, call),
+    );
+    this.#referenceFee = found.fee;
+    return found;
+  }
+
+  #referenceFee: bigint | undefined;
+
+  /** The fee for a reference that `references` last gave. A payment that names no highest fee is signed for it. */
+  get referenceFee(): bigint | undefined {
+    return this.#referenceFee;
   }
 
   /** The payments to one payee that the rules remember under an account's references. It needs no history. */

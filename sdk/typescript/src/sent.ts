@@ -162,6 +162,9 @@ export class Tracker implements Sent {
     if (found.signatureTag !== this.tag) {
       throw new TwinError(this.id);
     }
+    if (found.operations.some(({ reference, outcome }) => reference && outcome === "state_full")) {
+      await this.#reader.references(0, [], options).catch(() => undefined); // the next payment is signed for the new fee
+    }
     return found;
   }
 }

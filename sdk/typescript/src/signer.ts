@@ -51,6 +51,8 @@ interface Parts {
   forbidden: ReadonlySet<string>;
   /** Its entry is only a sequencer's word. */
   onlyCancels?: boolean;
+  /** The rules let a payment name its highest fee. */
+  capsFees: boolean;
 }
 
 /** The next payment could be just the same. If this one is never posted, only a salt keeps that from getting its id. */
@@ -124,7 +126,7 @@ export class Signer {
   async send(operations: Operation | readonly Operation[], options: SendOptions = {}): Promise<Sent> {
     checkCall(options, "lastBlock");
     const list = "kind" in operations ? [operations] : operations;
-    const encoded = encodeOperations(list);
+    const encoded = encodeOperations(list.map((op) => this.#capped(op)));
     list.forEach((op) => this.#checkOwner(op));
     if (this.#parts.onlyCancels && !onlyReduces(list)) {
       throw new InputError("a canceller sends only cancels and revocations");
@@ -260,6 +262,11 @@ export class Signer {
   /** Stops sending. What was accepted is still posted. */
   close(): void {
     this.#life.end(new ClosedError("the signer is closed"));
+  }
+
+  #capped(op: Operation): Operation {
+    const uncapped = this.#parts.capsFees && op.kind === "transfer" && op.reference && op.maxFee === undefined;
+    return uncapped ? { ...op, maxFee: this.#parts.reader.referenceFee } : op;
   }
 
   #checkOwner(op: Operation): void {

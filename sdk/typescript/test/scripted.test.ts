@@ -116,6 +116,26 @@ async function scripted(t: TestContext, script: Script) {
   };
 }
 
+test("a payment is signed for the fee that was last read", async (t) => {
+  let fee = 1n;
+  const ran = { id: "", signatureTag: "", operations: [{ reference: "a", outcome: "state_full" }] };
+  const { signer, requests } = await scripted(t, {
+    verifier: {
+      getChain: () => ({ chainId: vectors.chain, blockTimeMs: 10n, rulesEdition: 3 }),
+      findReferences: () => ({ rulesEdition: 3, fee }),
+      getTransaction: () => ({ transaction: ran }),
+    },
+  });
+  const payment = transfer(9, { asset: 0, units: 1 }, { reference: "a" });
+  fee = 4n;
+  const sent = await signer.send(payment);
+  await sent.posted();
+  Object.assign(ran, { id: sent.id, signatureTag: tagOf(requests[0]?.[0]) });
+  await sent.outcome();
+  await (await signer.send(payment)).posted();
+  assert.deepEqual([...new Set(requests.flat().map(body))], ["07009901110009010161", "07019904110009010161"]);
+});
+
 test("a misspelt option is refused, and nothing is sent", async (t) => {
   const { client, signer, requests } = await scripted(t, {});
   const wrong = (name: string) => ({ [name]: 1 }) as never;

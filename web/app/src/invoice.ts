@@ -1,4 +1,12 @@
-import { aliasesOf, type Client, invoiceOf, referenceOf, shortReference, tidyReference, type verifier } from "@tidewell/quayside";
+import {
+  aliasesOf,
+  type Client,
+  invoiceOf,
+  referenceOf,
+  shortReference,
+  tidyReference,
+  type verifier,
+} from "@tidewell/quayside";
 
 const LONGEST_INVOICE = 100;
 const LATER_PARTS = [2, 3, 4, 5, 6, 7, 8, 9];

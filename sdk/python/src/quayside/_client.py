@@ -16,6 +16,7 @@ from ._live import Cursor, Live
 from ._network import Network
 from ._node import Link, Node
 from ._numbers import optional, whole
+from ._operations import CAPS_EDITION
 from ._reader import Reader
 from ._ring import Ring, deadline_of, left, shuffled
 from ._sequencers import Sequencers
@@ -115,6 +116,9 @@ class Client(Reader):
         """
         deadline = self._verifiers.deadline(timeout)
         entry = await self._entry_of(plain_hex(key.public_key, "public_key"), optional("account", account), deadline)
+        caps_fees = self.chain.rules_edition >= CAPS_EDITION and not self._only_cancels
+        if caps_fees and self._reference_fee is None:
+            await self.references(0, [], timeout=left(deadline))
         sequence, signing_id = await self._sequencers.next_sequence(entry.index, deadline)
         self._link.check_open()
         harmless = self._only_cancels or _genesis_of(self.chain).get("devnet")
@@ -126,6 +130,7 @@ class Client(Reader):
             sequence,
             forbidden=frozenset() if harmless else development_keys(),
             only_cancels=self._only_cancels,
+            caps_fees=caps_fees,
             failed=self._failed,
         )
         self._signers.add(signer)

@@ -12,6 +12,7 @@ from .errors import InputError
 
 ALL_MARKETS = 65_535
 MAX_OPERATIONS = 256
+CAPS_EDITION = 3
 
 Side = Literal["buy", "sell"]
 TimeInForce = Literal["gtc", "ioc", "fok", "post_only"]
@@ -41,6 +42,10 @@ class Operation:
     """A withdrawal's address as it was given. Only the signer's own may lack a checksum."""
     cap: bytes = b""
     """What comes before a transfer that names a highest fee."""
+
+    @property
+    def has_reference(self) -> bool:
+        return self.kind == "transfer" and self.tag != 0x01
 
     def encode(self, *, last: bool) -> bytes:
         tag = self.tag if last else self.tag | 0x80
@@ -85,9 +90,9 @@ def transfer_unless_similar(account: int, amount: Amount, *, reference: str, aft
 
 def cap_fee(payment: Operation, max_fee: int) -> Operation:
     """Makes a payment answer `state_full` if its reference would cost more than `max_fee` units of asset 0."""
-    if payment.kind != "transfer" or payment.tag == 0x01:
+    if not payment.has_reference:
         raise InputError("only a transfer with a reference has a fee to cap")
-    return replace(payment, cap=b"\x99" + varint("max_fee", max_fee), edition=3)
+    return replace(payment, cap=b"\x99" + varint("max_fee", max_fee), edition=CAPS_EDITION)
 
 
 def _tidy(reference: str) -> str:

@@ -30,6 +30,8 @@ _MIN_LIFE_BLOCKS = 4  # for an order to be posted, and to rest before its last
 class Reader:
     """No read answers from before a position that the client had seen when it began, whichever node answers."""
 
+    _reference_fee: int | None = None  # as last read; a payment that names no highest fee is signed for it
+
     def __init__(self, verifiers: Verifiers) -> None:
         self.chain = verifiers.chain
         """The chain's id, fees and parameters, as they were on connecting."""
@@ -254,7 +256,9 @@ class Reader:
         request = v.FindReferencesRequest(
             account=whole("account", account), references=[reference_of(text) for text in references]
         )
-        return await self._read("FindReferences", request, v.FindReferencesResponse, timeout)
+        found = await self._read("FindReferences", request, v.FindReferencesResponse, timeout)
+        self._reference_fee = found.fee
+        return found
 
     async def withdrawal(self, number: int, *, timeout: float | None = None) -> v.GetWithdrawalResponse:
         """A withdrawal's state, by the number in its operation's outcome."""

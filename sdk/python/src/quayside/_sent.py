@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Literal
 
@@ -124,6 +125,9 @@ class Sent:
         if found.id != self.id:
             why = f"its sequence number {self.sequence} went to {found.id}; is another program using the key?"
             raise NotTakenError(self._flight.withdrawn or QuaysideError(why))
+        if any(op.reference and op.outcome == "state_full" for op in found.operations):
+            with suppress(QuaysideError):  # the next payment is signed for the new fee
+                await self._reader.references(0, [], timeout=left(deadline))
         return found
 
     async def _user_of_number(self, deadline: float) -> Transaction:

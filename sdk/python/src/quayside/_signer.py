@@ -11,7 +11,7 @@ from typing import NamedTuple
 from ._addresses import parse_checksummed
 from ._catalog import Amount
 from ._expiry import Expiry, LastBlock, covers, leading_cancels, only_reduces
-from ._operations import ALL_MARKETS, Operation, block, cancel_all, transfer, withdraw
+from ._operations import ALL_MARKETS, Operation, block, cancel_all, cap_fee, transfer, withdraw
 from ._outbox import Outbox
 from ._reader import Reader
 from ._ring import left
@@ -63,6 +63,7 @@ class Signer:
         *,
         forbidden: frozenset[str],
         only_cancels: bool,
+        caps_fees: bool,
         failed: set["Signer"],
     ) -> None:
         self.account = account
@@ -73,6 +74,7 @@ class Signer:
         self._pen = pen
         self._forbidden = forbidden
         self._only_cancels = only_cancels
+        self._caps_fees = caps_fees
         self._expiry = Expiry(self._verifiers)
         nothing = encode([transfer(account, Amount(0, 0))])
         self._outbox = Outbox(
@@ -207,6 +209,8 @@ class Signer:
             self._failed.discard(self)
 
     def _draft(self, operations: Sequence[Operation], last_block: LastBlock, timeout: float | None) -> _Draft:
+        if self._caps_fees:
+            operations = [self._capped(op) for op in operations]
         draft = _Draft(operations, encode(operations), last_block, self._verifiers.deadline(timeout))
         if last_block is not None and last_block != "never":
             block(last_block)
@@ -220,6 +224,10 @@ class Signer:
         if self._outbox.stopped or timeout == 0:
             raise NotTakenError(self._outbox.stopped or DeadlineError("its time ran out"))
         return draft
+
+    def _capped(self, op: Operation) -> Operation:
+        uncapped = isinstance(op, Operation) and op.has_reference and not op.cap  # `encode` refuses anything else
+        return cap_fee(op, self._reader._reference_fee or 0) if uncapped else op
 
     def _has_room(self) -> bool:
         return not self._asking and self._burst < _MAX_BURST and self._outbox.size < MAX_IN_FLIGHT
