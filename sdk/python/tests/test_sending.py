@@ -223,6 +223,14 @@ async def test_a_payment_is_signed_for_the_fee_that_was_last_read(stage):  # RU1
     assert q.cap_fee(payment, 4).encode(last=False) + q.cap_fee(payment, 9).encode(last=True) in node.submitted[-1]
 
 
+async def test_a_new_key_and_a_grant_expire(stage):  # RU106
+    node = await stage.node()
+    signer = await stage.signer(node)
+    for operation in q.add_key(KEY.public_key, trade_only=True), q.grant(8, market=0, price=1, max_loss=1, max_lots=1):
+        await (await signer.send(operation)).posted()
+        assert node.submitted[-1][2:4] == bytes([0x89, 10 + 2 * 30])
+
+
 async def test_what_the_rules_lack_is_not_sent(stage):
     node = await stage.node(FindReferences=lambda _: v.FindReferencesResponse(rules_edition=1))
     node.chain.rules_edition = 1

@@ -7,9 +7,11 @@ import type { MessageInitShape } from "@bufbuild/protobuf";
 import { Code, ConnectError, createConnectRouter, type ServiceImpl } from "@connectrpc/connect";
 import { createFetchHandler } from "@connectrpc/connect/protocol";
 import {
+  addKey,
   cancel,
   cancelAll,
   Client,
+  grant,
   importKey,
   openAccount,
   placeOrder,
@@ -134,6 +136,24 @@ test("a payment is signed for the fee that was last read", async (t) => {
   await sent.outcome();
   await (await signer.send(payment)).posted();
   assert.deepEqual([...new Set(requests.flat().map(body))], ["07009901110009010161", "07019904110009010161"]);
+});
+
+test("a new key and a grant expire", async (t) => {
+  const genesisJson = '{"devnet": true, "limits": {"inbox_blocks": 30}}';
+  const { signer, requests } = await scripted(t, {
+    verifier: {
+      getChain: () => ({ chainId: vectors.chain, blockTimeMs: 10n, genesisJson }),
+      findReferences: () => ({ rulesEdition: 2, position: { height: 10n } }),
+    },
+  });
+  for (const op of [
+    addKey(key.publicKey, { tradeOnly: true }),
+    grant(8, { market: 0, price: 1, maxLoss: 1, maxLots: 1 }),
+  ]) {
+    await signer.send(op);
+  }
+  await eventually(() => Promise.resolve(new Set(requests.flat().map(body)).size === 2));
+  requests.flat().forEach((tx) => assert.deepEqual([...tx.subarray(2, 4)], [0x89, 10 + 2 * 30]));
 });
 
 test("a misspelt option is refused, and nothing is sent", async (t) => {
