@@ -7,7 +7,7 @@ import { settings } from "./settings.js";
 export interface Device {
   phone: HeldKey;
   sparePublic: string;
-  /** Held only until the chain has the phone's own key, which takes a fee. */
+  /** Held only until the chain has the phone's own key, which takes a fee. A takeover only borrows it. */
   spare?: HeldKey;
   /** The spare is never to be added again, since another may have taken its place. */
   spareEnded?: boolean;
@@ -111,8 +111,15 @@ const FORMER = "former";
 const changes = new BroadcastChannel(NAME);
 let opened: Promise<IDBPDatabase<Schema>> | undefined;
 
-/** A takeover's spare key stays off the disk until the chain shows that it was used, so that a later takeover can tell. */
-let unsaved: Device | undefined;
+/** How long a takeover may sign with the spare key, as to sell something for the fee of its own. */
+const BORROWED_MS = 600_000;
+/** That never goes on the disk. If the account cannot pay for a key, nobody could take it from a lost phone. */
+let borrowed: { phone: string; spare?: HeldKey; sinceMs: number } | undefined;
+
+export function giveBack(): void {
+  borrowed = undefined;
+  changes.postMessage(null);
+}
 
 function database() {
   opened ??= openDB<Schema>(NAME, 1, {
@@ -129,9 +136,11 @@ export async function load(): Promise<Stored> {
     read.objectStore("actions").getAll(),
     read.objectStore("requests").getAll(),
   ]);
-  const isMine = device?.change !== undefined && device.change.id === unsaved?.change?.id;
+  if (borrowed && Math.abs(Date.now() - borrowed.sinceMs) >= BORROWED_MS) {
+    giveBack(); // a sleeping phone's timers stand still
+  }
   return {
-    device: isMine ? { ...device, spare: unsaved?.spare } : device,
+    device: borrowed && device?.phone.publicKey === borrowed.phone ? { ...device, spare: borrowed.spare } : device,
     actions: actions.sort((a, b) => b.serial - a.serial),
     requests: requests.sort((a, b) => b.madeMs - a.madeMs),
   };
@@ -167,14 +176,16 @@ export async function createDevice(device: Device): Promise<void> {
   if (present) {
     throw new Error("another tab has set up this phone already, so this spare key was not used");
   }
-  unsaved = device.change && device;
+  const loan = device.change && { phone: device.phone.publicKey, spare: device.spare, sinceMs: Date.now() };
+  borrowed = loan;
+  setTimeout(() => borrowed === loan && giveBack(), BORROWED_MS);
   const inherited = former?.purses.filter((old) => !device.purses.some(({ publicKey }) => publicKey === old.publicKey));
   const returns = device.account !== undefined && device.account === former?.account;
   await Promise.all([
     devices.put(
       {
         ...device,
-        spare: unsaved ? undefined : device.spare,
+        spare: loan ? undefined : device.spare,
         purses: [...device.purses, ...(inherited ?? [])],
         signingId: returns ? former.signingId : undefined,
       },
@@ -189,7 +200,11 @@ export async function createDevice(device: Device): Promise<void> {
 }
 
 export function changeDevice(edit: (device: Device) => Partial<Device>): Promise<void> {
-  return change("device", DEVICE, (old) => old && { ...old, ...edit(old) });
+  return change("device", DEVICE, (old) => {
+    const news = old && edit(old);
+    borrowed = news && "spare" in news ? undefined : borrowed;
+    return old && { ...old, ...news };
+  });
 }
 
 /** Changes an action, unless another tab has since: that one may know more. */

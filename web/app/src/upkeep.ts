@@ -8,7 +8,7 @@ import { addKey, type Client, type Operation, revokeKey, setKeys, type verifier 
 import { isUnderWay, LIFE_MS } from "./act.js";
 import type { Session } from "./session.js";
 import { hasHad, liveKey, readAccount } from "./standing.js";
-import { changeDevice, type Device, type Intent, load } from "./store.js";
+import { changeDevice, type Device, giveBack, type Intent, load } from "./store.js";
 
 /** How long an addition that found no room is left alone. */
 const RETRY_MS = 600_000;
@@ -58,7 +58,7 @@ function newsIn(view: View): Partial<Device> | undefined {
     // Numbers are given in order, so these came between the user's list and the change.
     const added = action?.posted?.operations.find(({ newKey }) => newKey !== undefined)?.newKey ?? 0n;
     const between = strangers(view).filter(({ index }) => index < added);
-    const spare = action?.stage === "dropped" || hasHad(state, phone.publicKey) ? {} : { spare: device.spare };
+    const spare = hasHad(state, phone.publicKey) ? { spare: undefined } : {};
     return { ...spare, change: undefined, unwanted: [...unwanted, ...between.map(({ publicKey }) => publicKey)] };
   }
   const mayBeReplaced = hasHad(state, sparePublic) || strangers(view).some(({ tradeOnly }) => !tradeOnly);
@@ -120,6 +120,9 @@ export async function keepKeys(session: Session): Promise<void> {
   const view = { device, actions, state, entry };
   const step = stepIn(client, view);
   if (newsIn(view)) {
+    if (actions.some(({ id, stage }) => id === device.change?.id && stage === "dropped")) {
+      giveBack(); // a later takeover cannot tell that this phone has the spare key
+    }
     await changeDevice((latest) => newsIn({ ...view, device: { ...latest, spare: device.spare } }) ?? {});
   } else if (step && liveKey(state, entry.publicKey)) {
     await session.act(step);

@@ -34,6 +34,8 @@ const OUTCOMES = new Map(
     no_such_order: "The order had been filled or cancelled already.",
     market_halted: "Trading in this market is halted.",
     market_closed: "This market has closed.",
+    switch_tripped:
+      "The account’s dead man’s switch has tripped, so no order can stay open. Turn it off under Account.",
     reopening: "Trading was reopening after a pause. Try again shortly.",
     cut_short: "Only a part could be traded at once. That part stands, and the rest was dropped.",
     more: "There were too many orders to remove at once, so some remain.",

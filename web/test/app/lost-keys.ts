@@ -3,7 +3,8 @@ import assert from "node:assert/strict";
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { formatAddress } from "@tidewell/quayside";
+import { cancelAfter, formatAddress } from "@tidewell/quayside";
+import { readKeyFile } from "@tidewell/quayside/node";
 import { eventually, run } from "../../../sdk/typescript/test/devnet.js";
 import { expectKnownBug } from "../known-bug.js";
 import { pretend } from "./fees.js";
@@ -32,6 +33,18 @@ export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
     const body = (await devnet.quayside("key", "new", file)).trim();
     await fetch(`${devnet.addresses.app}/faucet`, { method: "POST", body });
     return file;
+  }
+
+  async function keyFileOf(spare: string, name: string): Promise<string> {
+    const typing = run(join(devnet.folder, "quayside"), ["app", "spare-key", `${name}.key`], { cwd: devnet.folder });
+    typing.child.stdin?.end(spare);
+    await typing;
+    return `${name}.key`;
+  }
+
+  async function emptyWith(file: string, account: bigint): Promise<void> {
+    const all = client.catalog.formatAmount(0, (await client.account(account)).balances[0]?.available ?? 0n);
+    await devnet.quayside("transfer", "--key", file, "--to", "0", all);
   }
 
   /** Signs up, and closes the app before the account exists. So the phone still holds the spare key. */
@@ -86,6 +99,36 @@ export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
     await expectKnownBug("AP12", symptom, async () => {
       assert.equal((await client.account(account)).balances.at(-1)?.available, 40n, symptom);
     });
+  });
+
+  test("a phone that cannot get a key of its own does not keep the spare key", async (t) => {
+    const [first, lost] = await Promise.all([phoneFor(t), phoneFor(t)]);
+    const { spare, account, number } = await first.signUp();
+    await emptyWith(await keyFileOf(spare, number), account);
+    const newer = await replaceSpare(first);
+    await keysBecome(account, "false,true,true"); // which was the free key
+    await takeOver(lost, newer, number);
+    await lost.tap("Use this phone");
+    await keysBecome(account, "false,false,true");
+    await lost.open("pay/0A/1/LAX");
+    await lost.tap("Review");
+    await lost.tap(/^Pay 1 LAX/);
+    await lost.reach("Posted");
+    await lost.page.reload();
+    await lost.see("This phone is signed out");
+  });
+
+  test("the app turns off a dead man's switch that a lost key has left tripped", async (t) => {
+    const phone = await phoneFor(t);
+    const { spare, account, number } = await phone.signUp();
+    const thief = await client.signer(await readKeyFile(join(devnet.folder, await keyFileOf(spare, number))));
+    await thief.execute(cancelAfter(1));
+    thief.close();
+    await replaceSpare(phone);
+    await keysBecome(account, "false,true,true");
+    await phone.tap("Account");
+    await phone.tap("Turn the switch off");
+    await eventually(async () => (await client.account(account)).cancelAfter === 0n);
   });
 
   test("a phone whose takeover never got through does not outlast the next one", async (t) => {
@@ -144,13 +187,10 @@ export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
   test("a replacement that cannot pay still ends the old paper, and adds the new one later", async (t) => {
     const phone = await phoneFor(t);
     const [{ spare, account, number }, office] = await Promise.all([phone.signUp(), newOffice()]);
-    const typing = run(join(devnet.folder, "quayside"), ["app", "spare-key", `${number}.key`], { cwd: devnet.folder });
-    typing.child.stdin?.end(spare);
-    await typing;
+    const file = await keyFileOf(spare, number);
     await phone.page.route(SUBMIT, (route) => route.abort());
     await Promise.all([phone.page.waitForRequest(SUBMIT), replaceSpare(phone)]);
-    const all = client.catalog.formatAmount(0, (await client.account(account)).balances[0]?.available ?? 0n);
-    await devnet.quayside("transfer", "--key", `${number}.key`, "--to", "0", all);
+    await emptyWith(file, account);
     await phone.page.unrouteAll({ behavior: "ignoreErrors" });
     await keysBecome(account, "false,true,true"); // one key is free
     await replaceSpare(phone);

@@ -1,4 +1,4 @@
-import { formatAccount, type verifier } from "@tidewell/quayside";
+import { cancelAfter, formatAccount, type verifier } from "@tidewell/quayside";
 import { useState } from "preact/hooks";
 import { useChain } from "../../../src/chain.js";
 import { Badge, Card, Facts, Hash } from "../../../src/parts/layout.js";
@@ -52,6 +52,25 @@ function KeyDue() {
         />
       )}
     </>
+  );
+}
+
+function DeadMansSwitch() {
+  const { state, act } = useSession();
+  const turnOff = async () => {
+    const id = crypto.randomUUID();
+    await act({ id, title: "Turn off the dead man’s switch", operations: [cancelAfter(0)] });
+    location.hash = href("action", id);
+  };
+  return (
+    <Card title="Dead man’s switch">
+      <p>
+        {(state.position?.height ?? 0n) > state.cancelAfter
+          ? "Another key set this, and it has tripped. No order of this account can stay open."
+          : "Another key has set this. Unless a program keeps renewing it, all of this account’s orders will end."}
+      </p>
+      <Form label="Turn the switch off" kind="secondary" onSubmit={turnOff} />
+    </Card>
   );
 }
 
@@ -115,6 +134,7 @@ export function Account() {
         </a>
         <p class="quiet">Do that if the paper is lost, or someone else may have seen it.</p>
       </Card>
+      {state.cancelAfter > 0n && <DeadMansSwitch />}
       {settings.faucet && opener && (
         <Form
           label="Get more test money"

@@ -64,7 +64,7 @@ export function NoAccess({ device, actions, state }: Required<Stored> & { state?
           ? `Account ${account} was opened after the backup from which the exchange was restored, so it is gone. Your spare key can sign up again.`
           : revoked
             ? `Its key for account ${account} has been revoked, as when another phone takes over. If that was not you, use your spare key now.`
-            : `Account ${account} does not have its key, as after a restore of the exchange, or a move that did not get through. Use your spare key now, since a phone that you had revoked may work again.`}
+            : `Account ${account} does not have its key, as after a restore of the exchange, a move that did not get through, or one whose fee it could not pay. Use your spare key now, since a phone that you had revoked may work again.`}
       </p>
       {actions.filter(isUnderWay).map(({ title }) => (
         <Notice tone="warn" title={`${title}:`}>

@@ -24,7 +24,6 @@ export function ReplaceSpare() {
   const replace = async (spare: Spare) => {
     const [{ publicKey }, purse] = await Promise.all([spare.key(), spare.purse(device.phone.publicKey)]);
     await changeDevice((old) => ({
-      spare: device.spare,
       sparePublic: publicKey,
       spareEnded: false,
       nextSpare: undefined,
