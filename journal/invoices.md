@@ -10,7 +10,7 @@
 | Make references unique for each payee, in the rules | It would remove the ending. But a retry with a corrected account would then pay twice, and chains of edition 2 would gain nothing. |
 | Always add the payee | Programs post plain numbers, and would no longer meet the commands. |
 | Have the libraries shorten `März @42` by themselves | A program that retried across its upgrade would post another reference, and pay twice. |
-| Hash the number alone, and keep the ending readable | Chosen, for `pay` and the app. [What is typed stays as it is](bugs/PA115-a-long-shared-invoice-has-two-references.md). In base64url, 16 bytes leave room for ten digits and a part. |
+| Hash the number alone, and keep the ending readable | Chosen, for `pay` and the app. [A plain transfer refuses the long text](bugs/PA115-a-long-shared-invoice-has-two-references.md). In base64url, 16 bytes leave room for ten digits and a part. |
 
 **Parts** are numbered, so two phones that have seen the same payments choose the same reference, and the chain makes one. A part names the present as its `after`, or two equal halves would be refused as similar.
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // Edition 1 has no aliases, and nor have the payments of release 0.2.0.
@@ -164,6 +165,16 @@ func TestASpellingWithNoAliasesThatAnotherKeySendsAtOnceIsPaidOnce(t *testing.T)
 	}
 }
 
+const bothPaid = "both spellings are paid"
+
+func TestUnderEdition2ASpellingThatAnotherKeySendsAtOnceIsPaidOnce(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, knownbug.Bug{ID: "CL20", Symptom: bothPaid}, func(t *testing.T) {
+		w := smallChain(t, 2)
+		w.payTwoSpellingsAtOnce(t, w.withSecondKey(t), 20, "märz-1", "MÄRZ-1")
+	})
+}
+
 func (w *world) payTwoSpellingsAtOnce(t *testing.T, second string, payee uint64, typed, plain string) {
 	link, network := w.detour(t)
 	command := w.command(fmt.Sprint("transfer --to ", payee, " 1 USD --reference ", typed, second, network))
@@ -176,5 +187,5 @@ func (w *world) payTwoSpellingsAtOnce(t *testing.T, second string, payee uint64,
 	close(link.open)
 	_ = command.Wait() // the balance tells
 	w.sync(t)
-	require.EqualValues(t, riches+100, w.balance(t, int(payee)), "both %s and %s are paid", typed, plain)
+	require.EqualValues(t, riches+100, w.balance(t, int(payee)), "%s: %s and %s", bothPaid, typed, plain)
 }

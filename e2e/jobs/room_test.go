@@ -87,7 +87,9 @@ func TestNoPayerPaysMoreForAReferenceThanItHasRead(t *testing.T) { // RU105
 	t.Parallel()
 	w := chainWith(t, exchange.Edition, 200, func(o *devnet.Options) { o.Genesis.ReferenceRoom = 8 })
 	other := w.signer(t, maker)
-	use := func(reference string) { must(other.Do(w.ctx, client.CapFee(client.Pay(taker, usd, 1, reference), 100)))(t) }
+	use := func(reference string) {
+		must(other.Do(w.ctx, client.CapFee(client.Pay(taker, usd, 1, reference), 100)))(t)
+	}
 	for _, reference := range []string{"a", "b", "c"} {
 		use(reference)
 	}

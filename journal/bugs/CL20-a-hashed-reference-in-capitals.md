@@ -1,6 +1,6 @@
 # CL20: a paid file was paid again once its references were retyped
 
-Status: partly fixed
+Status: fixed in edition 3
 
 - **Found by** a tester of the clients. The developer, by reading, found the cases of two spellings in one file, and of a run that goes on.
 - **Showed:** `Rechnung März 2027` was paid, and then `RECHNUNG MÄRZ 2027` too, by `pay` and by `transfer`, with exit 0. So was `INV20270142` after `INV-2027-0142`,
@@ -71,5 +71,20 @@ A program that pays the same payee the same amount as a person lately has, under
 
 That test now passes, as does `exchange.TestTwoSpellingsPayOnceIfEitherHasAliases`.
 
-**Left.** The rules cannot fold a reference that is posted as a hash: `jobs.TestAHashedSpellingWithNoAliasesThatAnotherKeySendsAtOnceIsPaidOnce` is expected to fail. Nor do they see a payment that four others have pushed out of its row,
-or spellings that share only a second or third alias. Edition 2 is as it was.
+## Edition 3: hashes, and checked transfers
+
+That table missed a hashed reference, spellings that share only a second or third alias, and a payment that four others had pushed out of its row.
+
+- **All hashes now fold alike.** So equal hashed payments of the two sorts meet, in either order.
+- **The commands and the app mark their transfers as checked.** They have compared all payments before `after`, so the rules need compare no text: any later equal payment without aliases stops them.
+  A second table has those. If a row has turned over since `after`, the transfer is refused too, but only if its payer has made such a payment meanwhile. Without that condition strangers could stop anybody's payments.
+
+`jobs.TestASpellingWithNoAliasesThatAnotherKeySendsAtOnceIsPaidOnce` now has four pairs of spellings. `exchange.TestHashedSpellingsPayOnceIfOneHasAliases` and `TestACheckedTransferMissesNoEqualPaymentSinceItsCheck` have the rules.
+
+**Cost.** The dearest payment takes 861 instructions for each unit, and the state up to 16 MB more. Native speed was not measured. A person is stopped, and `pay` tries again, for as long as a program keeps paying that payee that amount.
+The app asks about any equal payment that a program has made in 90 days.
+
+**Rejected,** on paper: the libraries could send aliases as mere hints with every payment. That misses earlier releases and other languages, and makes the table forget sooner.
+
+**Left.** Under edition 2 no check by a client can close the race, as shown above, and a sequencer's would miss a forced transfer: `jobs.TestUnderEdition2ASpellingThatAnotherKeySendsAtOnceIsPaidOnce` is expected to fail.
+A program's plain payment that comes second is still compared exactly, as its manual says, unless the first table has the other.

@@ -1,10 +1,15 @@
 # PA115: A long invoice number that payees share has two references
 
-Status: open
+Status: partly fixed
 
 - **Found by** a model tester of [PA101](PA101-a-statement-lost-a-shared-invoice.md)'s fix.
-- **Shows:** `pay` and the app post `März` for a second payee as `#HASH@42`. Whoever types `März @42`, in `transfer` or a program, posts a hash of all that. No statement can match that one to its invoice.
+- **Showed:** `pay` and the app post `März` for a second payee as `#HASH@42`. Whoever types `März @42`, in `transfer` or a program, posts a hash of all that. No statement can match that one to its invoice.
   The commands and the app look for both, and aliases join them. But a program's plain transfer under `März @42` does not meet the short form, and pays again.
 - **Failed attempt:** `transfer` shortened what was typed. It and a program then paid the very same text twice, so that was undone.
-- **Left to try:** shortening it in the libraries too, after a release in which they refuse it, so that no retry spans the change.
-- **Test:** `payrun.TestALongSharedInvoiceHasOneReference`.
+- **Fix:** nothing in this release posts the whole hash for a new payment. `ShortReference`, in each library, makes the short form, and the commands and the app use it.
+  A plain transfer refuses the long text, since shortening it would pay twice for a retry across an upgrade. One with aliases shortens it, and adds the alias that release 0.3.0 gave it.
+  Edition 3 also takes [a hash and a short form for alike](CL20-a-hashed-reference-in-capitals.md).
+- **Cost:** a program that sends such a text in a plain transfer must change.
+- **Rejected,** on paper: going back to the whole hash everywhere, which would bring back PA101.
+- **Left:** a program of release 0.3.0 still posts the whole hash, and no rule can get one hash from the other. Under edition 2 it now also misses a `transfer` of the very same text.
+- **Tests:** `payrun.TestALongSharedInvoiceHasOneReference`, and the shared cases. `exchange.TestUnderEdition2AnEarlierReleaseMeetsALongSharedInvoice` is expected to fail.

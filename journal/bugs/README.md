@@ -11,8 +11,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | --- | --- | --- |
 | [CL111](CL111-a-verifiers-false-height.md) | a verifier's false height stops a client's reads | open |
 | [CL112](CL112-a-liar-under-two-names.md) | a lying ledger node that is listed under two names can be believed | open |
-| [PA115](PA115-a-long-shared-invoice-has-two-references.md) | a long invoice number that payees share has two references | open |
-| [AP12](AP12-a-held-spare-key-needs-a-fee-to-replace.md) | a spare key that a lost phone holds cannot be replaced without a fee | open |
+| [PA115](PA115-a-long-shared-invoice-has-two-references.md) | a long invoice number that payees share has two references | partly fixed |
+| [AP12](AP12-a-held-spare-key-needs-a-fee-to-replace.md) | a spare key that a lost phone holds cannot be replaced without a fee | partly fixed |
 | [ER116](ER116-a-restore-can-still-undo-a-change-of-rights.md) | a restore can still undo a change of rights | open |
 | [ER119](ER119-replacing-verifiers-loses-the-final-state.md) | Under a long window, replacing every verifier leaves no final state to start from | fixed |
 | [ER120](ER120-a-restore-under-edition-1-waits-for-a-far-upgrade.md) | a chain that is restored under edition 1 waits for an upgrade that was decreed for much later | open |
@@ -20,9 +20,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [ER114](ER114-homes-that-predate-the-chain.md) | Homes that were copied before the chain began can found it again | open |
 | [GM113](GM113-a-full-pool-keeps-a-forced-exit-out.md) | a full pool keeps a forced exit out cheaply, when a block takes few | open |
 | [LV114](LV114-a-look-up-by-number-names-no-history.md) | a program's look-up by number names no history | open |
-| [RU104](RU104-a-market-buy-overflowed-at-its-own-price.md) | a market buy overflowed at its own price | open |
-| [RU105](RU105-a-payer-signed-no-highest-fee.md) | a payer signed no highest fee | open |
-| [RU106](RU106-an-unseen-addition-outlasts-a-revocation.md) | an addition that no node reports outlasts its key's revocation | open |
+| [RU104](RU104-a-market-buy-overflowed-at-its-own-price.md) | a market buy overflowed at its own price | partly fixed |
+| [RU105](RU105-a-payer-signed-no-highest-fee.md) | a payer signed no highest fee | partly fixed |
 | [SQ116](SQ116-a-lost-payment-is-called-posted-for-seconds.md) | For some seconds after a quick restore, a lost payment is still called posted | open |
 | [UP87](UP87-a-half-signed-act-blocks-finishing.md) | a half-signed act keeps its signers from finishing a block | fixed |
 | [GM91](GM91-false-deeds-stop-sales.md) | false deeds stop every sale for a window | open |
@@ -52,6 +51,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [RU106](RU106-an-unseen-addition-outlasts-a-revocation.md) | an addition that no node reports outlasts its key's revocation | fixed |
+| [RU200](RU200-the-app-could-not-reset-a-switch.md) | the app could not reset a revoked key's dead man's switch | fixed |
 | [VE100](VE100-a-checkpoint-hid-the-write-that-failed.md) | a checkpoint hid the write that had failed | fixed |
 | [CL106](CL106-one-bad-answer-ended-a-go-client.md) | one bad answer crashed, stopped or swelled a Go client | fixed |
 | [CL107](CL107-a-go-signer-shuffled-orders.md) | a Go signer shuffled the orders that waited for a verifier | fixed |

@@ -7,4 +7,5 @@ Status: fixed in edition 3
 - **Cause:** its value was checked before its slippage had tightened its price.
 - **Fix:** edition 3 first lowers such a price to one that fits. A turn's draw does the same, and so still needs no look at the book.
 - **Cost:** none. Edition 2 is frozen, and still refuses the order.
+- **Not built:** clients could lower the price for edition 2. The commands and `WorstPrice` already take it from the book, and the refusal costs nothing.
 - **Test:** `exchange.TestAMarketBuyAtTheHighestPriceIsValuedAtItsSlippage`. Its run under edition 2 is expected to fail.

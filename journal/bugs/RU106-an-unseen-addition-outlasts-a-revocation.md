@@ -1,9 +1,14 @@
 # RU106: An addition that no node reports outlasts its key's revocation
 
-Status: open
+Status: fixed
 
 - **Found by** the developer, as what [RU101](RU101-a-revocation-missed-a-key-that-waited-to-be-added.md) leaves.
-- **Shows:** an `add_key` is held up on its way, or in sequencers that are down. Its owner forces a revocation, which finds no such key. The addition lands afterwards, and the key works. A grant can outlast a limit in the same way.
-- **Cause:** a forced transaction cannot void a sequenced one, and these never expire.
-- **To try:** give additions and grants an order's default expiry in all three clients, and have the forced commands outwait it, as a forced cancel does. A mark for each revoked public key would let anybody grow the state for nothing.
-- **Test:** `jobs.TestARevocationOutlastsAnAdditionThatNoNodeReports` is expected to fail.
+- **Showed:** an `add_key` is held up on its way, or in sequencers that are down. Its owner forces a revocation, which finds no such key. The addition lands afterwards, and the key works. A grant can outlast a limit in the same way.
+- **Cause:** a forced transaction cannot void a sequenced one, and these never expired.
+- **Fix:** in all three clients, additions and grants expire after twice `inbox_blocks`, by either route. `ForceCancel` and `key revoke --force` watch the key until then, and revoke it again.
+  `key limit --force` watches too, and exits with 4 if its limits were replaced. No rule changed, so edition 2 has this too.
+- **Cost:** those commands take two minutes, and a key that lands meanwhile works until the second revocation is posted. An addition or a grant that meets a longer outage must be sent again, and signing one needs a verifier.
+- **Not covered:** what names its own last block, or none, as earlier releases do. The app names ten minutes, and adds its own keys again until they have landed.
+- **Rejected,** on paper: a mark for each revoked public key grows the state, and cannot tell a late addition from a wanted one. A line in time for the account needs a date in every addition, and a height in the state, which the leader cannot foresee.
+  An order's shorter life would lose a lowered limit to a short outage.
+- **Tests:** `jobs.TestARevocationOutlastsAnAdditionThatNoNodeReports`, for both editions and for a grant, and "a new key and a grant expire" in TypeScript and Python.

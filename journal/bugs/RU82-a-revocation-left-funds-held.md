@@ -35,3 +35,4 @@ Looking through the frames for a later `add_key` of that public key reads as man
 
 **Fixed in edition 3** by [`revoke_public_key`](../end-states.md), after a model tester showed it on 80eb7e1. That test now passes, as does `exchange.TestAPublicKeyIsRevokedUnderAllItsNumbers`.
 Under edition 2 it stays, and the test's run there is expected to fail.
+No node or client can do better there. Edition 2 revokes only by number, the ledger has no numbers, and the replay above is the only way to get one from it. Guessing numbers would revoke the owner's other keys.

@@ -29,3 +29,7 @@ help only a maker who forces a cancel, and that one is served in turn already. I
 **Fixed in edition 3.** That argument assumed that a forced order must be able to take, and leaving needs only cancels and withdrawals. A model tester showed the bug on 80eb7e1, and also with an order that was forced just before a backlog.
 Now no forced order takes. Sparing those that a sequencer has marked lost: a marked order can still wait in the inbox when the outage begins, and the rules would need a new field in every frame to tell.
 The cost is that a user whom the operator censors can offer, cancel and leave, but cannot take. The test now passes, as does `exchange.TestAForcedOrderRestsButNeverTakes`. Under edition 2 the bug stays, and the test's run there is expected to fail.
+
+**Why no node or client protects edition 2.** The order runs with every sequencer down, its sender need not use our client, and a verifier that ran it otherwise would get a false root.
+Validators could keep such orders out of their pools, but one proposer that does not is enough. So that needs every validator on this release, and then the decree for edition 3 can be made.
+A maker's client could give every quote a last block, but an order that is good till cancelled would then not be. None of these was built.

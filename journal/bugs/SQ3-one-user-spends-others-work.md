@@ -45,3 +45,4 @@ Whatever misleads the preview, a transaction now gets at least the work that it 
 `exchange.TestNoSweepTakesTheWorkThatAFrameKeepsForAnother` has the rule.
 
 **What is left.** A chain keeps the stall's case until it has edition 2, and so do the frames that were accepted before, which name no extras. `TestASweepThatAStallLetsThroughSpoilsNobodyElsesOrderInEdition1` is expected to fail.
+A leader could protect edition 1 only by giving each key's trades a frame of their own at all times, since it cannot foresee a stall. That would hold a chain to `block_frames` trades a block, and was not built.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // spelt is a payment of 50 to account 0.
@@ -82,4 +83,29 @@ func TestAReferenceCostsNoMoreThanItsPayerSignedFor(t *testing.T) { // RU105
 	op.MaxFee = 1
 	x.expect(exchange.OK, 1, op)
 	require.EqualValues(t, funds-151, x.Balance(1, usd).Available)
+}
+
+func TestUnderEdition2APaymentPaysNoMoreThanItsPayerRead(t *testing.T) {
+	const symptom = "it has paid a fee that rose"
+	knownbug.Expect(t, knownbug.Bug{ID: "RU105", Symptom: symptom}, func(t *testing.T) {
+		setup, rich := testSetup, []exchange.Holding{{Asset: usd, Amount: funds}}
+		setup.Edition, setup.ReferenceRoom = 2, 4
+		x := openWith(t, setup, nil, rich, rich)
+		_, read := x.References()
+		x.expect(exchange.OK, 2, spelt("a", 0), spelt("b", 0))
+		x.do(1, spelt("c", 0))
+		require.GreaterOrEqual(t, x.Balance(1, usd).Available, funds-50-read, symptom)
+	})
+}
+
+func TestUnderEdition2AnEarlierReleaseMeetsALongSharedInvoice(t *testing.T) {
+	const symptom = "it is paid under both references"
+	knownbug.Expect(t, knownbug.Bug{ID: "PA115", Symptom: symptom}, func(t *testing.T) {
+		setup := testSetup
+		setup.Edition = 2
+		x := openWith(t, setup, nil, []exchange.Holding{{Asset: usd, Amount: funds}})
+		x.expect(exchange.OK, 1, spelt("#hLEyV3JvJddKBnD_IpFjRw@0", 1))
+		x.do(1, spelt("März 2027 @0", 0))
+		require.EqualValues(t, funds-50, x.Balance(1, usd).Available, symptom)
+	})
 }
