@@ -59,8 +59,8 @@ func (c *Client) References(ctx context.Context, account uint64, references []st
 
 func (c *Client) orderBlocks() uint64 { return cmp.Or(c.OrderBlocks, c.genesis.Limits.InboxBlocks) }
 
-// lifeOf returns the blocks after which a transaction expires by default, or 0 if it does not.
-func (c *Client) lifeOf(ops []Op, asked uint64) uint64 {
+// lifeOf returns the blocks after which a transaction expires by default, or [Forever].
+func (c *Client) lifeOf(ops []Op) uint64 {
 	life := uint64(Forever)
 	if slices.ContainsFunc(ops, func(op Op) bool { return op.Places() }) {
 		life = c.orderBlocks()
@@ -68,13 +68,12 @@ func (c *Client) lifeOf(ops []Op, asked uint64) uint64 {
 	if slices.ContainsFunc(ops, givesRights) {
 		life = min(life, c.rightsBlocks())
 	}
-	if asked != byDefault || life == Forever {
-		return 0
-	}
 	return life
 }
 
-func (c *Client) expires(ops []Op, asked uint64) bool { return c.lifeOf(ops, asked) != 0 }
+func (c *Client) expires(ops []Op, asked uint64) bool {
+	return asked == byDefault && c.lifeOf(ops) != Forever
+}
 
 // news is what each edition of the rules adds to a transaction.
 var news = [...]string{1: "references, expiry and spare keys", 2: "the newer kinds of order, replacements, grants and aliases", 3: "highest fees for references, and the newer operations on keys,"}
@@ -101,7 +100,7 @@ func (c *Client) lastBlock(at *standing, ops []Op, asked uint64) (uint64, error)
 		return 0, oldRules(needed, at.edition)
 	case at.edition > 0 && c.expires(ops, asked):
 		from := max(at.height, c.height.Load())
-		return from + min(c.lifeOf(ops, asked), Forever-from), nil
+		return from + min(c.lifeOf(ops), Forever-from), nil
 	case asked == Forever:
 		return 0, nil
 	}
@@ -134,7 +133,7 @@ func (c *Client) forcedTerms(ctx context.Context, ops []Op) ([]Op, uint64, error
 	if at.edition >= frame.CapsEdition {
 		ops = capAll(ops, at.fee)
 	}
-	if c.lifeOf(ops, byDefault) < c.rightsBlocks() || !slices.ContainsFunc(ops, givesRights) { // whose life allows for the inbox
+	if c.lifeOf(ops) < c.rightsBlocks() || !slices.ContainsFunc(ops, givesRights) { // whose life allows for the inbox
 		at.height += c.genesis.Limits.InboxBlocks
 	}
 	lastBlock, err := c.lastBlock(at, ops, byDefault)

@@ -43,6 +43,7 @@ interface Table {
     shown?: string;
     tidy?: string;
     aliases?: string[];
+    whole?: string[];
     refused?: string;
   }[];
   development_keys: string[];
