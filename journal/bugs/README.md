@@ -116,6 +116,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL201](CL201-a-closed-clients-feed-ended-in-silence.md) | a closed client's feed timed out, or ended in silence | fixed |
 | [CL202](CL202-leave-lost-its-result-in-silence.md) | `leave` lost its result in silence | fixed |
 | [CL203](CL203-the-demo-stopped-at-a-hold.md) | the demo stopped if its machine stalled | fixed |
+| [CL251](CL251-a-blocking-feed-lost-payments.md) | Python's blocking live feed lost payments after a signal | fixed |
 | [CL153](CL153-a-cancel-in-a-listed-market-needs-the-ledger.md) | a cancel in a listed market needs the ledger | fixed |
 | [SQ130](SQ130-a-key-shares-anothers-burst.md) | a key that shares a counter is refused for another's burst | partly fixed |
 | [SQ113](SQ113-an-order-that-expired-starved-a-cancel-all.md) | a stranger's order that expired starved a maker's cancel-all | fixed |

@@ -1,10 +1,13 @@
 import asyncio
+from concurrent import futures
+from unittest.mock import patch
 
 import pytest
 from devnet import load
-from scripted import CHAIN, RESTORED
+from scripted import CHAIN, KEY, RESTORED
 
 import quayside as q
+from quayside import blocking
 
 
 async def relay(stage, *connections):
@@ -133,3 +136,54 @@ async def test_an_update_that_comes_after_its_wait_was_cancelled_is_not_lost(sta
         while client.height < 7:
             await asyncio.sleep(0.01)
     assert describe(await anext(live.updates() if anew else updates)) == "update 7 a"
+
+
+def interrupt(updates):
+    """Raises in a wait as a signal's handler would, and returns once what it waited for has come."""
+    with (
+        patch.object(futures.Future, "result", autospec=True, side_effect=KeyboardInterrupt) as wait,
+        pytest.raises(KeyboardInterrupt),
+    ):
+        next(updates)
+    futures.wait(wait.call_args.args)
+
+
+@pytest.mark.parametrize("anew", [False, True])
+async def test_a_blocking_feed_loses_nothing_that_comes_after_a_signal(stage, anew):
+    node, _ = await relay(stage, [{"asked": "trades/0"}, trade(7, "a")], [{"asked": "trades/0 after 7"}, trade(8, "b")])
+
+    def program():
+        with blocking.Client.open(q.Network(verifiers=[node.url], relays=[node.url])) as client:
+            live = client.live("trades/0")
+            interrupt(first := live.updates())
+            updates = (u for u in (live.updates() if anew else first) if u.message.trades)
+            assert describe(next(updates)) == "update 7 a"
+            assert not anew or next(first, None) is None
+            assert describe(next(updates)) == "update 8 b"
+
+    await asyncio.to_thread(program)
+
+
+async def test_nor_does_it_lose_the_refusal_of_a_channel(stage):
+    node, _ = await relay(stage, [{"asked": "trades/0"}, {"type": "error", "channel": "trades/0", "code": "too_old"}])
+
+    def program():
+        with blocking.Client.open(q.Network(verifiers=[node.url], relays=[node.url])) as client:
+            live = client.live("trades/0")
+            interrupt(live.updates())
+            with pytest.raises(q.RelayError):
+                next(live.updates())
+            assert next(live.updates()).message.type == "disconnected"
+
+    await asyncio.to_thread(program)
+
+
+async def test_nothing_is_called_posted_once_a_relay_has_told_of_a_restore(stage):
+    node, _ = await relay(stage, [{"restored": True}])
+    client = await stage.client(node)
+    sent = await (await client.signer(KEY)).send(q.transfer(9, q.Amount(0, 1)))
+    await sent.posted()
+    with pytest.raises(q.RestoredError):
+        await anext(client.live("trades/0", after=client.cursor_at(1)).updates())
+    with pytest.raises(q.UnknownFateError, match="restored"):
+        await sent.posted()

@@ -25,6 +25,10 @@ class Feed(AsyncGenerator[T, None]):
         self._waiting = False
 
     async def asend(self, _: None) -> T:
+        return self.deliver(await self.advance())
+
+    async def advance(self) -> asyncio.Future[T]:
+        """Returns the next step once it has ended. Until it is delivered, no reader is known to have it."""
         if self._waiting:
             raise RuntimeError("another task is already waiting for this feed")
         if self._beginning:  # a close ends a running feed, but one that comes too late is a mistake
@@ -39,9 +43,13 @@ class Feed(AsyncGenerator[T, None]):
         finally:
             self._waiting = False
         self._step = None
-        message = step.result()
-        self._delivering()
-        return message
+        return step
+
+    def deliver(self, step: asyncio.Future[T]) -> T:
+        """Is called on the reader's own thread."""
+        if not isinstance(step.exception(), StopAsyncIteration):
+            self._delivering()
+        return step.result()
 
     async def athrow(self, *error: Any) -> T:
         step, self._step = self._step, None

@@ -9,12 +9,13 @@ class History:
     """Keeps the callers of one role's nodes to one signing id.
 
     Until they have relied on an answer it moves to any later id, since the first node may have missed a restore.
-    It starts from the id that its `seed` keeps, and teaches the seed nothing: so a sequencer's word cannot stop a read.
+    It starts from the id that its `seed` keeps, and never moves the seed: so a sequencer's word cannot stop a read.
     """
 
     def __init__(self, seed: "History | None" = None) -> None:
         self.id = ""
         self.restored: RestoredError | None = None
+        """A restore that it has met, or that a history which it seeds has."""
         self._kept = False
         self._seed = seed
 
@@ -39,6 +40,8 @@ class History:
                 raise NodeError(f"its signing id is {told}, so it has not yet seen the restore that began {self.id}")
             if self._kept:
                 self.restored = RestoredError(told, self.id)
+                if self._seed:
+                    self._seed.restored = self.restored
                 raise self.restored
         if move:
             self.id = told

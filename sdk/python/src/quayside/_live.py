@@ -94,7 +94,7 @@ class Live:
         self._channels: dict[str, _Channel] = {}
         self._socket: Socket | None = None
         self._readings = 0
-        self._undelivered: LiveUpdate | None = None  # it came after its wait was cancelled
+        self._undelivered: LiveUpdate | RelayError | None = None  # it came after its wait was cancelled
         self._stalls = 0
 
     def subscribe(self, *channels: str, after: Cursor | None = None) -> None:
@@ -129,8 +129,10 @@ class Live:
         async def read() -> AsyncGenerator[LiveUpdate, None]:
             nonlocal reading
             reading = self._readings = self._readings + 1
-            if self._undelivered:
-                yield self._undelivered
+            if isinstance(kept := self._undelivered, RelayError):
+                raise kept
+            if kept:
+                yield kept
             with suppress(ClosedError):
                 async with aclosing(self._follow(reading)) as updates:
                     async for update in updates:
@@ -202,6 +204,7 @@ class Live:
         chain_id = self._link.chain_id
         if hello.chain_id != chain_id:
             raise OtherChainError(f"the relay serves chain {hello.chain_id[:40]}, not {chain_id}")
+        self._history.meet(hello.signing_id or chain_id, chain_id, move=False)
         for channel in self._channels.values():
             if channel.after:  # a saved cursor can be older than the client
                 saved = History()
@@ -222,9 +225,11 @@ class Live:
         if name not in self._channels:
             return None
         if kind == "error":
+            refusal = RelayError(message.code, message.reason, name)
             if message.code in _LASTING:
                 del self._channels[name]
-            raise RelayError(message.code, message.reason, name)
+                self._undelivered = refusal
+            raise refusal
         if kind not in ("subscribed", "snapshot", "update", "ended", "stalled"):
             return None
         self._verifiers.heard(message.height)

@@ -12,10 +12,11 @@ import threading
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator
 from concurrent.futures import Future
 from functools import wraps
-from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar
+from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, cast
 
 from . import _client, _live, _sent, _signer
 from ._expiry import LastBlock
+from ._feed import Feed
 from ._network import Network
 from ._operations import Operation
 from .errors import ClosedError
@@ -80,18 +81,18 @@ def _calls(method: Callable[Concatenate[A, P], R]) -> Callable[Concatenate[_Wrap
 class _Feed(Generator[R, None, None]):
     """Unlike a bare generator, it can be read on after a signal's handler has raised in a wait."""
 
-    def __init__(self, feed: AsyncGenerator[R, None]) -> None:
+    def __init__(self, feed: Feed[R]) -> None:
         self._feed = feed  # the loop closes it once it is dropped
-        self._step: Future[R | None] | None = None
+        self._step: Future[asyncio.Future[R]] | None = None
 
     def send(self, _: None) -> R:
-        step = self._step = self._step or _start(_next_of(self._feed))
-        step.exception()  # which waits
+        step = self._step = self._step or _start(self._feed.advance())
+        ended = step.result()
         self._step = None
-        message = step.result()
-        if message is None:
-            raise StopIteration
-        return message
+        try:
+            return self._feed.deliver(ended)
+        except StopAsyncIteration:
+            raise StopIteration from None
 
     def throw(self, *error: Any) -> R:
         async def close() -> None:
@@ -106,16 +107,12 @@ class _Feed(Generator[R, None, None]):
             self._step.cancel()
 
 
-async def _next_of(feed: AsyncGenerator[R, None]) -> R | None:
-    return await anext(feed, None)
-
-
 def _yields(
     method: Callable[Concatenate[A, P], AsyncGenerator[R, None]],
 ) -> Callable[Concatenate[_Wrapper[Any], P], Generator[R, None, None]]:
     @wraps(method)
     def follow(self: _Wrapper[A], /, *args: P.args, **kwargs: P.kwargs) -> Generator[R, None, None]:
-        return _Feed(_calls(method)(self, *args, **kwargs))
+        return _Feed(cast("Feed[R]", _calls(method)(self, *args, **kwargs)))
 
     return follow
 
