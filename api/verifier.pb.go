@@ -3852,7 +3852,9 @@ type GetWithdrawalRequest struct {
 	// If the node lacks some of the history asked for, answer from the rest in place of `out_of_range`.
 	// That gain was not measured. It is off so that a short history never passes for a whole one.
 	// Set it if you pass the answer's `partial` on to its reader. See journal/bugs/H1-short-history.md.
-	Partial       bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
+	// The one under which `number` was told. A chain that has been restored needs it, as in a feed.
+	SigningId     string `protobuf:"bytes,4,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3906,6 +3908,13 @@ func (x *GetWithdrawalRequest) GetPartial() bool {
 		return x.Partial
 	}
 	return false
+}
+
+func (x *GetWithdrawalRequest) GetSigningId() string {
+	if x != nil {
+		return x.SigningId
+	}
+	return ""
 }
 
 type GetWithdrawalResponse struct {
@@ -5205,7 +5214,9 @@ type GetTransactionRequest struct {
 	AtLeast *Position                  `protobuf:"bytes,4,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
 	// For a lookup by id or deposit: the caller knows that the transaction is not in this
 	// block or an earlier one, so a node needs only later history to say `not_found`.
-	AfterHeight   uint64 `protobuf:"varint,6,opt,name=after_height,json=afterHeight,proto3" json:"after_height,omitempty"`
+	AfterHeight uint64 `protobuf:"varint,6,opt,name=after_height,json=afterHeight,proto3" json:"after_height,omitempty"`
+	// The one under which `number` or `deposit` was told. A chain that has been restored needs it, as in a feed.
+	SigningId     string `protobuf:"bytes,7,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5295,6 +5306,13 @@ func (x *GetTransactionRequest) GetAfterHeight() uint64 {
 		return x.AfterHeight
 	}
 	return 0
+}
+
+func (x *GetTransactionRequest) GetSigningId() string {
+	if x != nil {
+		return x.SigningId
+	}
+	return ""
 }
 
 type isGetTransactionRequest_By interface {
@@ -11366,11 +11384,13 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x06status\x18\x1e \x01(\x0e2\x19.quayside.v1.MarketStatusR\x06status\"1\n" +
 	"\x05Level\x12\x14\n" +
 	"\x05price\x18\x01 \x01(\x04R\x05price\x12\x12\n" +
-	"\x04lots\x18\x02 \x01(\x04R\x04lots\"z\n" +
+	"\x04lots\x18\x02 \x01(\x04R\x04lots\"\x99\x01\n" +
 	"\x14GetWithdrawalRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x18\n" +
-	"\apartial\x18\x03 \x01(\bR\apartial\"\xa8\x04\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\x04 \x01(\tR\tsigningId\"\xa8\x04\n" +
 	"\x15GetWithdrawalResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x123\n" +
@@ -11467,14 +11487,16 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\tCellProof\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x1a\n" +
-	"\bsiblings\x18\x03 \x03(\tR\bsiblings\"\xf9\x01\n" +
+	"\bsiblings\x18\x03 \x03(\tR\bsiblings\"\x98\x02\n" +
 	"\x15GetTransactionRequest\x12\x10\n" +
 	"\x02id\x18\x01 \x01(\tH\x00R\x02id\x12=\n" +
 	"\fkey_sequence\x18\x02 \x01(\v2\x18.quayside.v1.KeySequenceH\x00R\vkeySequence\x12\x18\n" +
 	"\x06number\x18\x03 \x01(\x04H\x00R\x06number\x12\x1a\n" +
 	"\adeposit\x18\x05 \x01(\x04H\x00R\adeposit\x120\n" +
 	"\bat_least\x18\x04 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12!\n" +
-	"\fafter_height\x18\x06 \x01(\x04R\vafterHeightB\x04\n" +
+	"\fafter_height\x18\x06 \x01(\x04R\vafterHeight\x12\x1d\n" +
+	"\n" +
+	"signing_id\x18\a \x01(\tR\tsigningIdB\x04\n" +
 	"\x02by\"S\n" +
 	"\vKeySequence\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x1a\n" +

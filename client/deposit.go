@@ -13,7 +13,7 @@ import (
 // RefundError means that the exchange could not credit a deposit, and sends it back to the payer.
 type RefundError struct {
 	Outcome    string
-	Withdrawal *api.Payout // follow it with [Client.WaitPaid]
+	Withdrawal *api.Payout // follow it with [Feeds.WaitPaid]
 }
 
 func (e *RefundError) Error() string {

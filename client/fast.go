@@ -70,7 +70,7 @@ func quoteOfAnyRelease(v verifier, ctx context.Context, r *api.QuoteWithdrawalRe
 	return told, err
 }
 
-// WithdrawFast withdraws to the ledger address of the signer's key, and sells the withdrawal as [Client.SellWithdrawal] does.
+// WithdrawFast withdraws to the ledger address of the signer's key, and sells the withdrawal as [Feeds.SellWithdrawal] does.
 // It withdraws nothing unless there is a quote within maxFee. If it returns a withdrawal, that stands, whatever the error.
 func (s *Signer) WithdrawFast(ctx context.Context, asset uint16, amount, maxFee uint64, approve func(*api.WithdrawalQuote) error) (*api.Payout, *api.Sale, error) {
 	quotes, err := s.client.QuoteWithdrawal(ctx, asset, amount, maxFee)
@@ -94,9 +94,10 @@ func (s *Signer) WithdrawFast(ctx context.Context, asset uint16, amount, maxFee 
 // The key is that of the address that the withdrawal pays. Approve, if not nil, sees each new price before it is signed, and may refuse it.
 //
 // It is safe to call again: a withdrawal that is sold already gives its sale. If nobody buys, the error is an [ErrUnsold].
-func (c *Client) SellWithdrawal(ctx context.Context, payee ed25519.PrivateKey, number, maxFee uint64, approve func(*api.WithdrawalQuote) error) (*api.Sale, error) {
+func (f Feeds) SellWithdrawal(ctx context.Context, payee ed25519.PrivateKey, number, maxFee uint64, approve func(*api.WithdrawalQuote) error) (*api.Sale, error) {
+	c := f.client
 	c.saw(c.ledger.Tip(ctx)) // or a verifier that lags could hide a sale that another program has just made
-	state, err := c.Withdrawal(ctx, number)
+	state, err := f.Withdrawal(ctx, number)
 	if err != nil {
 		return nil, err
 	}
@@ -189,7 +190,7 @@ const currentWithin = 3
 // outwait calls a withdrawal unsold only once any earlier offer, which lasts so many blocks, has ended.
 func (s *seller) outwait(ctx context.Context, number, blocks uint64, why error) (*api.Sale, error) {
 	for end := uint64(Forever); ; clock.Sleep(ctx, s.genesis.BlockTime()) {
-		state, err := s.Withdrawal(ctx, number)
+		state, err := s.SinceRead().Withdrawal(ctx, number)
 		switch {
 		case errors.Is(err, ErrRestored):
 			return nil, err
@@ -227,10 +228,10 @@ func (c *Client) offerUntil(ctx context.Context, sale *wallet.Sale, height uint6
 }
 
 func (c *Client) awaitSaleOfPaid(ctx context.Context, number uint64) (*api.Sale, error) {
-	if err := c.WaitPaid(ctx, number, nil); err != nil {
+	if err := c.SinceRead().WaitPaid(ctx, number, nil); err != nil {
 		return nil, err
 	}
-	state, err := c.Withdrawal(ctx, number)
+	state, err := c.SinceRead().Withdrawal(ctx, number)
 	if err != nil {
 		return nil, err
 	}

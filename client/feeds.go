@@ -19,9 +19,9 @@ type Filter struct {
 	Market  *uint32 // for trades only
 }
 
-// Feeds opens the feeds of what is posted, at the transaction numbers of one history. A restore of the ledger gives
-// the numbers of lost transactions to others, so a feed fails with [ErrRestored] if one has come since.
-// A [Client]'s own Feeds take the numbers of a chain that was never restored, and 0.
+// Feeds has the feeds and look-ups that take the transaction or withdrawal numbers of one history. A restore of the ledger
+// gives the numbers of lost ones to others, so each fails with [ErrRestored] if one has come since.
+// A [Client]'s own Feeds take the numbers of a chain that was never restored. Any feed may start at 0.
 type Feeds struct {
 	client    *Client
 	signingID string

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
-	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 type verifier = apiconnect.VerifierServiceClient
@@ -199,11 +198,6 @@ func (c *Client) LatestStatement(ctx context.Context, account uint64) (*api.GetS
 	return read(ctx, c, verifier.GetStatement, request)
 }
 
-// TransactionNumbered returns the transaction at a place in the posted order.
-func (c *Client) TransactionNumbered(ctx context.Context, number uint64) (*api.GetTransactionResponse, error) {
-	return read(ctx, c, verifier.GetTransaction, &api.GetTransactionRequest{By: &api.GetTransactionRequest_Number{Number: number}, AtLeast: c.atLeast()})
-}
-
 // Transaction returns the posted transaction with this id, in hex.
 func (c *Client) Transaction(ctx context.Context, id string) (*api.GetTransactionResponse, error) {
 	return read(ctx, c, verifier.GetTransaction, &api.GetTransactionRequest{By: &api.GetTransactionRequest_Id{Id: id}, AtLeast: c.atLeast()})
@@ -212,11 +206,6 @@ func (c *Client) Transaction(ctx context.Context, id string) (*api.GetTransactio
 // TransactionAt returns the posted transaction that used up a key's sequence number.
 func (c *Client) TransactionAt(ctx context.Context, place *api.KeySequence) (*api.GetTransactionResponse, error) {
 	return read(ctx, c, verifier.GetTransaction, &api.GetTransactionRequest{By: &api.GetTransactionRequest_KeySequence{KeySequence: place}, AtLeast: c.atLeast()})
-}
-
-// Withdrawal returns the state of the withdrawal with this number.
-func (c *Client) Withdrawal(ctx context.Context, number uint64) (*api.GetWithdrawalResponse, error) {
-	return read(ctx, c, verifier.GetWithdrawal, &api.GetWithdrawalRequest{Number: number, Partial: true, AtLeast: c.atLeast()})
 }
 
 // Batches returns up to limit batches with their roots, from the one numbered from, or the latest if that is 0.
@@ -238,20 +227,4 @@ func (c *Client) Dispute(ctx context.Context, batch uint64) (*api.GetDisputeResp
 // Escrow returns each asset's escrow, deposits and payouts.
 func (c *Client) Escrow(ctx context.Context) (*api.GetEscrowResponse, error) {
 	return read(ctx, c, verifier.GetEscrow, &api.GetEscrowRequest{AtLeast: c.atLeast()})
-}
-
-// WaitPaid waits until the ledger has paid a withdrawal. It passes each state that it sees to progress, if not nil.
-func (c *Client) WaitPaid(ctx context.Context, number uint64, progress func(*api.GetWithdrawalResponse)) error {
-	for {
-		state, err := c.Withdrawal(ctx, number)
-		if err != nil || state.Paid {
-			return err
-		}
-		if progress != nil {
-			progress(state)
-		}
-		if !clock.Sleep(ctx, c.genesis.BlockTime()) {
-			return context.Cause(ctx)
-		}
-	}
 }

@@ -192,3 +192,21 @@ func TestAFeedNamesTheHistoryOfItsNumber(t *testing.T) { // LV5
 	require.ErrorIs(t, first(c.Under(restoredID(1).String())), ErrRestored)
 	require.NoError(t, first(c.SinceRead()))
 }
+
+// The verifier checks nothing, like one of 80eb7e1.
+func TestALookUpNamesTheHistoryOfItsNumber(t *testing.T) { // LV114
+	node := newRestorable(t, restoredID(2))
+	node.verifier.height = 5
+	for _, saved := range []string{"", restoredID(1).String()} {
+		for _, number := range []uint64{1, 9} { // found, and not found
+			_, err := clientOf(t, node, node).Under(saved).TransactionNumbered(t.Context(), number)
+			require.ErrorIs(t, err, ErrRestored)
+			require.ErrorContains(t, err, restoredID(2).String())
+		}
+	}
+	since := clientOf(t, node, node).Under(restoredID(2).String())
+	_, err := since.TransactionNumbered(t.Context(), 9)
+	require.True(t, IsNotFound(err), err)
+	_, err = since.TransactionNumbered(t.Context(), 1)
+	require.NoError(t, err)
+}

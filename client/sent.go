@@ -202,7 +202,7 @@ func (s *Sent) Outcome(ctx context.Context) (*api.Transaction, error) {
 func (c *Client) awaitTransaction(ctx context.Context, which *api.GetTransactionRequest) (*api.Transaction, error) {
 	for {
 		request := proto.CloneOf(which) // a slow node may still be reading the last
-		request.AtLeast = c.atLeastSeen()
+		request.AtLeast, request.SigningId = c.atLeastSeen(), c.SinceRead().signingID
 		found, err := read(ctx, c, verifier.GetTransaction, request)
 		if !IsNotFound(err) {
 			return found.GetTransaction(), err

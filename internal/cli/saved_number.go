@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/tidewell/quayside/client"
@@ -12,16 +13,18 @@ type numberFlags struct {
 	SigningID *client.ChainID `name:"signing-id" placeholder:"HEX" help:"The signing id under which that number was told. A chain that has been restored needs it."`
 }
 
-// checkNumber is given the result of looking the number up, which has kept the client to one history.
-func (f numberFlags) checkNumber(c *client.Client, lookUp error) error {
-	if lookUp != nil && !client.IsNotFound(lookUp) {
-		return lookUp
-	}
-	if told, now := *cmp.Or(f.SigningID, new(c.Genesis().ID())), c.SeenSigningID(); told != now {
+// history returns the look-ups for the number.
+func (f numberFlags) history(c *client.Client) client.Feeds {
+	return c.Under(cmp.Or(f.SigningID, new(c.Genesis().ID())).String())
+}
+
+// adviseSigningID puts a look-up's refusal of its number in the commands' terms.
+func adviseSigningID(err error) error {
+	if other, ok := errors.AsType[*client.NumberError](err); ok {
 		return fmt.Errorf("%w: a number from before that may now be another's, so look for yours in `quayside statement`. "+
-			"For a number from since then, add --signing-id %s", client.ErrRestored, now)
+			"For a number from since then, add --signing-id %s", client.ErrRestored, other.SigningID)
 	}
-	return lookUp
+	return err
 }
 
 // withdrawalCommand returns the command that shows a withdrawal of which the client has been told.

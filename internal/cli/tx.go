@@ -29,8 +29,8 @@ func (t txCmd) find(ctx context.Context, c *client.Client) (*api.GetTransactionR
 	if err != nil {
 		return nil, usage(fmt.Errorf("%q is neither an id, which has 64 hex digits, nor a number", t.ID))
 	}
-	found, err := c.TransactionNumbered(ctx, number)
-	return found, t.checkNumber(c, err)
+	found, err := t.history(c).TransactionNumbered(ctx, number)
+	return found, adviseSigningID(err)
 }
 
 func (t txCmd) Run(ctx context.Context, out *Output) error {

@@ -78,7 +78,7 @@ func (f clusterFlags) waitPaid(ctx context.Context, out *Output, c *client.Clien
 	var window uint64
 	for {
 		brief, cancel := context.WithTimeoutCause(ctx, f.Timeout, fmt.Errorf("gave up after %v", f.Timeout))
-		now, err := c.Withdrawal(brief, number)
+		now, err := c.SinceRead().Withdrawal(brief, number)
 		if err == nil && !hasMoney(now) && window == 0 {
 			window, err = c.Window(brief)
 		}
@@ -165,8 +165,8 @@ func (w withdrawalCmd) Run(unhurried context.Context, out *Output) error {
 		if err := w.check(); err != nil {
 			return err
 		}
-		state, err := lookUp(ctx, c, whetherPosted, func() (*api.GetWithdrawalResponse, error) { return c.Withdrawal(ctx, w.Number) })
-		err = w.checkNumber(c, err)
+		state, err := lookUp(ctx, c, whetherPosted, func() (*api.GetWithdrawalResponse, error) { return w.history(c).Withdrawal(ctx, w.Number) })
+		err = adviseSigningID(err)
 		sale := selling{clusterFlags: w.clusterFlags, fastFlags: w.fastFlags, key: w.Key, wait: w.Wait}
 		payee := state.GetWithdrawal().GetTo()
 		if err == nil && w.Fast && !w.Quote && payee != "" {

@@ -136,13 +136,13 @@ func (s *selling) run(unhurried context.Context, out *Output, c *client.Client, 
 		return nil
 	}
 	unsold := out.moving(func() error {
-		_, err := c.SellWithdrawal(ctx, key, payout.Number, limit, tell)
+		_, err := c.SinceRead().SellWithdrawal(ctx, key, payout.Number, limit, tell)
 		return err
 	})
 	if unsold != nil && !errors.Is(unsold, client.ErrUnsold) {
 		return stillPending(c, payout.Number, unsold)
 	}
-	state, err := c.Withdrawal(ctx, payout.Number)
+	state, err := c.SinceRead().Withdrawal(ctx, payout.Number)
 	if err != nil {
 		return stillPending(c, payout.Number, err)
 	}

@@ -19,7 +19,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [ER112](ER112-a-deep-rollback-of-a-pruned-ledger.md) | a pruned ledger that goes back far may leave no state to rebuild the exchange from | partly fixed |
 | [ER114](ER114-homes-that-predate-the-chain.md) | Homes that were copied before the chain began can found it again | open |
 | [GM113](GM113-a-full-pool-keeps-a-forced-exit-out.md) | a full pool keeps a forced exit out cheaply, when a block takes few | open |
-| [LV114](LV114-a-look-up-by-number-names-no-history.md) | a program's look-up by number names no history | open |
 | [RU104](RU104-a-market-buy-overflowed-at-its-own-price.md) | a market buy overflowed at its own price | partly fixed |
 | [RU105](RU105-a-payer-signed-no-highest-fee.md) | a payer signed no highest fee | partly fixed |
 | [SQ116](SQ116-a-lost-payment-is-called-posted-for-seconds.md) | For some seconds after a quick restore, a lost payment is still called posted | open |
@@ -120,6 +119,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL153](CL153-a-cancel-in-a-listed-market-needs-the-ledger.md) | a cancel in a listed market needs the ledger | fixed |
 | [SQ130](SQ130-a-key-shares-anothers-burst.md) | a key that shares a counter is refused for another's burst | partly fixed |
 | [SQ113](SQ113-an-order-that-expired-starved-a-cancel-all.md) | a stranger's order that expired starved a maker's cancel-all | fixed |
+| [LV114](LV114-a-look-up-by-number-names-no-history.md) | a program's look-up by number names no history | fixed |
 | [LV100](LV100-the-checker-resumed-a-book-with-no-height.md) | the checker resumed a book with no height | fixed |
 | [LV101](LV101-a-feed-of-blocks-copied-every-book.md) | a feed of blocks copied every book | fixed |
 | [LV102](LV102-answers-were-charged-only-once-encoded.md) | Answers were charged only once they were encoded | fixed |

@@ -132,7 +132,7 @@ func (o *observer) read(ctx context.Context, random *rand.Rand, address string) 
 		escrow, _ := Ask(ctx, o.Recorder, c, v.GetEscrow, &api.GetEscrowRequest{AtLeast: atLeast})
 		o.withdrawals.Store(max(o.withdrawals.Load(), escrow.GetWithdrawals()))
 	case 5:
-		answer, _ = Ask(ctx, o.Recorder, c, v.GetWithdrawal, &api.GetWithdrawalRequest{Number: random.Uint64N(o.withdrawals.Load() + 1), AtLeast: atLeast})
+		answer, _ = Ask(ctx, o.Recorder, c, v.GetWithdrawal, &api.GetWithdrawalRequest{Number: random.Uint64N(o.withdrawals.Load() + 1), SigningId: o.history(), AtLeast: atLeast})
 	case 6:
 		by := &api.KeySequence{Key: signer.Key, Sequence: random.Uint64N(signer.Sequence + 2)}
 		answer, _ = Ask(ctx, o.Recorder, c, v.GetTransaction, &api.GetTransactionRequest{By: &api.GetTransactionRequest_KeySequence{KeySequence: by}, AtLeast: atLeast})

@@ -118,7 +118,7 @@ func (r *run) leave(ctx context.Context) error {
 	} else if err := client.Failure(tx); err != nil {
 		return err
 	}
-	if err := r.client.WaitPaid(ctx, tx.Operations[1].Withdrawal.GetNumber(), nil); err != nil {
+	if err := r.client.SinceRead().WaitPaid(ctx, tx.Operations[1].Withdrawal.GetNumber(), nil); err != nil {
 		return err
 	}
 	paid, err := r.client.LedgerAccount(ctx, address)

@@ -107,7 +107,7 @@ func (s *story) withdraw(ctx context.Context) (number uint64, err error) {
 
 func (s *story) collect(ctx context.Context, withdrawal uint64) error {
 	s.say("\n6. Honest money moves")
-	if err := s.WaitPaid(ctx, withdrawal, nil); err != nil {
+	if err := s.SinceRead().WaitPaid(ctx, withdrawal, nil); err != nil {
 		return err
 	}
 	account, err := s.LedgerAccount(ctx, s.carrier.address)

@@ -18,7 +18,6 @@ import (
 	"github.com/tidewell/quayside/internal/lab/liar"
 	"github.com/tidewell/quayside/internal/lab/liar/cast"
 	"github.com/tidewell/quayside/internal/lab/workload"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // restore has the ledger go on from its last block under a new signing id.
@@ -190,17 +189,21 @@ func TestAFeedIsNotResumedAtANumberThatARestoreDropped(t *testing.T) { // LV5
 	require.Equal(t, current, must(p.GetStatement(t.Context(), &api.GetStatementRequest{From: new(uint64(1)), SigningId: current})).SigningId)
 }
 
-func TestALookUpRefusesANumberThatARestoreDropped(t *testing.T) {
+func TestALookUpRefusesANumberThatARestoreDropped(t *testing.T) { // LV114
 	t.Parallel()
-	const symptom = "a lost transaction's number gave another"
-	knownbug.Expect(t, knownbug.Bug{ID: "LV114", Symptom: symptom}, func(t *testing.T) {
-		w := newWorld(t, setup{})
-		loseAllSince := w.backUp()
-		w.trade(1)
-		loseAllSince()
-		p := w.watcher().start()
-		p.reach(w.trade(1))
-		_, err := p.GetTransaction(t.Context(), &api.GetTransactionRequest{By: &api.GetTransactionRequest_Number{Number: 1}})
-		require.Error(t, err, symptom)
-	})
+	w := newWorld(t, setup{})
+	loseAllSince := w.backUp()
+	w.trade(1)
+	loseAllSince()
+	p := w.watcher().start()
+	p.reach(w.trade(1))
+	for _, r := range []*api.GetTransactionRequest{byNumber(0), byNumber(1), {By: &api.GetTransactionRequest_Deposit{Deposit: 1}}} {
+		requireCode(t, "failed_precondition", second(p.GetTransaction(t.Context(), r)))
+	}
+	requireCode(t, "failed_precondition", second(p.GetWithdrawal(t.Context(), &api.GetWithdrawalRequest{})))
+
+	since := byNumber(1)
+	since.SigningId = w.signingID.String()
+	must(p.GetTransaction(t.Context(), byID(must(p.GetTransaction(t.Context(), since)).Transaction.Id)))
+	requireCode(t, "not_found", second(p.GetWithdrawal(t.Context(), &api.GetWithdrawalRequest{Number: 1 << 40, SigningId: since.SigningId})))
 }

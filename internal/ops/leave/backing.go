@@ -42,7 +42,7 @@ func (r *run) awaitPayout(ctx context.Context, account uint64) error {
 		return err
 	}
 	return r.each(ctx, func() (bool, error) {
-		w, err := r.client.Withdrawal(ctx, count-1)
+		w, err := r.client.SinceRead().Withdrawal(ctx, count-1)
 		switch {
 		case client.IsDropped(err) || w.GetPaid(): // only a paid one's record is ever gone
 			return true, nil
@@ -94,7 +94,7 @@ func (r *run) withdrawalsThroughLast(ctx context.Context, account uint64) (uint6
 	if last == nil {
 		return r.countUnseen(ctx, escrow)
 	}
-	found, err := r.client.TransactionNumbered(ctx, last.Transaction)
+	found, err := r.client.SinceRead().TransactionNumbered(ctx, last.Transaction)
 	for _, op := range found.GetTransaction().GetOperations() {
 		if op.Withdrawal != nil {
 			count = max(count, op.Withdrawal.Number+1)
@@ -109,7 +109,7 @@ func (r *run) countUnseen(ctx context.Context, escrow *api.GetEscrowResponse) (u
 	if escrow.WithdrawalsFinal == escrow.Withdrawals {
 		return escrow.Withdrawals, nil
 	}
-	oldest, err := r.client.Withdrawal(ctx, escrow.WithdrawalsFinal)
+	oldest, err := r.client.SinceRead().Withdrawal(ctx, escrow.WithdrawalsFinal)
 	if oldest.GetPartial() || oldest.GetState() == api.PostedState_POSTED_STATE_FINAL { // a final one does not say if its record is gone
 		return escrow.Withdrawals, nil
 	}

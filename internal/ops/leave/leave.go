@@ -134,7 +134,7 @@ func (r *run) getPaid(ctx context.Context) error {
 // noteSold says which payouts went to a buyer. The money has left, so a record that history has dropped is no failure.
 func (r *run) noteSold(ctx context.Context) {
 	for _, payout := range r.result.Withdrawn {
-		if w, _ := r.client.Withdrawal(ctx, payout.Number); w.GetSale() != nil {
+		if w, _ := r.client.SinceRead().Withdrawal(ctx, payout.Number); w.GetSale() != nil {
 			r.result.Sold = append(r.result.Sold, payout.Number)
 			r.Tell("Withdrawal %d was sold for %s in block %d, so its payout went to the buyer.",
 				payout.Number, r.client.FormatAmount(uint16(payout.Asset), w.Sale.Price), w.Sale.Height)

@@ -5,11 +5,12 @@ import random
 import ssl
 from contextlib import suppress
 from datetime import datetime
+from functools import partial
 
 import pytest
 from aiohttp import web
 from devnet import run
-from scripted import KEY, failure, in_turn, silence
+from scripted import KEY, RESTORED, failure, in_turn, silence
 
 import quayside as q
 from quayside import _parts
@@ -269,6 +270,20 @@ async def test_a_dated_read_passes_over_a_verifier_that_is_too_old(stage):
     assert (await (await stage.client(old, new)).statement(3, since=since)).time_ms == 5
     with pytest.raises(q.NodeError, match="too old"):
         await (await stage.client(old)).statement(3, since=since)
+
+
+async def test_a_look_up_names_its_history_even_if_the_verifier_is_too_old_to_check_it(stage):
+    node = await stage.node(
+        GetWithdrawal=lambda _: v.GetWithdrawalResponse(paid=True, sale={"price": 9}),
+        GetTransaction=lambda _: v.GetTransactionResponse(),
+    )
+    node.signing_id = RESTORED
+    client = await stage.client(node)
+    sell = partial(client.sell_withdrawal, KEY, max_fee=q.Amount(0, 5))
+    for look_up in (client.transaction, client.withdrawal, client.wait_until_paid, sell):
+        with pytest.raises(q.RestoredError, match=RESTORED):
+            await look_up(0)
+        await look_up(0, signing_id=RESTORED)
 
 
 async def read_after_false_heights(stage, lies):

@@ -7,7 +7,7 @@ import { OtherChainError } from "./errors.js";
 import type { SigningPin } from "./signing.js";
 
 const CHAIN_HEADER = "Quayside-Chain";
-const SIGNING_HEADER = "Quayside-Signing-Id";
+export const SIGNING_HEADER = "Quayside-Signing-Id";
 /** The longest honest message, a page of a statement, has about 10 MB. */
 const MAX_BYTES = 32 << 20;
 /** An empty message within another takes two bytes to send, and hundreds to hold. A book has 200,000 at most. */

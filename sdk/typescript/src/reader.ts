@@ -1,5 +1,6 @@
 import { type Client, Code, ConnectError } from "@connectrpc/connect";
 import { plainHex } from "./address.js";
+import { SIGNING_HEADER } from "./answers.js";
 import { type Book, changed } from "./book.js";
 import { type Amount, Catalog } from "./catalog.js";
 import { type CallOptions, Life, sleep, toError } from "./deadline.js";
@@ -68,6 +69,14 @@ export interface FeedOptions {
   signingId?: string;
   /** Ends the feed. So does leaving its loop, or closing the client. */
   signal?: AbortSignal;
+}
+
+export interface NumberOptions extends CallOptions {
+  /**
+   * The reader's `signingId` when the number was told. A restore gives the numbers of lost transactions and withdrawals
+   * to others, so the call fails with a `RestoredError` if one has come since. By default, the chain's id.
+   */
+  signingId?: string;
 }
 
 type Verifier = Client<typeof VerifierService>;
@@ -411,8 +420,11 @@ export class Reader {
   }
 
   /** A posted transaction: by its id, by its number, or by the sequence number that it used up. */
-  async transaction(which: string | Whole | { key: Whole; sequence: Whole; forced?: boolean }, options?: CallOptions) {
-    checkCall(options);
+  async transaction(
+    which: string | Whole | { key: Whole; sequence: Whole; forced?: boolean },
+    options?: NumberOptions,
+  ) {
+    checkCall(options, "signingId");
     if (typeof which === "object") {
       checkNames("the transaction's place", which, ["key", "sequence", "forced"]);
     }
@@ -425,7 +437,28 @@ export class Reader {
               value: { ...which, key: whole("key", which.key), sequence: whole("sequence", which.sequence) },
             } as const)
           : ({ case: "number", value: whole("transaction", which) } as const);
-    return this.#read(options, (node, atLeast, call) => node.getTransaction({ by, atLeast }, call));
+    const request = { by, signingId: options?.signingId };
+    const found = this.#read(options, (node, atLeast, call) => node.getTransaction({ ...request, atLeast }, call));
+    return by.case === "number" ? this.#inHistory(request.signingId, found) : found;
+  }
+
+  /** Passes on a look-up's result only if it is of the history named. A verifier before 0.4.0 does not check that. */
+  async #inHistory<T>(signingId: string | undefined, lookUp: Promise<T>): Promise<T> {
+    const named = signingId?.toLowerCase() ?? this.chain.chainId;
+    const check = (now: string) => {
+      if (now !== named) {
+        const advice = `look for yours in a statement. A number from since then needs the signingId ${now}`;
+        throw new RestoredError(now, named, `the ledger was restored, and an older number may be another's: ${advice}`);
+      }
+    };
+    const found = await lookUp.catch((error: unknown) => {
+      if (error instanceof ConnectError && [Code.NotFound, Code.FailedPrecondition].includes(error.code)) {
+        check(error.metadata.get(SIGNING_HEADER) ?? this.signingId); // a refusal moves no pin
+      }
+      throw error;
+    });
+    check(this.signingId);
+    return found;
   }
 
   /**
@@ -491,21 +524,22 @@ export class Reader {
   }
 
   /** A withdrawal's state, by the number in its operation's outcome. */
-  async withdrawal(number: Whole, options?: CallOptions) {
-    checkCall(options);
-    const request = { number: whole("withdrawal", number), partial: true };
-    return this.#read(options, (node, atLeast, call) => node.getWithdrawal({ ...request, atLeast }, call));
+  async withdrawal(number: Whole, options?: NumberOptions) {
+    checkCall(options, "signingId");
+    const request = { number: whole("withdrawal", number), signingId: options?.signingId, partial: true };
+    const found = this.#read(options, (node, atLeast, call) => node.getWithdrawal({ ...request, atLeast }, call));
+    return this.#inHistory(request.signingId, found);
   }
 
   /** Waits until the ledger has paid a withdrawal. That takes a whole window, so by default it has no time limit. */
   async waitUntilPaid(
     number: Whole,
-    options: CallOptions & { progress?: (state: GetWithdrawalResponse) => void } = {},
+    options: NumberOptions & { progress?: (state: GetWithdrawalResponse) => void } = {},
   ) {
-    checkCall(options, "progress");
+    checkCall(options, "progress", "signingId");
     return this.life.run({ ...options, timeoutMs: options.timeoutMs ?? Infinity }, async (signal) => {
       for (;;) {
-        const state = await this.withdrawal(number, { signal, timeoutMs: Infinity });
+        const state = await this.withdrawal(number, { signal, timeoutMs: Infinity, signingId: options.signingId });
         if (state.paid) {
           return state;
         }
@@ -551,11 +585,14 @@ export class Reader {
    * Sells a posted withdrawal with the key of the address that it pays, and returns once the price is on the ledger.
    * It is safe to call again: one that is sold already gives its sale. If nobody buys, it throws an `UnsoldError`.
    */
-  async sellWithdrawal(payee: SigningKey, number: Whole, options: SellOptions): Promise<Sale> {
-    checkCall(options, "maxFee", "approve");
+  async sellWithdrawal(payee: SigningKey, number: Whole, options: SellOptions & NumberOptions): Promise<Sale> {
+    checkCall(options, "maxFee", "approve", "signingId");
     return this.life.run(options, async (signal) => {
       const call = { signal, timeoutMs: Infinity };
-      const state = await this.withdrawal(number, call);
+      const state = await this.withdrawal(number, {
+        ...call,
+        signingId: (options as NumberOptions | undefined)?.signingId,
+      });
       const payout = state.withdrawal;
       if (payout?.to && payout.to !== plainHex(payee.publicKey, "publicKey")) {
         throw new InputError(`withdrawal ${number} pays address ${payout.to}, and only that key can sell it`);

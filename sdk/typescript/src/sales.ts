@@ -147,7 +147,10 @@ export async function sell(
     try {
       const told = await offerUntil(start + BigInt(turn + 1) * turnBlocks);
       if (told.sale || told.paid) {
-        return told.sale ?? saleOfSettled(number, await reader.waitUntilPaid(number, call));
+        return (
+          told.sale ??
+          saleOfSettled(number, await reader.waitUntilPaid(number, { ...call, signingId: reader.signingId }))
+        );
       }
     } catch (error) {
       throw tellsFate(error) ? error : new OpenSaleError(number, lastBlock, toError(error));
@@ -161,7 +164,7 @@ async function outwait(reader: Reader, number: bigint, blocks: bigint, signal: A
   let end: bigint | undefined;
   try {
     for (;;) {
-      const state = await reader.withdrawal(number, { signal, timeoutMs: Infinity });
+      const state = await reader.withdrawal(number, { signal, timeoutMs: Infinity, signingId: reader.signingId });
       const height = state.position?.height ?? 0n;
       const behind = state.freshness?.blocksBehind ?? 0n;
       end ??= state.freshness?.stale

@@ -212,7 +212,8 @@ export class Signer {
       const withdrawal = posted.operations[0]?.withdrawal?.number ?? 0n;
       const approve: SellOptions["approve"] = (quote) => quote.price === agreed || options.approve?.(quote);
       try {
-        return { withdrawal, sale: await reader.sellWithdrawal(key, withdrawal, { ...limited, approve }) };
+        const terms = { ...limited, approve, signingId: reader.signingId };
+        return { withdrawal, sale: await reader.sellWithdrawal(key, withdrawal, terms) };
       } catch (error) {
         // Whatever went wrong, the caller must learn that the withdrawal stands.
         throw tellsFate(error) ? error : new UnsoldError(withdrawal, toError(error));

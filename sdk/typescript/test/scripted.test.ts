@@ -236,6 +236,21 @@ test("a feed's number names its history, and a bare one is of the chain's first"
   assert.equal((await client.watchTrades({ from: 7, signingId: client.signingId }).next()).value?.next, 8n);
 });
 
+test("so does a look-up's, even if the verifier is too old to check it", async (t) => {
+  const signingId = restoredId(1);
+  const verifier = { getWithdrawal: () => ({ paid: true, sale: { price: 9n } }), getTransaction: () => ({}) };
+  const { client } = await scripted(t, { signingId: () => signingId, verifier });
+  for (const lookUp of [
+    (options: object) => client.transaction(0, options),
+    (options: object) => client.withdrawal(0, options),
+    (options: object) => client.waitUntilPaid(0, options),
+    (options: object) => client.sellWithdrawal(key, 0, { ...options, maxFee: { asset: 0, units: 5 } }),
+  ]) {
+    await assert.rejects(lookUp({}), { name: "RestoredError", signingId });
+    await lookUp({ signingId });
+  }
+});
+
 test("a verifier that has missed a restore does not stop a new client", async (t) => {
   let asked = 0;
   const signingId = (url: string) => (asked++ === 0 && url.endsWith("GetChain") ? vectors.chain : restoredId(1));

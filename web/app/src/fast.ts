@@ -31,14 +31,17 @@ export async function carryFast(client: Client, device: Device, action: Action):
   if (fast.price !== undefined || action.paid) {
     return signOnward(client, purse, action, fast, fast.price ?? payout.amount);
   }
-  const { sale, paid } = await client.withdrawal(payout.number);
+  const { signingId } = action;
+  const { sale, paid } = await client.withdrawal(payout.number, { signingId });
   if (sale ?? paid) {
     await advance(action, { paid, fast: { ...fast, price: sale?.price } });
   } else if (fast.offering) {
     const maxFee = { asset: payout.asset, units: fast.maxFee };
     const sold =
       action.stage !== "final"
-        ? await client.sellWithdrawal(signerOf(purse), payout.number, { maxFee, timeoutMs: Infinity }).catch(unsold)
+        ? await client
+            .sellWithdrawal(signerOf(purse), payout.number, { maxFee, signingId, timeoutMs: Infinity })
+            .catch(unsold)
         : undefined;
     await advance(action, { fast: { ...fast, price: sold?.price, offering: false } });
   }

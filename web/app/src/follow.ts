@@ -81,7 +81,7 @@ async function carry(client: Client, device: Device, action: Action, agreedBatch
   } else if (awaitsPayout(action) && action.fast) {
     await once(`sell ${action.id}`, () => carryFast(client, device, action));
   } else if (awaitsPayout(action) && action.stage === "final") {
-    const { paid } = await client.withdrawal(withdrawalOf(action)?.number ?? 0n);
+    const { paid } = await client.withdrawal(withdrawalOf(action)?.number ?? 0n, { signingId: action.signingId });
     if (paid) {
       await advance(action, { paid });
     }

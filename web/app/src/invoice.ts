@@ -39,7 +39,7 @@ export function withAliases(client: Client, payee: bigint, lines: verifier.State
     if (!invoice.startsWith("sha256:")) {
       return { ...line, aliases: aliasesOf(invoice) };
     }
-    const { transaction } = await client.transaction(line.transaction);
+    const { transaction } = await client.transaction(line.transaction, { signingId: client.signingId });
     return { ...line, aliases: transaction?.operations[line.operation]?.aliases ?? [] };
   };
   return Promise.all(lines.filter(({ credit, reference }) => credit > 0n && reference).map(complete));

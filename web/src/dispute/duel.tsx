@@ -151,7 +151,7 @@ function Decision({ story, duel, step }: Props & { step: verifier.DecidingStep }
 function Belonging({ to }: { to: bigint }) {
   const { reader } = useChain();
   const tx = usePoll(
-    (call) => reader.transaction(to, call),
+    (call) => reader.transaction(to, { ...call, signingId: reader.signingId }),
     [to],
     (found) => (found ? Infinity : 10_000),
   ).data?.transaction;

@@ -47,7 +47,7 @@ async function stakes(reader: Reader, wanted: (rival: verifier.Rival) => boolean
 }
 
 async function withdrawal(reader: Reader, n: bigint, call: CallOptions): Promise<Match & { address?: string }> {
-  const { paid, sale, withdrawal } = await reader.withdrawal(n, call);
+  const { paid, sale, withdrawal } = await reader.withdrawal(n, { ...call, signingId: reader.signingId });
   const detail = sale ? "sold" : paid ? "paid" : "not paid yet";
   return { name: `Withdrawal ${n}`, to: href("withdrawal", n), detail, address: withdrawal?.to };
 }
@@ -63,7 +63,7 @@ async function withdrawalsTo(reader: Reader, address: string, call: CallOptions)
 }
 
 function transaction(reader: Reader, which: string | bigint, call: CallOptions): Promise<Match[]> {
-  return reader.transaction(which, call).then(({ transaction: tx }) =>
+  return reader.transaction(which, { ...call, signingId: reader.signingId }).then(({ transaction: tx }) =>
     tx
       ? [
           {

@@ -3,6 +3,7 @@ import { useChain } from "../chain.js";
 import { counted, number, spaced } from "../format.js";
 import { Card, Facts, Hash, Table, Title } from "../parts/layout.js";
 import { hasAccount, OperationText, OrderChanges, TransactionText } from "../parts/operation.js";
+import { ReusedNumber } from "../parts/reused.js";
 import { Loaded, Notice, Nothing } from "../parts/states.js";
 import { AccountLink, BatchLink, Outcome, StateBadge, TransactionLink } from "../parts/terms.js";
 import { BlockTime } from "../parts/time.js";
@@ -117,7 +118,7 @@ export function Transactions({ from, before }: Range) {
 export function Transaction({ which }: { which: string | bigint }) {
   const chain = useChain();
   const polled = usePoll(
-    (call) => chain.reader.transaction(which, call),
+    (call) => chain.reader.transaction(which, { ...call, signingId: chain.reader.signingId }),
     [],
     (found) => (found?.state === PostedState.FINAL ? Infinity : chain.blockMs),
   );
@@ -128,6 +129,7 @@ export function Transaction({ which }: { which: string | bigint }) {
         text={found?.transaction ? `Transaction #${number(found.transaction.number)}` : "Transaction"}
         badge={found?.transaction && <Standing tx={found.transaction} state={found.state} />}
       />
+      {typeof which === "bigint" && <ReusedNumber of="transaction" />}
       {!found && isNotFound(polled.error) ? (
         <Nothing title="Not posted yet">
           It will appear here once it is in a ledger block. The page keeps looking.
@@ -280,7 +282,7 @@ function Effects({ op }: { op: verifier.Operation }) {
 function Withdrawal({ which }: { which: bigint }) {
   const chain = useChain();
   const { data } = usePoll(
-    (call) => chain.reader.withdrawal(which, call),
+    (call) => chain.reader.withdrawal(which, { ...call, signingId: chain.reader.signingId }),
     [which],
     (state) => (state?.paid ? Infinity : 5 * chain.blockMs),
   );

@@ -3,6 +3,7 @@ import { useChain } from "../chain.js";
 import { moment, number } from "../format.js";
 import { useDiverged } from "../parts/diverged.js";
 import { Address, Badge, Card, Facts, Title } from "../parts/layout.js";
+import { ReusedNumber } from "../parts/reused.js";
 import { Loaded, Nothing } from "../parts/states.js";
 import { BatchLink, StateBadge, TransactionLink } from "../parts/terms.js";
 import { BlockTime } from "../parts/time.js";
@@ -15,7 +16,10 @@ const BLOCKS_PER_READ = 200;
 /** Finds the transaction that made a withdrawal, and any block that paid it. */
 async function trace(reader: Reader, found: verifier.GetWithdrawalResponse, call: CallOptions) {
   const { transaction, withdrawal, paid } = found;
-  const made = transaction === undefined ? undefined : (await reader.transaction(transaction, call)).transaction;
+  const made =
+    transaction === undefined
+      ? undefined
+      : (await reader.transaction(transaction, { ...call, signingId: reader.signingId })).transaction;
   if (!made || !withdrawal || !paid) {
     return { made };
   }
@@ -33,7 +37,7 @@ async function trace(reader: Reader, found: verifier.GetWithdrawalResponse, call
 export function Withdrawal({ which }: { which: bigint }) {
   const chain = useChain();
   const polled = usePoll(
-    (call) => chain.reader.withdrawal(which, call),
+    (call) => chain.reader.withdrawal(which, { ...call, signingId: chain.reader.signingId }),
     [],
     (found) => (found?.paid ? Infinity : chain.blockMs),
   );
@@ -65,6 +69,7 @@ export function Withdrawal({ which }: { which: bigint }) {
   return (
     <>
       <Title text={`Withdrawal ${which}`} badge={badge} />
+      <ReusedNumber of="withdrawal" />
       <Loaded from={polled}>
         {({ withdrawal, paid, sale, saleUnknown, state, batch, blocksToFinal, transaction }) => (
           <Card title="Record">

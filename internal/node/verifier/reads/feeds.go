@@ -53,21 +53,9 @@ type start struct {
 	signingID string
 }
 
-// check refuses a number of another history. Even one below the restore's cut may be: a history can fork
-// before it is cut, and a second restore can drop the first one's era.
+// check refuses a place in another history. Every history starts at 0.
 func (from start) check(chain, current frame.ChainID) error {
-	named := chain
-	if from.signingID != "" && (named.UnmarshalText([]byte(from.signingID)) != nil || !named.Of(chain)) {
-		return malformed("signing_id %.48q is no signing id of chain %s", from.signingID, chain)
-	}
-	switch {
-	case named == current, from.number == nil, *from.number == 0:
-		return nil
-	case named.Follows(current, chain):
-		return shortOfRestore()
-	}
-	return refuseForGood(connect.CodeFailedPrecondition, "the place to go on from may be older than a restore of the ledger, which lost transactions and gave "+
-		"their numbers to others. Check what you have kept against a statement. For a place from since then, name the signing id %s", current)
+	return checkHistory(from.signingID, from.number != nil && *from.number > 0, chain, current)
 }
 
 // seated runs a feed in one of the node's seats, from a transaction number or else from the node's position.

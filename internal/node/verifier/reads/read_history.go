@@ -60,6 +60,9 @@ func (s *Service) GetTransaction(ctx context.Context, r *api.GetTransactionReque
 		return nil, malformed("give one of id, key_sequence, number and deposit")
 	}
 	h, err := s.awaitHead(ctx, r.AtLeast)
+	if err == nil && r.GetId() == "" && r.GetKeySequence() == nil {
+		err = s.checkNumber(r.SigningId)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -205,7 +208,7 @@ func (s *Service) GetWithdrawal(ctx context.Context, r *api.GetWithdrawalRequest
 			out.Withdrawal = describePayout(r.Number, w.Withdrawal)
 		}
 	})
-	if err != nil {
+	if err = cmp.Or(err, s.checkNumber(r.SigningId)); err != nil {
 		return nil, err
 	} else if r.Number >= count {
 		return nil, s.noWithdrawal(r.Number, count, h)

@@ -121,6 +121,7 @@ class Node:
             self._history.meet(headers["Quayside-Signing-Id"], chain_id, move=ok)
         if not ok:
             error = _error_in(await _read(response, _MAX_ERROR_BYTES, patience), f"HTTP {response.status}")
+            error.signing_id = headers.get("Quayside-Signing-Id", "")
             with suppress(ValueError):
                 error.retry_after = int(headers.get("Retry-After", ""))
             raise error

@@ -201,15 +201,16 @@ class Reader:
         return await self._read_in(_named(market), "ListCandles", request, v.ListCandlesResponse, timeout)
 
     async def transaction(
-        self, which: str | int | v.KeySequence, *, timeout: float | None = None
+        self, which: str | int | v.KeySequence, *, signing_id: str = "", timeout: float | None = None
     ) -> v.GetTransactionResponse:
-        """A posted transaction: by its id, by its number, or by the sequence number that it used up."""
+        """A posted transaction: by its id, by the sequence number that it used up, or by number, as in `withdrawal`."""
         if isinstance(which, str):
             request = v.GetTransactionRequest(id=which.lower())
         elif isinstance(which, v.KeySequence):
             request = v.GetTransactionRequest(key_sequence=which)
         else:
-            request = v.GetTransactionRequest(number=whole("transaction", which))
+            request = v.GetTransactionRequest(number=whole("transaction", which), signing_id=signing_id)
+            return await self._verifiers.look_up("GetTransaction", request, v.GetTransactionResponse, timeout)
         return await self._read("GetTransaction", request, v.GetTransactionResponse, timeout)
 
     async def statement(
@@ -260,16 +261,24 @@ class Reader:
         self._reference_fee = found.fee
         return found
 
-    async def withdrawal(self, number: int, *, timeout: float | None = None) -> v.GetWithdrawalResponse:
-        """A withdrawal's state, by the number in its operation's outcome."""
-        request = v.GetWithdrawalRequest(number=whole("number", number), partial=True)
-        return await self._read("GetWithdrawal", request, v.GetWithdrawalResponse, timeout)
+    async def withdrawal(
+        self, number: int, *, signing_id: str = "", timeout: float | None = None
+    ) -> v.GetWithdrawalResponse:
+        """A withdrawal's state, by the number in its operation's outcome.
 
-    async def wait_until_paid(self, number: int, *, timeout: float = inf) -> v.GetWithdrawalResponse:
+        `signing_id` is the client's when the number was told: by default, the chain's id. A restore gives
+        the numbers of lost withdrawals to others, so this raises `RestoredError` if one has come since.
+        """
+        request = v.GetWithdrawalRequest(number=whole("number", number), signing_id=signing_id, partial=True)
+        return await self._verifiers.look_up("GetWithdrawal", request, v.GetWithdrawalResponse, timeout)
+
+    async def wait_until_paid(
+        self, number: int, *, signing_id: str = "", timeout: float = inf
+    ) -> v.GetWithdrawalResponse:
         """Waits until the ledger has paid a withdrawal, which takes a whole window."""
         deadline = self._verifiers.deadline(timeout)
         while left(deadline):
-            state = await self.withdrawal(number, timeout=left(deadline))
+            state = await self.withdrawal(number, signing_id=signing_id, timeout=left(deadline))
             if state.paid:
                 return state
             await self._verifiers.ring.link.sleep(min(self._verifiers.block_s, left(deadline)))
@@ -280,21 +289,23 @@ class Reader:
         return await quotes(self._verifiers, amount, amount.units, timeout)
 
     async def sell_withdrawal(
-        self, payee: SigningKey, number: int, *, max_fee: Amount, timeout: float | None = None
+        self, payee: SigningKey, number: int, *, max_fee: Amount, signing_id: str = "", timeout: float | None = None
     ) -> v.Sale:
         """Sells a posted withdrawal with the key that it pays, and returns once the price is on the ledger.
 
         It is safe to call again: one that is sold already gives its sale.
         """
         deadline = self._verifiers.deadline(timeout)
-        state = await self.withdrawal(number, timeout=timeout)
+        state = await self.withdrawal(number, signing_id=signing_id, timeout=timeout)
         payout = state.withdrawal
         if payout.to not in ("", plain_hex(payee.public_key, "public_key")):
             raise InputError(f"withdrawal {number} pays address {payout.to}, and only that key can sell it")
         if state.HasField("sale") or state.paid:
             return sale_of_settled(number, state)
         sale = await sell(self._verifiers, payee, payout, fee_limit(max_fee, payout.asset), deadline)
-        return sale or sale_of_settled(number, await self.wait_until_paid(number, timeout=left(deadline)))
+        return sale or sale_of_settled(
+            number, await self.wait_until_paid(number, signing_id=signing_id, timeout=left(deadline))
+        )
 
     async def trading_fees(self, *, timeout: float | None = None) -> v.ListTradingFeesResponse:
         """The maker's and the taker's rates, in the markets that have any."""

@@ -95,7 +95,7 @@ async def sell(verifiers: Verifiers, payee: SigningKey, payout: v.Payout, limit:
 
 async def _outwait(verifiers: Verifiers, number: int, blocks: int, deadline: float) -> v.GetWithdrawalResponse:
     """Returns a withdrawal's state once it is settled, or any earlier offer, which lasts so many blocks, has ended."""
-    request = v.GetWithdrawalRequest(number=number, partial=True)
+    request = v.GetWithdrawalRequest(number=number, signing_id=verifiers.signing_id, partial=True)
     end = None
     try:
         while True:

@@ -184,7 +184,9 @@ class Signer:
             raise NotTakenError(error) from error
         number = (await self.execute(operation, timeout=left(deadline))).operations[0].withdrawal.number
         try:
-            sale = await self._reader.sell_withdrawal(self._pen.key, number, max_fee=max_fee, timeout=left(deadline))
+            sale = await self._reader.sell_withdrawal(
+                self._pen.key, number, max_fee=max_fee, signing_id=self._reader.signing_id, timeout=left(deadline)
+            )
         except (UnsoldError, OpenSaleError, RestoredError):
             raise
         except QuaysideError as error:  # the caller must learn that the withdrawal stands

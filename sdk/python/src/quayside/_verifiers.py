@@ -90,6 +90,28 @@ class Verifiers:
         await self._keep_up(told.position.height, told.position.transactions, told.freshness, deadline)
         return answer
 
+    async def look_up(self, method: str, request: Any, kind: type[M], timeout: float | None) -> M:
+        """Reads by a number, only in the history that the request names. A verifier before 0.4.0 does not check."""
+
+        def check(now: str) -> None:
+            named = request.signing_id.lower() or self.chain.chain_id
+            if named != now:
+                raise RestoredError(
+                    now,
+                    named,
+                    "the ledger was restored, and an older number may be another's: look for yours in a statement. "
+                    f"A number from since then needs the signing_id {now}",
+                )
+
+        try:
+            found = await self.read(method, request, kind, timeout)
+        except NodeError as error:
+            if error.code in ("not_found", "failed_precondition"):
+                check(error.signing_id or self.signing_id)  # a refusal moves no history
+            raise
+        check(self.signing_id)
+        return found
+
     async def read_game(self, method: str, request: Any, kind: type[M], timeout: float | None) -> M:
         """These reads run ahead of replay. They have a floor of their own, so that the others need not wait for it."""
         request.at_least.CopyFrom(self.floor(self._game_height))

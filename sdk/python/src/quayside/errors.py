@@ -61,6 +61,7 @@ class NodeError(QuaysideError):
         self.code = code
         self.stale = stale
         self.retry_after = retry_after
+        self.signing_id = ""
 
 
 class NotFoundError(NodeError):

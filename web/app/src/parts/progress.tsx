@@ -77,7 +77,7 @@ export function Steps({ stage, transaction }: { stage: Stage; transaction?: bigi
   const { data: blocks } = usePoll(
     async (call) =>
       stage === "posted" && transaction !== undefined
-        ? (await chain.reader.transaction(transaction, call)).blocksToFinal
+        ? (await chain.reader.transaction(transaction, { ...call, signingId: chain.reader.signingId })).blocksToFinal
         : 0n,
     [stage, transaction],
     () => chain.blockMs,

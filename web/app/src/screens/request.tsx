@@ -119,7 +119,9 @@ function standingOf(request: PaymentRequest, requests: PaymentRequest[], income?
 function Payment({ line }: { line: Line }) {
   const chain = useChain();
   const { data: final } = usePoll(
-    async (call) => (await chain.reader.transaction(line.transaction, call)).state === verifier.PostedState.FINAL,
+    async (call) =>
+      (await chain.reader.transaction(line.transaction, { ...call, signingId: chain.reader.signingId })).state ===
+      verifier.PostedState.FINAL,
     [],
     (done) => (done ? Infinity : chain.blockMs),
   );

@@ -712,14 +712,16 @@ class Level(_message.Message):
     def __init__(self, price: _Optional[int] = ..., lots: _Optional[int] = ...) -> None: ...
 
 class GetWithdrawalRequest(_message.Message):
-    __slots__ = ("number", "at_least", "partial")
+    __slots__ = ("number", "at_least", "partial", "signing_id")
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     AT_LEAST_FIELD_NUMBER: _ClassVar[int]
     PARTIAL_FIELD_NUMBER: _ClassVar[int]
+    SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
     number: int
     at_least: Position
     partial: bool
-    def __init__(self, number: _Optional[int] = ..., at_least: _Optional[_Union[Position, _Mapping]] = ..., partial: _Optional[bool] = ...) -> None: ...
+    signing_id: str
+    def __init__(self, number: _Optional[int] = ..., at_least: _Optional[_Union[Position, _Mapping]] = ..., partial: _Optional[bool] = ..., signing_id: _Optional[str] = ...) -> None: ...
 
 class GetWithdrawalResponse(_message.Message):
     __slots__ = ("position", "freshness", "withdrawal", "state", "paid", "batch", "blocks_to_final", "partial", "overtime", "backing_from", "sale", "sale_unknown", "transaction")
@@ -940,20 +942,22 @@ class CellProof(_message.Message):
     def __init__(self, index: _Optional[int] = ..., cell: _Optional[str] = ..., siblings: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class GetTransactionRequest(_message.Message):
-    __slots__ = ("id", "key_sequence", "number", "deposit", "at_least", "after_height")
+    __slots__ = ("id", "key_sequence", "number", "deposit", "at_least", "after_height", "signing_id")
     ID_FIELD_NUMBER: _ClassVar[int]
     KEY_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     DEPOSIT_FIELD_NUMBER: _ClassVar[int]
     AT_LEAST_FIELD_NUMBER: _ClassVar[int]
     AFTER_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
     id: str
     key_sequence: KeySequence
     number: int
     deposit: int
     at_least: Position
     after_height: int
-    def __init__(self, id: _Optional[str] = ..., key_sequence: _Optional[_Union[KeySequence, _Mapping]] = ..., number: _Optional[int] = ..., deposit: _Optional[int] = ..., at_least: _Optional[_Union[Position, _Mapping]] = ..., after_height: _Optional[int] = ...) -> None: ...
+    signing_id: str
+    def __init__(self, id: _Optional[str] = ..., key_sequence: _Optional[_Union[KeySequence, _Mapping]] = ..., number: _Optional[int] = ..., deposit: _Optional[int] = ..., at_least: _Optional[_Union[Position, _Mapping]] = ..., after_height: _Optional[int] = ..., signing_id: _Optional[str] = ...) -> None: ...
 
 class KeySequence(_message.Message):
     __slots__ = ("key", "sequence", "forced")
