@@ -1,11 +1,20 @@
 # ER116: A restore can still undo a change of rights
 
-Status: open
+Status: partly fixed
 
-**How it showed.** By reading, while fixing [ER113](ER113-a-restore-revived-revoked-keys.md). A key or an office comes back under edition 2, or if no listed verifier answers. So do a limit that was lowered, the keys of an account whose full keys were all replaced, and any past the first 16,384 of the cut's day and later.
+**How it showed.** By reading, while fixing [ER113](ER113-a-restore-revived-revoked-keys.md). On real processes, a limit that was lowered after the backup was back after the restore.
 
-**Cause.** Edition 2 has no rule for it, the state notes no date for a grant, and an act adds no key. What no survivor knows cannot be carried at all.
+**Cause.** The state noted no date for a grant.
 
-**What is left to try.** Date each key's last `revoke_grants`, and carry those too. With no survivor, take only revocations for a while after a restore.
+**Fix.** From edition 3 it notes the day. The act lists each key whose grants changed on the cut's day or later, and the rules end them. Carrying the new limits would let a false verifier raise them.
 
-**Test.** `ledger.TestARestoreUnderEdition2CanRevokeAKeyAgain`, expected to fail.
+**Cost.** Those keys cannot trade until their owners set limits again, even if the change was a rise, or came just before the cut.
+
+| what is left | why |
+| --- | --- |
+| edition 2 | Its rules are released, and date no revocation. Holding the chain until it is upgraded would stop trade for two windows, and was not built. |
+| no listed verifier answers | Nothing knows of the change. Taking only revocations for a while after a restore is still to try. |
+| all of an account's full keys were replaced | Revoking the old ones locks the money in for good, and adding the new one on a verifier's word lets that verifier steal. Carrying the signed transaction is still to try. |
+| more than 16,384 keys | The act must fit in a block. |
+
+**Tests.** `operate.TestARestoreRevivesNoKeyThatAVerifierSawRevoked`. `ledger.TestARestoreUnderEdition2CanRevokeAKeyAgain` is expected to fail.

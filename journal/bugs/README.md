@@ -13,7 +13,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL112](CL112-a-liar-under-two-names.md) | a lying ledger node that is listed under two names can be believed | open |
 | [PA115](PA115-a-long-shared-invoice-has-two-references.md) | a long invoice number that payees share has two references | partly fixed |
 | [AP12](AP12-a-held-spare-key-needs-a-fee-to-replace.md) | a spare key that a lost phone holds cannot be replaced without a fee | partly fixed |
-| [ER116](ER116-a-restore-can-still-undo-a-change-of-rights.md) | a restore can still undo a change of rights | open |
+| [ER116](ER116-a-restore-can-still-undo-a-change-of-rights.md) | a restore can still undo a change of rights | partly fixed |
 | [ER119](ER119-replacing-verifiers-loses-the-final-state.md) | Under a long window, replacing every verifier leaves no final state to start from | fixed |
 | [ER120](ER120-a-restore-under-edition-1-waits-for-a-far-upgrade.md) | a chain that is restored under edition 1 waits for an upgrade that was decreed for much later | open |
 | [ER112](ER112-a-deep-rollback-of-a-pruned-ledger.md) | a pruned ledger that goes back far may leave no state to rebuild the exchange from | partly fixed |

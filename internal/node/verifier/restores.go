@@ -69,6 +69,7 @@ func (n lossTeller) serve(w http.ResponseWriter, r *http.Request) {
 }
 
 // revokedAfter pairs each key with the oldest of full rights that its account has kept, which is the likeliest to be there at the cut.
+// Keys whose limits have changed follow. The state does not say which way, so they lose their grants.
 func revokedAfter(v exchange.View, cut uint64) (revoked []era.Revocation) {
 	keepers := map[uint64]uint32{}
 	for _, index := range slices.Backward(v.RevokedAfter(cut)) {
@@ -85,7 +86,10 @@ func revokedAfter(v exchange.View, cut uint64) (revoked []era.Revocation) {
 			break
 		}
 	}
-	return revoked
+	for _, index := range slices.Backward(v.LimitedAfter(cut)) {
+		revoked = append(revoked, era.Revocation{Key: uint32(index), Keeper: uint32(index)})
+	}
+	return revoked[:min(len(revoked), era.MaxRevoked)]
 }
 
 func writeJSON(w http.ResponseWriter, told any) {

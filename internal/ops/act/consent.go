@@ -130,7 +130,7 @@ func (s *signer) describe(c validator.Checked, o Options) {
 	} else {
 		o.say("  It gives up any later blocks, with their trades, payments, deposits, payouts, new accounts, revocations and decrees.")
 		if len(a.Revoked) > 0 {
-			o.say("  But it revokes again %d keys that a verifier saw revoked, of at most %d.", len(a.Revoked), era.MaxRevoked)
+			o.say("  But it ends the rights of %d keys that a verifier saw revoked or limited, of at most %d.", len(a.Revoked), era.MaxRevoked)
 		}
 		if len(a.Vacated) > 0 {
 			o.say("  A verifier saw the admin (0) or the issuers of these assets replaced: %v. Nobody holds those offices until a new decree.", a.Vacated)
