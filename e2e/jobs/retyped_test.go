@@ -165,6 +165,16 @@ func TestASpellingWithNoAliasesThatAnotherKeySendsAtOnceIsPaidOnce(t *testing.T)
 	}
 }
 
+func TestAnInvoiceThatWasPaidInPartsIsNotPaidAgain(t *testing.T) { // RU202
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	must(w.signer(t, house).Do(w.ctx, client.PayUnlessSimilar(20, usd, 40, "INV-15", 0), client.PayUnlessSimilar(20, usd, 60, "INV-15 @20/2", 0)))(t)
+	w.payFile(t, 0, "same.csv", heading+"20,1,USD,INV-15\n")
+	w.payFile(t, 2, "retyped.csv", heading+"20,1,USD,INV 15\n")
+	w.run(t, 2, "transfer --key 3.key --to 20 1 USD --reference inv-15", "in parts")
+	w.wantBalance(t, 20, riches+100)
+}
+
 const bothPaid = "both spellings are paid"
 
 func TestUnderEdition2ASpellingThatAnotherKeySendsAtOnceIsPaidOnce(t *testing.T) {

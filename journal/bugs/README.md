@@ -50,6 +50,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [RU201](RU201-a-paid-link-paid-again.md) | the app paid a paid invoice again from its link | fixed |
+| [RU202](RU202-an-invoice-paid-in-parts-was-paid-again.md) | the commands paid again what the app had paid in parts | fixed |
+| [RU203](RU203-a-request-was-paid-by-another-month.md) | a request read Paid for a number with other vowel signs | fixed |
 | [RU106](RU106-an-unseen-addition-outlasts-a-revocation.md) | an addition that no node reports outlasts its key's revocation | fixed |
 | [RU200](RU200-the-app-could-not-reset-a-switch.md) | the app could not reset a revoked key's dead man's switch | fixed |
 | [VE100](VE100-a-checkpoint-hid-the-write-that-failed.md) | a checkpoint hid the write that had failed | fixed |

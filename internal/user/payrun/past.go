@@ -21,6 +21,7 @@ type past struct {
 
 	// The state has every payment with a reference, however short history is. These are oldest first.
 	referenced []*earlier
+	inParts    []*earlier // sums of several
 	// Only a statement has those with none. This is the latest of each, from transaction plainFrom on.
 	plain     map[Payment]*api.StatementLine
 	plainFrom uint64
@@ -136,13 +137,17 @@ func (r reading) readReferenced(ctx context.Context, p *past) error {
 	if len(toAnybody) > 0 {
 		payees = nil
 	}
+	sums := partSums{}
 	for used, err := range r.client.Remembered(ctx, r.payer, payees) {
 		if err != nil {
 			return err
 		}
-		payment := Payment{Account: used.To, Asset: uint16(used.Asset), Amount: used.Amount}
-		if equal[payment] || toAnybody[payment.sum()] {
-			p.referenced = append(p.referenced, &earlier{Payment: payment, name: used.Name, number: used.Number, aliases: used.Aliases})
+		e := earlier{Account: used.To, Asset: uint16(used.Asset), Amount: used.Amount, name: used.Name, number: used.Number, aliases: used.Aliases}
+		if equal[e.Payment] || toAnybody[e.sum()] {
+			p.referenced = append(p.referenced, new(e))
+		}
+		if sum := sums.add(e); sum != nil && equal[sum.Payment] {
+			p.inParts = append(p.inParts, sum)
 		}
 	}
 	slices.SortFunc(p.referenced, func(a, b *earlier) int { return cmp.Compare(a.number, b.number) })

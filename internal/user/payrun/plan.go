@@ -48,6 +48,9 @@ func (f *File) place(rows []*Row, used uses) error {
 				earlier = use
 			}
 		}
+		if earlier != row.money() && earlier != (Payment{}) {
+			earlier = row.withLaterParts(earlier, used)
+		}
 		_, taken := used[row.reference]
 		switch {
 		case earlier == row.money():

@@ -117,7 +117,13 @@ func (r *Run) findUses(ctx context.Context, rows []*Row) (uses, error) {
 		}
 		return questions
 	})
+	if err != nil {
+		return nil, err
+	}
 	maps.Copy(used, qualified)
+	parts := uses{}
+	err = r.readUses(ctx, rows, parts, func(questions []string, row *Row) []string { return row.laterParts(questions, used) })
+	maps.Copy(used, parts)
 	return used, err
 }
 

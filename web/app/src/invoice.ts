@@ -9,6 +9,8 @@ import {
 } from "@tidewell/quayside";
 
 const LONGEST_INVOICE = 100;
+/** So that a link fits its QR code. All that a further payer has paid is taken off what it asks. */
+const LINKED_PAYERS = 16;
 const LATER_PARTS = [2, 3, 4, 5, 6, 7, 8, 9];
 
 /** Reads an invoice's number as typed or pasted, without what cannot be seen. Reading the result changes nothing. */
@@ -57,6 +59,26 @@ export function likenessTo(invoice: string, payee: bigint): (payment: Received) 
     if (exact.includes(reference)) {
       return "exact";
     }
-    return aliases[0] === own[0] ? "retyped" : aliases.some((alias) => own.includes(alias)) ? "loose" : undefined;
+    // An alias drops marks, which in Thai or Hindi are vowels. A hashed number may have any.
+    const isWhole = !invoiceOf(reference, payee).startsWith("sha256:") && !/\p{M}/u.test(bare.normalize("NFKD"));
+    return isWhole && aliases[0] === own[0]
+      ? "retyped"
+      : aliases.some((alias) => own.includes(alias))
+        ? "loose"
+        : undefined;
   };
 }
+
+/** What a request's link says of the payments that it has counted: "35-5000_7-100" is two payers' units under its very number. */
+export function countedIn(payments: Received[]): string {
+  const sums = new Map<bigint | undefined, bigint>();
+  payments.forEach(({ counterparty, credit }) => sums.set(counterparty, (sums.get(counterparty) ?? 0n) + credit));
+  return [...sums]
+    .slice(0, LINKED_PAYERS)
+    .map((entry) => entry.join("-"))
+    .join("_");
+}
+
+/** Reads one payer's part of {@link countedIn}. */
+export const countedFor = (counted: string, payer: bigint) =>
+  BigInt(new RegExp(`(?:^|_)${payer}-(\\d+)(?:_|$)`).exec(counted)?.[1] ?? 0);

@@ -89,6 +89,32 @@ export function invoiceJobs(app: App): void {
     await Promise.all([carrier.close(), shipper.close()]);
   });
 
+  test("a paid invoice's link pays no more, whoever paid a part, and under whatever spelling", async () => {
+    const [carrier, broker, shipper] = await Promise.all([newPhone(), newPhone(), newPhone()]);
+    const [{ number }] = await Promise.all([carrier.signUp(), broker.signUp(), shipper.signUp()]);
+    const readLink = () => carrier.card("Request").locator("code").innerText();
+    const settle = async (link: string, amount: string, invoice: string) => {
+      await pay(shipper, number, amount, invoice);
+      await Promise.all([carrier.see(/^Paid$/), shipper.reach("Posted")]);
+      await shipper.page.goto(link);
+      await shipper.tap("Review");
+      await shipper.see("You have paid this invoice already");
+    };
+    await request(carrier, "100", "INV-4");
+    await pay(broker, number, "50.00", "INV-4");
+    await carrier.see("Not paid in full");
+    await settle(await readLink(), "50.00", "INV-4");
+
+    await request(carrier, "90", "INV-5");
+    const first = await readLink();
+    await shipper.open();
+    await shipper.card("Balance").waitFor();
+    await pay(shipper, number, "30.00", "INV-5");
+    await shipper.reach("Posted");
+    await settle(first, "60.00", "INV 5");
+    await Promise.all([carrier.close(), broker.close(), shipper.close()]);
+  });
+
   test("what another key did is not repeated unasked, with an invoice or none, however many entries follow", async () => {
     const phone = await newPhone();
     const [{ spare }, to] = await Promise.all([phone.signUp(), newAddress()]);

@@ -12,7 +12,7 @@ import { useState } from "preact/hooks";
 import { useChain } from "../../../src/chain.js";
 import { Notice } from "../../../src/parts/states.js";
 import { href } from "../../../src/route.js";
-import { readInvoice, referencesOf } from "../invoice.js";
+import { countedFor, readInvoice, referencesOf } from "../invoice.js";
 import { Confirm } from "../parts/confirm.js";
 import { crowdFeeFor, PaymentFacts, type PaymentFees } from "../parts/fee.js";
 import { Field, Form, Screen, useAmount } from "../parts/form.js";
@@ -23,7 +23,7 @@ interface Payment {
   payee: bigint;
   amount: Amount & { units: bigint };
   invoice: string;
-  /** Set if the amount is what a request's link asks for: what had been received before that. */
+  /** Set if the amount is what a request's link asks for: what this account had paid under its number before that. */
   received?: bigint;
   /** How many payments of the invoice the user has been shown, and said that this one follows. */
   follows?: number;
@@ -63,12 +63,21 @@ async function planInvoice({ client, account }: Session, payment: Payment) {
   const paid = used.filter(({ to }) => to === payee);
   const sumOf = (payments: { asset: number; amount: bigint }[]) =>
     payments.map(({ asset, amount }) => client.catalog.formatAmount(asset, amount)).join(" and ");
+  // Release 0.3.0 left the payee's number in its aliases.
+  const looks = [invoice, `${invoice} @${payee}`].map((text) => aliasesOf(text)[0]);
+  const remembered = await client.remembered(account, payee);
+  const retyped = remembered.filter(({ aliases }) => looks.includes(aliases[0]));
+  for (const part of paid) {
+    const at = retyped.findIndex(({ asset, amount }) => asset === part.asset && amount === part.amount);
+    retyped.splice(at, at < 0 ? 0 : 1);
+  }
   const amount = { ...payment.amount };
   if (paid.length > 0 && follows !== paid.length) {
     const unseen = paid.reduce((sum, part) => sum + part.amount, -(received ?? 0n));
-    amount.units -= unseen > 0n ? unseen : 0n;
-    if (received === undefined || amount.units <= 0n || paid.some(({ asset }) => asset !== amount.asset)) {
-      throw new PaidError(paid.length, sumOf(paid), payee);
+    amount.units -= unseen;
+    const isRestKnown = received !== undefined && unseen >= 0n && retyped.length === 0;
+    if (!isRestKnown || amount.units <= 0n || paid.some(({ asset }) => asset !== amount.asset)) {
+      throw new PaidError(paid.length, sumOf([...paid, ...retyped]), payee);
     }
   }
   // Two phones that have seen the same payments choose the same reference, so the chain makes only one of theirs.
@@ -78,11 +87,6 @@ async function planInvoice({ client, account }: Session, payment: Payment) {
   if (reference === undefined) {
     throw new Error("this invoice number has been used too often. Agree on another with the payee");
   }
-  // Release 0.3.0 left the payee's number in its aliases.
-  const looks = [invoice, `${invoice} @${payee}`].map((text) => aliasesOf(text)[0]);
-  const remembered = await client.remembered(account, payee);
-  const alike = remembered.filter(({ aliases }) => looks.includes(aliases[0]));
-  const others = alike.filter(({ amount }) => !paid.some((part) => part.amount === amount));
   // The chain stops it for an equal payment that is spelt alike, or that a program made, whose spelling is unknown.
   const own = aliasesOf(invoice);
   const equal = remembered.filter((one) => one.asset === amount.asset && one.amount === amount.units);
@@ -98,7 +102,7 @@ async function planInvoice({ client, account }: Session, payment: Payment) {
     fee,
     namesake,
     paid: sumOf(paid),
-    similar: sumOf(others),
+    similar: sumOf(retyped),
   };
 }
 
@@ -121,8 +125,8 @@ async function planPayment(session: Session, payment: Payment): Promise<Plan> {
   return { ...plan, crowdFee };
 }
 
-/** A request's link fills the form in: #/pay/ACCOUNT/AMOUNT/ASSET/INVOICE/UNITS RECEIVED. */
-export function Pay({ route: [account = "", text, symbol, reference = "", received = "0"] }: { route: string[] }) {
+/** A request's link fills the form in: #/pay/ACCOUNT/AMOUNT/ASSET/INVOICE/COUNTED. */
+export function Pay({ route: [account = "", text, symbol, reference = "", counted = ""] }: { route: string[] }) {
   const chain = useChain();
   const session = useSession();
   const [to, setTo] = useState(account);
@@ -171,10 +175,11 @@ export function Pay({ route: [account = "", text, symbol, reference = "", receiv
   const review = async () => {
     const payment = { payee: readPayee(to.trim()), amount: amount.read(), invoice: readInvoice(invoice), follows };
     const sum = chain.amount(payment.amount.asset, payment.amount.units).replaceAll(",", "").split(/\s/);
-    const asked =
-      to === account && invoice === reference && sum[0] === text && sum[1] === symbol && /^\d+$/.test(received);
+    const asked = to === account && invoice === reference && sum[0] === text && sum[1] === symbol;
     try {
-      setPlan(await planPayment(session, { ...payment, received: asked ? BigInt(received) : undefined }));
+      setPlan(
+        await planPayment(session, { ...payment, received: asked ? countedFor(counted, session.account) : undefined }),
+      );
     } catch (error) {
       setPayments(error instanceof PaidError ? error.payments : payments);
       throw error;

@@ -9,7 +9,7 @@ import { Badge, Card, Facts } from "../../../src/parts/layout.js";
 import { Nothing, Notice, type Tone } from "../../../src/parts/states.js";
 import { usePoll } from "../../../src/poll.js";
 import { href } from "../../../src/route.js";
-import { likenessTo, type Received as Line, readInvoice, withAliases } from "../invoice.js";
+import { countedIn, likenessTo, type Received as Line, readInvoice, withAliases } from "../invoice.js";
 import { Field, Form, Screen, useAmount } from "../parts/form.js";
 import { Steps } from "../parts/progress.js";
 import { QrCode, Share } from "../parts/share.js";
@@ -145,17 +145,12 @@ function Shown({ request }: { request: PaymentRequest }) {
   const sum = chain.amount(request.asset, request.units);
   const account = formatAccount(request.account);
   const { symbol } = chain.catalog.asset(request.asset);
+  const likeness = likenessTo(request.reference, request.account);
+  const counted = countedIn(payments.filter((line) => line.asset === request.asset && likeness(line) === "exact"));
   const link =
     location.origin +
     location.pathname +
-    href(
-      "pay",
-      account,
-      bare(rest).replaceAll(",", ""),
-      symbol,
-      request.reference,
-      ...(received ? [String(received)] : []),
-    );
+    href("pay", account, bare(rest).replaceAll(",", ""), symbol, request.reference, ...(counted ? [counted] : []));
   return (
     <>
       <section class="card centred" aria-label="Request">
