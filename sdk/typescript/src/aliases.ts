@@ -27,8 +27,8 @@ export function invoiceOf(reference: string, payee: bigint | number): string {
 
 /** Returns what is posted for a reference that ends in its payee's number: of "März @42", only "März" is hashed. */
 export function shortReference(reference: string, payee: bigint | number): string {
-  const [, , text, to] = (referenceOf(reference) !== reference && QUALIFIED.exec(reference)) || [];
-  if (text === undefined || to !== String(payee)) {
+  const [, , text, to] = QUALIFIED.exec(reference) ?? [];
+  if (text === undefined || to !== String(payee) || referenceOf(reference) === reference) {
     return reference;
   }
   const digest = btoa(String.fromCharCode(...sha256(utf8ToBytes(text)).subarray(0, 16)));
