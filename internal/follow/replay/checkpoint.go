@@ -70,7 +70,7 @@ func (e *Engine) Checkpoint(number uint64, blob []byte) error {
 
 // writeIndex writes the records of a shelf, as far as a saved batch.
 func (e *Engine) writeIndex(last uint64) error {
-	index := file{indexFormat, e.disk.indexPath(last), label{Chain: e.disk.Chain}}
+	index := file{indexFormat, e.disk.indexPath(last), label{Chain: e.disk.Chain}, e.disk.Patience}
 	var records []record
 	e.catalog.with(func() {
 		index.Batch = max(e.catalog.batches[0].number, e.disk.shelfOf(last))

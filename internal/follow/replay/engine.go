@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
 var (
@@ -39,6 +40,8 @@ type Config struct {
 	// Spare returns how many more bytes of memory the process could take. It is [memory.Spare] if nil.
 	Spare func() (uint64, error)
 	Log   *slog.Logger // may be nil
+	// Patience, if set, makes a full disk no worse than a frozen one. Otherwise it stops the engine.
+	Patience *disk.Patience
 
 	// Tests set these to reach every path with little data.
 	partWeight                 int

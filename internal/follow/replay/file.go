@@ -17,6 +17,7 @@ type file struct {
 	format disk.Format
 	path   string
 	label
+	patience *disk.Patience
 }
 
 // label starts each file, so that one that is out of place is noticed like one that is damaged.
@@ -75,10 +76,10 @@ func (f file) blame(err error) error {
 }
 
 func (f file) writeWith(body func(io.Writer) error) error {
-	if err := disk.MkdirAll(filepath.Dir(f.path)); err != nil {
+	if err := f.patience.Do(func() error { return disk.MkdirAll(filepath.Dir(f.path)) }); err != nil {
 		return err
 	}
-	return f.format.Write(f.path, func(w io.Writer) error {
+	return f.patience.Write(f.format, f.path, func(w io.Writer) error {
 		if _, err := w.Write(f.encode()); err != nil {
 			return err
 		}

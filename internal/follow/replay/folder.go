@@ -71,7 +71,7 @@ func numbered(batch uint64, rest string) string {
 }
 
 func (d folder) file(format disk.Format, dir string, batch uint64, kind string) file {
-	return file{format, filepath.Join(dir, numbered(batch, kind)), label{Chain: d.Chain, Batch: batch}}
+	return file{format, filepath.Join(dir, numbered(batch, kind)), label{Chain: d.Chain, Batch: batch}, d.Patience}
 }
 
 func (d folder) partFile(format disk.Format, dir string, batch uint64, part uint32, kind string) file {

@@ -67,7 +67,7 @@ func (d folder) clear() error {
 }
 
 func (d folder) writeFirst(batch uint64) error {
-	return file{firstFormat, d.firstPath(), label{Chain: d.Chain, Batch: batch}}.write()
+	return file{firstFormat, d.firstPath(), label{Chain: d.Chain, Batch: batch}, d.Patience}.write()
 }
 
 // Remove empties a directory that no engine is using. After a crash it is as before, or counts as empty.

@@ -34,7 +34,7 @@ type node struct {
 }
 
 // Run runs a verifier in home until ctx ends, and then returns nil. It returns
-// early only if it cannot go on: the disk is full or fails, or the chain needs a
+// early only if it cannot go on: the disk fails, or is full and the node has no key, or the chain needs a
 // guest image that this build lacks.
 func Run(ctx context.Context, home string, cfg Config, log *slog.Logger) error {
 	return runNodes(ctx, func() (*node, error) { return newNode(home, cfg, log) })

@@ -17,11 +17,23 @@ import (
 
 func TestAChallengerWinsOnAFrozenDisk(t *testing.T) {
 	t.Parallel()
+	winOnADiskThatTakesNoWrites(t, (*disktest.Freezer).Freeze)
+}
+
+func TestAChallengerWinsOnAFullDisk(t *testing.T) { // GM203
+	t.Parallel()
+	winOnADiskThatTakesNoWrites(t, func(d *disktest.Freezer) func() {
+		d.Full.Store(true)
+		return func() { d.Full.Store(false) }
+	})
+}
+
+func winOnADiskThatTakesNoWrites(t *testing.T, freeze func(*disktest.Freezer) (thaw func())) {
 	w := newWorld(t, setup{genesis: shortWindow})
 	honest := w.challenger()
 	frozen := disktest.Freezable(t, honest.home)
 	honest.start()
-	thaw := frozen.Freeze()
+	thaw := freeze(frozen)
 	defer thaw()
 	for honest.status().SealedBatch == 0 { // a batch for the duel's probe to cross
 		w.trade(1)

@@ -54,7 +54,7 @@ func (f Format) header() []byte {
 
 // Write replaces the file at path with the body that write produces.
 func (f Format) Write(path string, write func(io.Writer) error) error {
-	return Replace(path, 0o644, func(file io.Writer) error { return f.write(file, bufferBytes, write) })
+	return (*Patience)(nil).Write(f, path, write)
 }
 
 // WriteCopy writes such a file to memory.

@@ -13,12 +13,20 @@ import (
 // both the file and its directory entry are on disk. One writer at a time may
 // replace a path; a crash leaves at most path+".tmp", which the next reuses.
 func Replace(path string, mode os.FileMode, write func(io.Writer) error) error {
+	return (*Patience)(nil).replace(path, mode, write)
+}
+
+func (p *Patience) replace(path string, mode os.FileMode, write func(io.Writer) error) error {
 	temp := path + ".tmp"
-	file, err := OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+	var file File
+	err := p.Do(func() (err error) {
+		file, err = OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	if err = write(&steadyWriter{file: file}); err == nil {
+	if err = write(&steadyWriter{file: file, patience: p}); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
@@ -37,11 +45,16 @@ const syncEvery = 8 << 20
 
 type steadyWriter struct {
 	file     File
+	patience *Patience
 	unsynced int
 }
 
-func (w *steadyWriter) Write(p []byte) (int, error) {
-	n, err := w.file.Write(p)
+func (w *steadyWriter) Write(p []byte) (n int, err error) {
+	err = w.patience.Do(func() error {
+		wrote, err := w.file.Write(p[n:])
+		n += wrote
+		return err
+	})
 	w.unsynced += n
 	if err == nil && w.unsynced >= syncEvery {
 		w.unsynced, err = 0, w.file.Sync()

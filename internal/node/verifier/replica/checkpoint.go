@@ -65,11 +65,11 @@ func (r *Replica) CheckpointPath(batch uint64) string {
 
 // WriteCheckpoint replaces that file.
 func (r *Replica) WriteCheckpoint(c *Checkpoint) error {
-	return writeCheckpoint(r.CheckpointPath(c.Batch), c)
+	return writeCheckpoint(r.patience, r.CheckpointPath(c.Batch), c)
 }
 
-func writeCheckpoint(path string, c *Checkpoint) error {
-	return CheckpointFormat.Write(path, func(w io.Writer) error { return gob.NewEncoder(w).Encode(c) })
+func writeCheckpoint(patience *disk.Patience, path string, c *Checkpoint) error {
+	return patience.Write(CheckpointFormat, path, func(w io.Writer) error { return gob.NewEncoder(w).Encode(c) })
 }
 
 func readCheckpoint(path string) (*Checkpoint, error) {
@@ -124,7 +124,7 @@ func (r *Replica) queueSave(ctx context.Context, c *Checkpoint) error {
 
 // save is the last stage.
 func (r *Replica) save(ctx context.Context) error {
-	atSeal, waypoints := r.Engine.Resumed().Blob, trail{data: r.Data, batches: waypointsIn(r.Data)}
+	atSeal, waypoints := r.Engine.Resumed().Blob, trail{data: r.Data, patience: r.patience, batches: waypointsIn(r.Data)}
 	return Each(ctx, r.toSave, func(c *Checkpoint) error {
 		defer r.saveRoom.Release(c.queuedBytes())
 		if c.sealed {

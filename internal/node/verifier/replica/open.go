@@ -30,7 +30,7 @@ func (r *Replica) DiskReserve() int64 { return ReserveFor(r.Engine) }
 func (r *Replica) EngineConfig(ctx context.Context) replay.Config {
 	return replay.Config{
 		Dir: filepath.Join(r.Data, "replay"), Chain: r.ID, Watcher: r.Player == nil, Held: r.StartHeld,
-		Refetch: follow.Refetcher(ctx, r.Genesis, r.Up), Spare: r.SpareMemory, Log: r.Log,
+		Refetch: follow.Refetcher(ctx, r.Genesis, r.Up), Spare: r.SpareMemory, Log: r.Log, Patience: r.patience,
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/tidewell/quayside/internal/follow/replay"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
+	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/memory"
 )
@@ -74,7 +75,9 @@ type Replica struct {
 	// Tests change these before the run.
 	FrameRoomBytes int64
 	SpareMemory    func() (uint64, error)
-	StartHeld      bool // keeps the engine from its background work
+
+	patience  *disk.Patience // nil unless it has a player
+	StartHeld bool           // keeps the engine from its background work
 	// hold, if set, is called before each stage takes a block.
 	Hold func(stage string, height uint64)
 
@@ -114,6 +117,9 @@ func (r *Replica) Run(parent context.Context) (err error) {
 	}
 	ctx, stop := context.WithCancelCause(parent)
 	r.Stop, r.frameRoom = stop, semaphore.NewWeighted(r.FrameRoomBytes)
+	if r.Player != nil { // it would lose its duels if it stopped for a full disk
+		r.patience = disk.NewPatience(ctx, r.Log)
+	}
 	var running sync.WaitGroup
 	start := func(tasks ...Task) {
 		for _, task := range tasks {

@@ -45,9 +45,10 @@ func waypointsIn(data string) (batches []uint64) {
 
 // trail is the waypoints, as the last stage knows them.
 type trail struct {
-	data    string
-	batches []uint64
-	agreed  uint64 // at the last that this run wrote
+	patience *disk.Patience
+	data     string
+	batches  []uint64
+	agreed   uint64 // at the last that this run wrote
 }
 
 // shorten writes c as a waypoint if one is due, and takes out of it what the last waypoint has.
@@ -55,7 +56,7 @@ type trail struct {
 func (t *trail) shorten(c *Checkpoint) error {
 	from := slices.Max(append([]uint64{c.Truth.First}, t.batches...))
 	if c.sealed && c.long && (c.Batch >= from+waypointBatches || c.Agreed != t.agreed) {
-		if err := writeCheckpoint(waypointPath(t.data, c.Batch), c); err != nil {
+		if err := writeCheckpoint(t.patience, waypointPath(t.data, c.Batch), c); err != nil {
 			return err
 		}
 		from, t.batches, t.agreed = c.Batch, append(t.batches, c.Batch), c.Agreed
@@ -116,7 +117,7 @@ func (r *Replica) inherit(ctx context.Context) (found bool, _ error) {
 				continue
 			}
 			r.Log.Info("going on from before the restore's cut", "batch", batch, "with_files_of", data)
-			if err := errors.Join(r.noteStart(c.Agreed), writeCheckpoint(waypointPath(r.Data, batch), c), r.WriteCheckpoint(c)); err != nil {
+			if err := errors.Join(r.noteStart(c.Agreed), writeCheckpoint(r.patience, waypointPath(r.Data, batch), c), r.WriteCheckpoint(c)); err != nil {
 				return false, err
 			}
 			return true, replay.Inherit(r.EngineConfig(ctx), old.Dir, batch)

@@ -4,13 +4,19 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
 // Freezer is a [disk.FS] whose changes can be held up, as fsfreeze holds them. Reads and syncs go on.
-type Freezer struct{ frozen sync.RWMutex }
+type Freezer struct {
+	frozen sync.RWMutex
+	// Full has each write take only half of its bytes, and fail for want of room.
+	Full atomic.Bool
+}
 
 // Freezable puts a freezer under dir until the test ends.
 func Freezable(t testing.TB, dir string) *Freezer {
@@ -71,6 +77,10 @@ type freezableFile struct {
 
 func (f freezableFile) Write(p []byte) (int, error) {
 	defer f.on.change()()
+	if f.on.Full.Load() {
+		n, _ := f.File.Write(p[:len(p)/2])
+		return n, syscall.ENOSPC
+	}
 	return f.File.Write(p)
 }
 
