@@ -91,7 +91,7 @@ func (r *run) leave(ctx context.Context) error {
 		return r.getPaid(unpaid)
 	})
 	if err := tasks.Wait(); err != nil {
-		if ctx.Err() == nil && r.mayBack(1) {
+		if ctx.Err() == nil && r.mayBack(1) && !errors.Is(err, client.ErrRestored) {
 			r.Tell("It cannot leave, but stays until its bond is back: %v", err)
 			err = errors.Join(err, r.takeBondBack(ctx))
 		}

@@ -37,15 +37,11 @@ func (r *run) withVerifier(ctx context.Context, work func(context.Context) error
 	if err != nil {
 		return err
 	}
-	if r.client, err = client.New(&client.Network{Genesis: g, Handovers: r.Network.Handovers, Ledger: r.Network.Ledger, Verifiers: []string{address}, Roots: r.Network.Roots}); err != nil {
-		return err
-	}
-	defer r.client.Close()
 	if r.ledger, err = ledgerclient.New(g, r.Network.Ledger); err != nil {
 		return err
 	}
 	defer r.ledger.Close()
-	r.client.Tip, r.verifier = r.Tip, apiconnect.NewVerifierServiceClient(serve.NewClient(), serve.URL(address))
+	r.verifier = apiconnect.NewVerifierServiceClient(serve.NewClient(), serve.URL(address))
 
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -54,10 +50,47 @@ func (r *run) withVerifier(ctx context.Context, work func(context.Context) error
 	tasks.Go(func() { stop(r.runVerifier(ctx, address)) })
 	tasks.Go(func() { stop(r.watchdog(ctx)) })
 	r.Tell("Replaying the chain in %s, to learn the balances from the ledger alone.", r.Dir)
-	if err := work(ctx); err == nil || ctx.Err() == nil {
+	if err := r.inEachHistory(ctx, address, work); err == nil || ctx.Err() == nil {
 		return err
 	}
 	return context.Cause(ctx)
+}
+
+// inEachHistory begins work again, with a new client, whenever the ledger is restored. The verifier goes on backing meanwhile.
+func (r *run) inEachHistory(ctx context.Context, verifier string, work func(context.Context) error) error {
+	n := r.Network
+	return r.each(ctx, func() (done bool, err error) {
+		if r.client, err = client.New(&client.Network{Genesis: n.Genesis, Handovers: n.Handovers, Ledger: n.Ledger, Verifiers: []string{verifier}, Roots: n.Roots}); err != nil {
+			return true, err
+		}
+		defer r.client.Close()
+		r.client.Tip = r.Tip
+		if err := r.untilRestored(ctx, work); !errors.Is(err, client.ErrRestored) {
+			return true, err
+		}
+		r.Tell("The ledger was restored from a backup. Going on from what it has kept.")
+		r.result, r.backedAt = Result{}, 0 // a withdrawal's number may now be another's
+		return false, nil
+	})
+}
+
+// untilRestored also ends work that makes no call which would notice, as when it waits for an item that the inbox has lost.
+func (r *run) untilRestored(ctx context.Context, work func(context.Context) error) error {
+	var lookout sync.WaitGroup
+	defer lookout.Wait()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	lookout.Go(func() {
+		for clock.Sleep(ctx, r.Network.Genesis.BlockTime()) {
+			if _, err := r.client.Escrow(ctx); errors.Is(err, client.ErrRestored) {
+				stop(err)
+			}
+		}
+	})
+	if err := work(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }
 
 func (r *run) makeHome() error {
