@@ -1,6 +1,6 @@
 # GM201: history took a challenger's cores and memory
 
-Status: fixed
+Status: fixed, but no such challenger has yet passed the drill
 
 **How it showed.** A challenger with history [failed the drill](../million.md#the-runs) on memory, and used 89 blocks of its clock in the mob, against 76. The drill then dropped history, but `watch --key` kept it. A model reader of the journal noticed.
 
@@ -19,3 +19,9 @@ The drill's challenger keeps history again.
 
 **Cost.** Reads that need the gap are refused until it is refilled, which needs a lender or an unpruned ledger node. A challenger with no memory for a second state never refills, nor checks the roots before its snapshot, and its status says so.
 Light blocks are always recorded, so history can still take about a seventh of what it took at the default caps.
+
+**The drill,** once, with seed 7 and a sixth of the default caps, state, liars and cores, and with `--more-mobs 3`. Builds shared its two cores for much of the run.
+It beat all 876 liars, used 78 of the 106 blocks of clock, and fell 95 behind at most. **It failed on memory:** 8.5 GB with the largest state, against a limit of 8 that was only a guess for that size.
+It had left 135 blocks out of history by about block 255. There was no run with `--no-reads`, or without the fix, so history's part in that is not known.
+
+**Mobs in a row.** In the four mobs replay fell 19, 34, 49 and 60 behind, and the fullest clock stayed at 20 to 23. The money in use buys 16 mobs, which at that rate would come to about 220 of the window's 300. That was not run.

@@ -111,8 +111,10 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [GM112](GM112-a-standby-locked-a-second-bond.md) | a new standby locked a second bond | fixed |
 | [GM2](GM2-crowd-outlasts-the-window.md) | with over 211 stakes, a verifier had to stay past the window | fixed in edition 3 |
 | [GM114](GM114-a-throttle-signs-no-amount.md) | a throttle that landed just after a decree raised the bond locked the new one | fixed in edition 3 |
-| [GM201](GM201-history-took-a-challengers-cores-and-memory.md) | history took a challenger's cores and memory | fixed |
+| [GM201](GM201-history-took-a-challengers-cores-and-memory.md) | history took a challenger's cores and memory | fixed, but no such challenger has yet passed the drill |
 | [GM202](GM202-a-reader-left-the-only-sound-node.md) | replay crawled while some ledger archives hung | fixed |
+| [GM203](GM203-a-full-disk-stopped-a-challenger.md) | a full disk stopped a challenger | fixed, within a stated limit |
+| [GM204](GM204-leave-stopped-defending-after-a-restore.md) | after a restore, a running `leave` let a false root become final | fixed |
 | [GM115](GM115-leave-paid-its-fee-twice.md) | `leave` that was repeated within a block paid its fee twice | fixed |
 | [CL200](CL200-a-cancel-ran-in-a-strangers-account.md) | a cancel ran in an account that a stranger had opened for the key | fixed |
 | [CL201](CL201-a-closed-clients-feed-ended-in-silence.md) | a closed client's feed timed out, or ended in silence | fixed |
