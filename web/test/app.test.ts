@@ -10,6 +10,7 @@ import { reviewJobs } from "./app/reviews.js";
 import { openApp } from "./app/stage.js";
 import { tradingJobs } from "./app/trading.js";
 import { withdrawalJobs } from "./app/withdrawals.js";
+import { wordingJob } from "./app/wording.js";
 
 const app = await openApp();
 
@@ -28,5 +29,6 @@ void describe("a carrier's jobs", { concurrency: 4 }, () => {
   mishapJobs(app);
   risingFeeJob(app);
   withdrawalTermsJob(app);
+  wordingJob(app);
 });
 restoreJob(app);

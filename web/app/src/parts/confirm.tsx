@@ -20,6 +20,10 @@ interface Props extends Pick<Intent, "title" | "operations"> {
   children?: ComponentChildren;
 }
 
+function destination({ operations: [op], fast }: Pick<Props, "operations" | "fast">): string | undefined {
+  return (fast?.to ?? (op?.kind === "withdraw" ? op.address : undefined))?.toLowerCase();
+}
+
 /** The last look before signing. However often its button is pressed, it signs once. */
 export function Confirm({ title, operations, fast, label, onBack, onSent, children }: Props) {
   const session = useSession();
@@ -79,7 +83,14 @@ export function Confirm({ title, operations, fast, label, onBack, onSent, childr
             </Notice>
           )}
           {twin && (
-            <Notice tone="warn" title="You have sent this already.">
+            <Notice
+              tone="warn"
+              title={
+                destination(twin) === destination({ operations, fast })
+                  ? "You have sent this already."
+                  : "You have just withdrawn as much to another address."
+              }
+            >
               <a href={href("action", twin.id)}>
                 {twin.title}, {moment(twin.madeMs)}
               </a>

@@ -1,4 +1,4 @@
-import { formatAccount } from "@tidewell/quayside";
+import { formatAccount, referenceOf } from "@tidewell/quayside";
 import { useChain } from "../../../src/chain.js";
 import { moment } from "../../../src/format.js";
 import { Card } from "../../../src/parts/layout.js";
@@ -7,6 +7,7 @@ import { usePoll } from "../../../src/poll.js";
 import { href } from "../../../src/route.js";
 import { isUnderWay } from "../act.js";
 import { awaitsPayout } from "../follow.js";
+import { referencesOf } from "../invoice.js";
 import { Screen } from "../parts/form.js";
 import { Icon } from "../parts/icon.js";
 import { StageBadge } from "../parts/progress.js";
@@ -50,7 +51,10 @@ export function Sent() {
 
 function Received() {
   const chain = useChain();
-  const { client, account, state } = useSession();
+  const { client, account, state, requests } = useSession();
+  const asAsked = (posted: string) =>
+    requests.find(({ reference }) => referencesOf(reference, account).all.map(referenceOf).includes(posted))
+      ?.reference ?? posted;
   const polled = usePoll(
     (call) => client.statement(account, { ...call, latest: true, limit: LINES }),
     [state.balances.map(({ available }) => available).join()],
@@ -74,7 +78,11 @@ function Received() {
                   <li>
                     <span>
                       {line.counterparty === undefined ? "Deposit" : `From ${formatAccount(line.counterparty)}`}
-                      {line.reference && <small>{line.reference}</small>}
+                      {line.reference && (
+                        <small>
+                          <bdi>{line.reference.startsWith("sha256:") ? asAsked(line.reference) : line.reference}</bdi>
+                        </small>
+                      )}
                       <small>{moment(line.timeMs)}</small>
                     </span>
                     <b class="good ink">+{chain.amount(line.asset, line.credit)}</b>

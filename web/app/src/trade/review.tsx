@@ -74,6 +74,9 @@ export function Review({ plan, onBack }: { plan: Plan; onBack: () => void }) {
             You never trade with yourself: the older order would be cancelled.
           </Notice>
         )}
+        {order.slippageBps !== undefined && (
+          <p class="quiet">If a better offer comes first, the slippage counts from that one, and less may trade.</p>
+        )}
         {crowdFee > 0n && (
           <p class="quiet">When the exchange is crowded, an order can cost {chain.amount(0, crowdFee)} more.</p>
         )}
