@@ -1297,6 +1297,8 @@ type SequencerStatus struct {
 	Ready bool `protobuf:"varint,6,opt,name=ready,proto3" json:"ready,omitempty"`
 	// What is stuck and why, one sentence each. Empty when all is well.
 	Problems []string `protobuf:"bytes,7,rep,name=problems,proto3" json:"problems,omitempty"`
+	// From a sequencer of 0.4.0 or later, the name of each of those: `no_posting_key`, `lost_history` or `other`.
+	ProblemNames []string `protobuf:"bytes,17,rep,name=problem_names,json=problemNames,proto3" json:"problem_names,omitempty"`
 	// The last ticket accepted, as far as this node has applied the log.
 	AcceptedTicket uint64      `protobuf:"varint,8,opt,name=accepted_ticket,json=acceptedTicket,proto3" json:"accepted_ticket,omitempty"`
 	Posted         *PostedMark `protobuf:"bytes,9,opt,name=posted,proto3" json:"posted,omitempty"`
@@ -1394,6 +1396,13 @@ func (x *SequencerStatus) GetReady() bool {
 func (x *SequencerStatus) GetProblems() []string {
 	if x != nil {
 		return x.Problems
+	}
+	return nil
+}
+
+func (x *SequencerStatus) GetProblemNames() []string {
+	if x != nil {
+		return x.ProblemNames
 	}
 	return nil
 }
@@ -1570,7 +1579,7 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\ttaker_fee\x18\t \x01(\x04R\btakerFee\x12\x1b\n" +
 	"\tmaker_fee\x18\n" +
 	" \x01(\x04R\bmakerFee\"\x18\n" +
-	"\x16SequencerStatusRequest\"\xf5\x03\n" +
+	"\x16SequencerStatusRequest\"\x9a\x04\n" +
 	"\x0fSequencerStatus\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\fR\achainId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1578,7 +1587,8 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05ready\x18\x06 \x01(\bR\x05ready\x12\x1a\n" +
-	"\bproblems\x18\a \x03(\tR\bproblems\x12'\n" +
+	"\bproblems\x18\a \x03(\tR\bproblems\x12#\n" +
+	"\rproblem_names\x18\x11 \x03(\tR\fproblemNames\x12'\n" +
 	"\x0faccepted_ticket\x18\b \x01(\x04R\x0eacceptedTicket\x12/\n" +
 	"\x06posted\x18\t \x01(\v2\x17.quayside.v1.PostedMarkR\x06posted\x12#\n" +
 	"\rledger_height\x18\n" +

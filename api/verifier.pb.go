@@ -751,8 +751,12 @@ type GetVerifierStatusResponse struct {
 	// ...to here.
 	HistoryTo *Position `protobuf:"bytes,17,opt,name=history_to,json=historyTo,proto3" json:"history_to,omitempty"`
 	// What an operator should look at now, in words.
-	Alerts    []string `protobuf:"bytes,18,rep,name=alerts,proto3" json:"alerts,omitempty"`
-	OpenFeeds uint32   `protobuf:"varint,19,opt,name=open_feeds,json=openFeeds,proto3" json:"open_feeds,omitempty"`
+	Alerts []string `protobuf:"bytes,18,rep,name=alerts,proto3" json:"alerts,omitempty"`
+	// The name of each of those, such as `low_safety`. Decide by these, since the words may change. From 0.4.0.
+	AlertNames []string `protobuf:"bytes,41,rep,name=alert_names,json=alertNames,proto3" json:"alert_names,omitempty"`
+	// Some roots are taken on trust: see `history_note`. It is set from 0.4.0.
+	OnTrust   *bool  `protobuf:"varint,42,opt,name=on_trust,json=onTrust,proto3,oneof" json:"on_trust,omitempty"`
+	OpenFeeds uint32 `protobuf:"varint,19,opt,name=open_feeds,json=openFeeds,proto3" json:"open_feeds,omitempty"`
 	// The ledger has made a root final that this node did not compute. Its payouts cannot be trusted.
 	Diverged bool `protobuf:"varint,20,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// The last final batch whose root is this node's too.
@@ -925,6 +929,20 @@ func (x *GetVerifierStatusResponse) GetAlerts() []string {
 		return x.Alerts
 	}
 	return nil
+}
+
+func (x *GetVerifierStatusResponse) GetAlertNames() []string {
+	if x != nil {
+		return x.AlertNames
+	}
+	return nil
+}
+
+func (x *GetVerifierStatusResponse) GetOnTrust() bool {
+	if x != nil && x.OnTrust != nil {
+		return *x.OnTrust
+	}
+	return false
 }
 
 func (x *GetVerifierStatusResponse) GetOpenFeeds() uint32 {
@@ -5634,7 +5652,7 @@ func (x *Transaction) GetInboxNumber() uint64 {
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// transfer, place_order, replace, cancel, cancel_all, withdraw, open_account, add_key, grant, revoke_key, sweep, deposit,
-	// cancel_after, remove_ended, collect_fees, hold_trading or resume_trading.
+	// revoke_public_key, keep_key, revoke_other_keys, revoke_grants, cancel_after, remove_ended, collect_fees, hold_trading or resume_trading.
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// `ok`, or one of the other GetChainResponse.outcome_names.
 	Outcome string `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
@@ -11091,7 +11109,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12)\n" +
 	"\x10catalog_revision\x18\x04 \x01(\x04R\x0fcatalogRevision\x12#\n" +
 	"\rreader_behind\x18\x05 \x01(\bR\freaderBehind\"\x1a\n" +
-	"\x18GetVerifierStatusRequest\"\xe9\a\n" +
+	"\x18GetVerifierStatusRequest\"\xb7\b\n" +
 	"\x19GetVerifierStatusResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12\x19\n" +
@@ -11116,7 +11134,10 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\fhistory_from\x18\x10 \x01(\v2\x15.quayside.v1.PositionR\vhistoryFrom\x124\n" +
 	"\n" +
 	"history_to\x18\x11 \x01(\v2\x15.quayside.v1.PositionR\thistoryTo\x12\x16\n" +
-	"\x06alerts\x18\x12 \x03(\tR\x06alerts\x12\x1d\n" +
+	"\x06alerts\x18\x12 \x03(\tR\x06alerts\x12\x1f\n" +
+	"\valert_names\x18) \x03(\tR\n" +
+	"alertNames\x12\x1e\n" +
+	"\bon_trust\x18* \x01(\bH\x00R\aonTrust\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"open_feeds\x18\x13 \x01(\rR\topenFeeds\x12\x1a\n" +
 	"\bdiverged\x18\x14 \x01(\bR\bdiverged\x12!\n" +
@@ -11125,7 +11146,8 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\bovertime\x18\x18 \x01(\v2\x15.quayside.v1.OvertimeR\bovertime\x12\x16\n" +
 	"\x06slowed\x18\x19 \x01(\tR\x06slowed\x12!\n" +
 	"\fbacking_from\x18\x1a \x01(\x04R\vbackingFrom\x12\x16\n" +
-	"\x06backed\x18( \x01(\bR\x06backedJ\x04\b\x17\x10\x18\"\xfd\x02\n" +
+	"\x06backed\x18( \x01(\bR\x06backedB\v\n" +
+	"\t_on_trustJ\x04\b\x17\x10\x18\"\xfd\x02\n" +
 	"\n" +
 	"Challenger\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
@@ -12567,6 +12589,7 @@ func file_quayside_v1_verifier_proto_init() {
 		return
 	}
 	file_quayside_v1_verifier_proto_msgTypes[0].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[4].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[11].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[28].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[39].OneofWrappers = []any{}

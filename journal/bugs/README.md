@@ -125,6 +125,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [SQ130](SQ130-a-key-shares-anothers-burst.md) | a key that shares a counter is refused for another's burst | partly fixed |
 | [SQ113](SQ113-an-order-that-expired-starved-a-cancel-all.md) | a stranger's order that expired starved a maker's cancel-all | fixed |
 | [LV114](LV114-a-look-up-by-number-names-no-history.md) | a program's look-up by number names no history | fixed |
+| [CL205](CL205-a-page-mixed-two-time-zones.md) | a withdrawal's page mixed two time zones | fixed |
+| [CL206](CL206-three-of-the-apps-sentences-misled.md) | three of the app's sentences misled | fixed |
+| [CL204](CL204-status-matched-sentences.md) | `status` decided by matching nodes' sentences | fixed |
 | [LV100](LV100-the-checker-resumed-a-book-with-no-height.md) | the checker resumed a book with no height | fixed |
 | [LV101](LV101-a-feed-of-blocks-copied-every-book.md) | a feed of blocks copied every book | fixed |
 | [LV102](LV102-answers-were-charged-only-once-encoded.md) | Answers were charged only once they were encoded | fixed |

@@ -14,17 +14,26 @@ import (
 	"github.com/tidewell/quayside/internal/node/sequencer/front"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 	"github.com/tidewell/quayside/internal/node/sequencer/posted"
+	"github.com/tidewell/quayside/internal/node/sequencer/poster"
 )
 
 const slowDisk = time.Second
 
-// problems says what is stuck and why, and whether the node takes transactions all the same.
+// problems is diagnose without the names.
 func (n *node) problems() (problems []string, ready bool) {
-	note := func(format string, args ...any) { problems = append(problems, fmt.Sprintf(format, args...)) }
+	problems, _, ready = n.diagnose()
+	return problems, ready
+}
+
+// diagnose says what is stuck and why, in words and by name, and whether the node takes transactions all the same.
+func (n *node) diagnose() (problems, names []string, ready bool) {
+	add := func(name, text string) { problems, names = append(problems, text), append(names, name) }
+	note := func(format string, args ...any) { add("other", fmt.Sprintf(format, args...)) }
 	doubt, leader, connected, lags := n.member.Doubt(), n.member.Leader(), n.router.Connected(), n.logLags()
 	switch {
 	case n.stopping.Err() != nil:
-		return []string{"this node is stopping"}, false
+		note("this node is stopping")
+		return problems, names, false
 	case doubt != "":
 		note("%s", doubt)
 	case leader == "":
@@ -61,7 +70,9 @@ func (n *node) problems() (problems []string, ready bool) {
 	if n.cfg.Closed {
 		note("%s", n.closing())
 	}
-	if err := n.poster.Problem(); err != nil {
+	if err := n.poster.Problem(); errors.Is(err, poster.ErrLacksKey) {
+		add("no_posting_key", "cannot post: "+err.Error())
+	} else if err != nil {
 		note("cannot post: %v", err)
 	}
 	switch {
@@ -76,10 +87,10 @@ func (n *node) problems() (problems []string, ready bool) {
 		note("%v", head.Slowed)
 	}
 	if alert := n.lookout.Alert(); alert != "" {
-		note("%s", alert)
+		add("lost_history", alert)
 	}
 	closed := n.closed()
-	return problems, doubt == "" && connected && !lags && n.view.Lost() == nil && (closed == job.NoRefusal || closed == job.Overloaded)
+	return problems, names, doubt == "" && connected && !lags && n.view.Lost() == nil && (closed == job.NoRefusal || closed == job.Overloaded)
 }
 
 func whyPaused(head *posted.Head) string {
@@ -104,7 +115,7 @@ func (s service) Status(context.Context, *api.SequencerStatusRequest) (*api.Sequ
 		AcceptedTicket: log.Tickets, Posted: front.PostedMark(log, log.Posted()),
 		UnpostedBytes: uint64(log.Size.Bytes), UnpostedChunks: uint64(len(log.Chunks)), Pressure: s.gate.Pressure(),
 	}
-	status.Problems, status.Ready = s.problems()
+	status.Problems, status.ProblemNames, status.Ready = s.diagnose()
 	// A mark needs the word of a leader or of the ledger, since the log may be from before a restore.
 	if ran := s.view.Ran(); s.view.Lost() != nil || s.router.Hopeless() && (ran == nil || ran.Chunk.Number < log.Head.Number) {
 		status.Posted = new(api.PostedMark)

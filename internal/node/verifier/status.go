@@ -39,10 +39,11 @@ func (n *node) status() *api.GetVerifierStatusResponse {
 	if n.historian != nil {
 		recorded := n.historian.Recorded.Get()
 		out.HistoryFrom, out.HistoryTo = replica.DescribePosition(recorded.Start()), replica.DescribePosition(recorded.End())
+		out.OnTrust = new(n.historian.OnTrust())
 		out.HistoryNote, out.OpenFeeds = n.historian.Note(recorded), uint32(n.service.OpenFeeds.Load())
 	}
 	for _, alert := range n.alerts(a) {
-		out.Alerts = append(out.Alerts, alert.text)
+		out.Alerts, out.AlertNames = append(out.Alerts, alert.text), append(out.AlertNames, alert.name)
 	}
 	return out
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/ledgerclient"
-	"github.com/tidewell/quayside/internal/node/sequencer/poster"
 	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/sys/clock"
@@ -41,9 +40,7 @@ func (a *Answer) working() bool { return a.Err == nil && a.waiting() == "" }
 
 func (a *Answer) leads() bool { return a.Err == nil && a.Sequencer.GetRole() == "leader" }
 
-func (a *Answer) lacksKey() bool {
-	return a.Err == nil && slices.ContainsFunc(a.Sequencer.GetProblems(), func(p string) bool { return strings.Contains(p, poster.LacksKey) })
-}
+func (a *Answer) lacksKey() bool { return a.raises("no_posting_key") }
 
 func (a *Answer) problems(upgrade string) (problems []warning) {
 	switch {
@@ -53,14 +50,14 @@ func (a *Answer) problems(upgrade string) (problems []warning) {
 		problems = []warning{{text: a.waiting()}}
 	case a.onlyFollows():
 		problems = []warning{{text: a.Ledger.Problem}}
-	default:
-		for _, problem := range slices.Concat(a.Sequencer.GetProblems(), a.Relay.GetProblems()) {
-			problems = append(problems, alertOf(problem))
-		}
 	}
-	for _, alert := range append([]string{a.Vitals.Log, a.Vitals.Files}, a.Verifier.GetAlerts()...) {
-		if alert != "" && !slices.ContainsFunc(problems, func(w warning) bool { return w.text == alert }) {
-			problems = append(problems, alertOf(alert))
+	others := []alert{{text: a.Vitals.Log}, {text: a.Vitals.Files}}
+	if a.working() || a.Verifier != nil { // the rest have just given theirs as why they wait
+		others = append(a.alerts(), others...)
+	}
+	for _, other := range others {
+		if other.text != "" && !slices.ContainsFunc(problems, func(w warning) bool { return w.text == other.text }) {
+			problems = append(problems, other.warning())
 		}
 	}
 	if upgrade != "" && a.Role != deploy.Gateway && a.Role != deploy.Relay && !slices.ContainsFunc(a.Build.Images, func(h merkle.Hash) bool { return h.String() == upgrade }) {
@@ -107,7 +104,7 @@ func (a *Answer) row(blockTime time.Duration, term uint64) Row {
 			if v.HistoryFrom != nil {
 				row.Detail += fmt.Sprintf(", history from block %d", v.HistoryFrom.Height+1)
 			}
-			if strings.Contains(v.HistoryNote, disputelog.OnTrust) {
+			if a.onTrust() {
 				row.Detail += ", old roots " + disputelog.OnTrust
 			}
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/core/merkle"
-	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 )
 
@@ -267,14 +266,9 @@ func (s Survey) unguarded() string {
 	return "Nobody here backs true roots or fights false ones: " + why + "."
 }
 
-// says reports whether a verifier has raised an alert. Every release has the same words for these.
-func (a *Answer) says(alert string) bool {
-	return a.Err == nil && slices.ContainsFunc(a.problems(""), func(problem warning) bool { return strings.Contains(problem.text, alert) })
-}
-
 // diverged names the verifiers that disagree with a final root.
 func (s Survey) diverged() string {
-	names := s.names(deploy.Verifier, func(a *Answer) bool { return a.says(disputelog.Diverged) })
+	names := s.names(deploy.Verifier, func(a *Answer) bool { return a.raises("diverged") })
 	if len(names) == 0 {
 		return ""
 	}
@@ -284,7 +278,7 @@ func (s Survey) diverged() string {
 // endangered returns why a false root is close to being final, if every ready verifier thinks so.
 func (s Survey) endangered() string {
 	ready := s.names(deploy.Verifier, (*Answer).working)
-	low := s.names(deploy.Verifier, func(a *Answer) bool { return a.working() && a.says(disputelog.LowSafety) })
+	low := s.names(deploy.Verifier, func(a *Answer) bool { return a.working() && a.raises("low_safety") })
 	if len(low) == 0 || len(low) < len(ready) {
 		return ""
 	}

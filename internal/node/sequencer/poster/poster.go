@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -138,8 +139,8 @@ func (p *Poster) findKey(operator genesis.Address) error {
 	return err
 }
 
-// LacksKey begins the problem of a node that does not have the posting key. `quayside status` looks for it.
-const LacksKey = "the ledger takes chunks from key"
+// ErrLacksKey is the problem of a node that does not have the posting key.
+var ErrLacksKey = errors.New("the ledger takes chunks from key")
 
 // Key reads the private key of operator from one of the node's files.
 func (p *Poster) Key(operator genesis.Address) (ed25519.PrivateKey, error) {
@@ -148,5 +149,5 @@ func (p *Poster) Key(operator genesis.Address) (ed25519.PrivateKey, error) {
 			return key, nil
 		}
 	}
-	return nil, fmt.Errorf("%s %s, and none of %q is a private file that holds it", LacksKey, operator, p.KeyFiles)
+	return nil, fmt.Errorf("%w %s, and none of %q is a private file that holds it", ErrLacksKey, operator, p.KeyFiles)
 }

@@ -51,7 +51,7 @@ func (o *Overtime) Tell(height uint64, blockTime time.Duration) *api.Overtime {
 		Batch: o.Batch, SinceHeight: o.Since, DecidedByHeight: o.DecidedBy,
 		LiveRoots: uint32(o.LiveRoots), LiveStakes: uint32(o.Live), Duels: uint32(o.Duels),
 		Reason: fmt.Sprintf("Batch %d is in overtime since block %d: %s. Later batches and withdrawals wait for it, until block %d at the latest if a verifier keeps playing, and block %d if none does. The first is in about %s.",
-			o.Batch, o.Since, why, o.Defended, o.DecidedBy, clock.Blocks(max(o.Defended, height)-height, blockTime).FromNow()),
+			o.Batch, o.Since, why, o.Defended, o.DecidedBy, clock.Blocks(max(o.Defended, height)-height, blockTime)),
 	}
 }
 

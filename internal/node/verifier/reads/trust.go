@@ -32,6 +32,9 @@ func (h *Historian) trustThrough(batch uint64) error {
 // TrustNothing notes that the node has computed every root so far.
 func (h *Historian) TrustNothing() error { return h.trustThrough(0) }
 
+// OnTrust reports whether any root is taken on trust.
+func (h *Historian) OnTrust() bool { return h.trusted.Load() > 0 }
+
 // trustNote says which roots are taken on trust, or returns "" if none is.
 func (h *Historian) trustNote() string {
 	batch := h.trusted.Load()

@@ -225,7 +225,7 @@ class SequencerStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class SequencerStatus(_message.Message):
-    __slots__ = ("chain_id", "name", "role", "leader", "term", "ready", "problems", "accepted_ticket", "posted", "ledger_height", "unposted_bytes", "unposted_chunks", "pressure", "keys", "rules_edition", "signing_id")
+    __slots__ = ("chain_id", "name", "role", "leader", "term", "ready", "problems", "problem_names", "accepted_ticket", "posted", "ledger_height", "unposted_bytes", "unposted_chunks", "pressure", "keys", "rules_edition", "signing_id")
     CHAIN_ID_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     ROLE_FIELD_NUMBER: _ClassVar[int]
@@ -233,6 +233,7 @@ class SequencerStatus(_message.Message):
     TERM_FIELD_NUMBER: _ClassVar[int]
     READY_FIELD_NUMBER: _ClassVar[int]
     PROBLEMS_FIELD_NUMBER: _ClassVar[int]
+    PROBLEM_NAMES_FIELD_NUMBER: _ClassVar[int]
     ACCEPTED_TICKET_FIELD_NUMBER: _ClassVar[int]
     POSTED_FIELD_NUMBER: _ClassVar[int]
     LEDGER_HEIGHT_FIELD_NUMBER: _ClassVar[int]
@@ -249,6 +250,7 @@ class SequencerStatus(_message.Message):
     term: int
     ready: bool
     problems: _containers.RepeatedScalarFieldContainer[str]
+    problem_names: _containers.RepeatedScalarFieldContainer[str]
     accepted_ticket: int
     posted: PostedMark
     ledger_height: int
@@ -258,4 +260,4 @@ class SequencerStatus(_message.Message):
     keys: int
     rules_edition: int
     signing_id: bytes
-    def __init__(self, chain_id: _Optional[bytes] = ..., name: _Optional[str] = ..., role: _Optional[str] = ..., leader: _Optional[str] = ..., term: _Optional[int] = ..., ready: _Optional[bool] = ..., problems: _Optional[_Iterable[str]] = ..., accepted_ticket: _Optional[int] = ..., posted: _Optional[_Union[PostedMark, _Mapping]] = ..., ledger_height: _Optional[int] = ..., unposted_bytes: _Optional[int] = ..., unposted_chunks: _Optional[int] = ..., pressure: _Optional[float] = ..., keys: _Optional[int] = ..., rules_edition: _Optional[int] = ..., signing_id: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, chain_id: _Optional[bytes] = ..., name: _Optional[str] = ..., role: _Optional[str] = ..., leader: _Optional[str] = ..., term: _Optional[int] = ..., ready: _Optional[bool] = ..., problems: _Optional[_Iterable[str]] = ..., problem_names: _Optional[_Iterable[str]] = ..., accepted_ticket: _Optional[int] = ..., posted: _Optional[_Union[PostedMark, _Mapping]] = ..., ledger_height: _Optional[int] = ..., unposted_bytes: _Optional[int] = ..., unposted_chunks: _Optional[int] = ..., pressure: _Optional[float] = ..., keys: _Optional[int] = ..., rules_edition: _Optional[int] = ..., signing_id: _Optional[bytes] = ...) -> None: ...

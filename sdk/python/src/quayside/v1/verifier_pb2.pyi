@@ -137,7 +137,7 @@ class GetVerifierStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class GetVerifierStatusResponse(_message.Message):
-    __slots__ = ("position", "freshness", "chain_id", "not_ready", "ledger_height", "followed_height", "sealed_batch", "checked_batch", "final_batch", "final_root", "safety_blocks", "invalid_roots", "unchecked_roots", "duels", "challenger", "history_from", "history_to", "alerts", "open_feeds", "diverged", "agreed_batch", "history_note", "overtime", "slowed", "backing_from", "backed")
+    __slots__ = ("position", "freshness", "chain_id", "not_ready", "ledger_height", "followed_height", "sealed_batch", "checked_batch", "final_batch", "final_root", "safety_blocks", "invalid_roots", "unchecked_roots", "duels", "challenger", "history_from", "history_to", "alerts", "alert_names", "on_trust", "open_feeds", "diverged", "agreed_batch", "history_note", "overtime", "slowed", "backing_from", "backed")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     FRESHNESS_FIELD_NUMBER: _ClassVar[int]
     CHAIN_ID_FIELD_NUMBER: _ClassVar[int]
@@ -156,6 +156,8 @@ class GetVerifierStatusResponse(_message.Message):
     HISTORY_FROM_FIELD_NUMBER: _ClassVar[int]
     HISTORY_TO_FIELD_NUMBER: _ClassVar[int]
     ALERTS_FIELD_NUMBER: _ClassVar[int]
+    ALERT_NAMES_FIELD_NUMBER: _ClassVar[int]
+    ON_TRUST_FIELD_NUMBER: _ClassVar[int]
     OPEN_FEEDS_FIELD_NUMBER: _ClassVar[int]
     DIVERGED_FIELD_NUMBER: _ClassVar[int]
     AGREED_BATCH_FIELD_NUMBER: _ClassVar[int]
@@ -182,6 +184,8 @@ class GetVerifierStatusResponse(_message.Message):
     history_from: Position
     history_to: Position
     alerts: _containers.RepeatedScalarFieldContainer[str]
+    alert_names: _containers.RepeatedScalarFieldContainer[str]
+    on_trust: bool
     open_feeds: int
     diverged: bool
     agreed_batch: int
@@ -190,7 +194,7 @@ class GetVerifierStatusResponse(_message.Message):
     slowed: str
     backing_from: int
     backed: bool
-    def __init__(self, position: _Optional[_Union[Position, _Mapping]] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., chain_id: _Optional[str] = ..., not_ready: _Optional[str] = ..., ledger_height: _Optional[int] = ..., followed_height: _Optional[int] = ..., sealed_batch: _Optional[int] = ..., checked_batch: _Optional[int] = ..., final_batch: _Optional[int] = ..., final_root: _Optional[str] = ..., safety_blocks: _Optional[int] = ..., invalid_roots: _Optional[int] = ..., unchecked_roots: _Optional[int] = ..., duels: _Optional[int] = ..., challenger: _Optional[_Union[Challenger, _Mapping]] = ..., history_from: _Optional[_Union[Position, _Mapping]] = ..., history_to: _Optional[_Union[Position, _Mapping]] = ..., alerts: _Optional[_Iterable[str]] = ..., open_feeds: _Optional[int] = ..., diverged: _Optional[bool] = ..., agreed_batch: _Optional[int] = ..., history_note: _Optional[str] = ..., overtime: _Optional[_Union[Overtime, _Mapping]] = ..., slowed: _Optional[str] = ..., backing_from: _Optional[int] = ..., backed: _Optional[bool] = ...) -> None: ...
+    def __init__(self, position: _Optional[_Union[Position, _Mapping]] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., chain_id: _Optional[str] = ..., not_ready: _Optional[str] = ..., ledger_height: _Optional[int] = ..., followed_height: _Optional[int] = ..., sealed_batch: _Optional[int] = ..., checked_batch: _Optional[int] = ..., final_batch: _Optional[int] = ..., final_root: _Optional[str] = ..., safety_blocks: _Optional[int] = ..., invalid_roots: _Optional[int] = ..., unchecked_roots: _Optional[int] = ..., duels: _Optional[int] = ..., challenger: _Optional[_Union[Challenger, _Mapping]] = ..., history_from: _Optional[_Union[Position, _Mapping]] = ..., history_to: _Optional[_Union[Position, _Mapping]] = ..., alerts: _Optional[_Iterable[str]] = ..., alert_names: _Optional[_Iterable[str]] = ..., on_trust: _Optional[bool] = ..., open_feeds: _Optional[int] = ..., diverged: _Optional[bool] = ..., agreed_batch: _Optional[int] = ..., history_note: _Optional[str] = ..., overtime: _Optional[_Union[Overtime, _Mapping]] = ..., slowed: _Optional[str] = ..., backing_from: _Optional[int] = ..., backed: _Optional[bool] = ...) -> None: ...
 
 class Challenger(_message.Message):
     __slots__ = ("address", "staked", "duels", "moves_due", "clock_blocks_left", "can_stake", "debt", "stake_limit", "allowance_blocks", "full_allowance_blocks", "allowance_batch")
