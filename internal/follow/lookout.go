@@ -186,6 +186,13 @@ func (l *Lookout) Suspects(height uint64) bool {
 	return l.disowned || height+1 < l.recalledHeight || l.recalled != nil && !l.told
 }
 
+// Recalled returns the last block that the node is known to have had before it started.
+func (l *Lookout) Recalled() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.recalledHeight
+}
+
 // Trouble says why the node has stopped following, or returns "".
 func (l *Lookout) Trouble() string {
 	l.mu.Lock()

@@ -15,6 +15,7 @@ Status: partly fixed
 | edition 2 | Its rules are released, and date no revocation. Holding the chain until it is upgraded would stop trade for two windows, and was not built. |
 | no listed verifier answers | Nothing knows of the change. Taking only revocations for a while after a restore is still to try. |
 | all of an account's full keys were replaced | Revoking the old ones locks the money in for good, and adding the new one on a verifier's word lets that verifier steal. Carrying the signed transaction is still to try. |
+| every verifier was restarted after the loss | A model tester showed it. Each goes back to its last checkpoint, about a batch. `act` now names the forgotten blocks. Saving the keys that each block ends is still to try. |
 | more than 16,384 keys | The act must fit in a block. |
 
 **Tests.** `operate.TestARestoreRevivesNoKeyThatAVerifierSawRevoked`. `ledger.TestARestoreUnderEdition2CanRevokeAKeyAgain` is expected to fail.

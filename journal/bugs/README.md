@@ -70,6 +70,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [ER200](ER200-a-purchase-rested-on-a-lenders-word.md) | a verifier vouched for purchases from a state on its lender's word | fixed |
 | [ER201](ER201-a-restore-could-fill-the-backlog.md) | under a long window, a restore could stop trade for days at the backlog's limit | fixed |
 | [ER202](ER202-a-slow-clock-gave-out-account-numbers-again.md) | a restore with slow clocks gave out lost account numbers again | partly fixed |
+| [ER204](ER204-a-stale-verifier-decided-a-restores-revocations.md) | a verifier that had missed one restore decided the next one's revocations | fixed |
 | [ER203](ER203-history-was-given-up-on-a-pruned-ledger.md) | history was given up on a pruned ledger while its blocks could still be had | fixed |
 | [ER117](ER117-configure-took-silence-for-no-change.md) | `configure` took a silent ledger for one whose validators had not changed | fixed |
 | [ER118](ER118-a-refill-stalled-or-began-again.md) | a refill stalled for a week, or began again after an outage | fixed |

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
@@ -87,12 +88,17 @@ func (s *Stopped) State() *ledger.State { return s.n.app.state }
 // Last returns the height and the date of the node's last block.
 func (s *Stopped) Last() (uint64, time.Time) { return uint64(s.n.store.Height()), s.n.lastDate() }
 
-// Pruned returns the last block that the node has deleted for good, or 0.
+// Pruned returns the last block that the node has deleted for good, or 0 if there is none or its snapshot makes up for them.
 func (s *Stopped) Pruned(ctx context.Context) uint64 {
 	if s.n.store.keepsAll || s.n.checkAnchor(ctx) != 0 {
 		return 0
 	}
 	return uint64(s.n.store.oldestHeight()) - 1
+}
+
+// SigningIDAt returns that of a block, by the eras that the home knows.
+func (s *Stopped) SigningIDAt(height uint64) frame.ChainID {
+	return s.n.eras.list().At(max(height, 1)).SigningID
 }
 
 // Now returns the date that the home's vote would have.

@@ -58,6 +58,7 @@ func (n lossTeller) serve(w http.ResponseWriter, r *http.Request) {
 	}
 	defer done()
 	told := ledgerclient.Loss{Chain: n.ID, Height: h.Height, PostingKey: h.PostingKey, GoesOnFrom: h.Height, GivesSnapshots: n.service != nil, Officers: ledger.Officers(h.Catalog)}
+	told.SigningID, told.Seen = h.NextSigningID, n.Lookout.Recalled()
 	if told.Height > cut {
 		told.GoesOnFrom = follow.KeptBefore(n.Genesis, n.Data, cut)
 		n.Engine.Read(func(_ uint64, store *state.Store) {

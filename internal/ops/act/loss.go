@@ -2,6 +2,7 @@ package act
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -33,12 +34,32 @@ func (s *signer) askSurvivors(ctx context.Context, cut uint64, o Options) {
 	}
 	calls.Wait()
 	for i, address := range listed {
+		if failures[i] == nil && s.SigningIDAt(cut).Follows(told[i].SigningID, told[i].Chain) { // its keys' numbers may be others' now
+			failures[i] = errors.New("it is on a history that an earlier restore gave up")
+		}
 		if failures[i] == nil {
 			s.survivors = append(s.survivors, survivor{address, told[i]})
 		} else {
 			o.say("The verifier %s has not said what it knows of any later blocks: %v", address, failures[i])
 		}
 	}
+	known := s.furthest(cut)
+	for _, v := range s.survivors {
+		if v.Seen > known.Height && !known.SigningID.Follows(v.SigningID, v.Chain) {
+			o.say("The verifier %s was restarted, and has forgotten blocks %d to %d. Any key that they revoked will work again.", v.address, known.Height+1, v.Seen)
+		}
+	}
+}
+
+// furthest returns the word of the survivor that has most of the newest history.
+func (s *signer) furthest(cut uint64) ledgerclient.Loss {
+	best := ledgerclient.Loss{Height: cut, SigningID: s.Genesis().ID()}
+	for _, v := range s.survivors {
+		if v.Height > cut && v.SigningID.Follows(best.SigningID, v.Chain) || v.Height > best.Height && !best.SigningID.Follows(v.SigningID, v.Chain) {
+			best = v.Loss
+		}
+	}
+	return best
 }
 
 // checkFollowed refuses a restore after which nobody could rebuild the exchange, since the blocks through pruned are gone.
@@ -76,12 +97,7 @@ func (s *signer) checkClock(run []era.Act) error {
 // endedRights returns the keys that the furthest survivor saw revoked after the cut, and the offices that it saw change hands.
 // A home that has not reached the cut judges those by its own last block, and so may name more.
 func (s *signer) endedRights(cut uint64) (revoked []era.Revocation, vacated []uint16) {
-	furthest := ledgerclient.Loss{Height: cut}
-	for _, v := range s.survivors {
-		if v.Height > furthest.Height {
-			furthest = v.Loss
-		}
-	}
+	furthest := s.furthest(cut)
 	own := ledger.Officers(s.State().Catalog())
 	for office, key := range furthest.Officers {
 		if office < len(own) && own[office] != key && own[office] != (genesis.Address{}) || office >= len(own) && s.State().Height() < cut {

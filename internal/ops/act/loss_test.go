@@ -23,7 +23,7 @@ import (
 
 // survivor returns the address of a verifier that has outlived the ledger's last blocks.
 func (s *site) survivor(told ledgerclient.Loss) []string {
-	told.Chain, told.Height = s.Genesis.ID(), 1_000_000
+	told.Chain, told.Height = s.Genesis.ID(), told.Height+1_000_000
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(told) }))
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
@@ -66,4 +66,14 @@ func TestASlowClockGivesOutNoNumberThatAVerifierHasSeen(t *testing.T) { // ER202
 	require.ErrorContains(t, err, "Set the clock")
 	o.Hooks.Now = func() time.Time { return truth }
 	must(act.All(t.Context(), s.homes, o))
+}
+
+func TestAVerifierThatMissedARestoreDecidesNoRevocation(t *testing.T) { // ER204
+	s := stopped(t)
+	first := must(act.All(t.Context(), s.homes, act.Options{Lossy: true}))
+	s.runOn()
+	stale := ledgerclient.Loss{SigningID: first.Chain, Height: 1, PostingKey: first.Operator, Revoked: []era.Revocation{{Key: 5}}}
+	current := ledgerclient.Loss{SigningID: first.Chain.Restored(first.Number, first.Hash()), PostingKey: first.Operator, Revoked: []era.Revocation{{Key: 4}}}
+	o := act.Options{Lossy: true, Challengers: append(s.survivor(stale), s.survivor(current)...)}
+	require.Equal(t, current.Revoked, must(act.All(t.Context(), s.homes, o)).Revoked)
 }
