@@ -14,3 +14,5 @@ Status: partly fixed
 
 A false height in two answers, or in a feed, still stops that client's reads (`test_nor_do_two`). To the client that looks just like a ledger which has lost blocks with no restore, where refusing is right.
 Telling them apart needs a signed header with each answer, which only the Go client could check today.
+Two cheaper ideas were not built. Doubting all that only one verifier has named would make nearly every client follow such a ledger, since a client stays with one.
+Bounding heights by the clock leaves a liar all the blocks that the chain has ever missed.
