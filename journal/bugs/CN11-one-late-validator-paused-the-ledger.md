@@ -16,6 +16,11 @@ The same case, at each of the five places in the order of turns, now pauses for 
 **What remains.** A liar can pose as late, and an honest validator on a thin link is late. Either can still hold up the block of its own turn for 20 s: `TestAValidatorThatPosesAsLatePausesTheLedgerForUnderEightSeconds` is expected to fail.
 The others cannot tell the two apart. A wait that fits in 8 s would give an honest validator's turn to a censor sooner, and that can cost money where a pause cannot.
 
+**A slow disk does it too.** A model tester slowed one of five validators' writes to between 0.6 and 2 s, with blocks of 2 s. One that needs under 6 s for each block is not stuck, so it is waited for. Six of seven tries had pauses of 9 to 14 s; at 0.3 and 0.5 s none passed 8 s.
+A pause of over 10 s is an outage to the sequencers, so a hold follows: 10 to 22 orders, of one a second, answered `reopening`, and nothing traded for up to 16 s.
+A hold lasts five blocks, which is one turn of five validators. So by the code, one that is over 10 s late at every turn stops all trade for as long as that lasts. The tester could not keep an honest one that late.
+The hold stays, since nobody's cancel is posted in such a pause.
+
 **Not taken.** A wait in proportion to the bytes that the validator lacks. Peers that stall add 1.5 s to each block, however small, so it would still pass 8 s.
 
 **Tried: a shorter wait.** With `straggle` at 1.5 block times in place of 8, the test's pause fell from 20 s to 7 s, which keeps NODE-2. But round 0 then lasts 5 s at most, where it lasts 18.

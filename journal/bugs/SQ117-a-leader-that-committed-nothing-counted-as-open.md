@@ -14,3 +14,6 @@ pass only small packets was tried too, but lost the lead within 3 s even before 
 **Cost.** When most disks stall for 4 s, an election follows.
 
 **Test.** `replication.TestALeaderWhoseEntriesDoNotCommitStandsAside`.
+
+**Not reproduced.** A later tester suspected that this still happens. On real processes, with no load, a hold followed each of three
+freezes of 30 s.

@@ -48,9 +48,13 @@ type reach struct {
 	owedIndex, owedHeight atomic.Uint64
 	// unreached says that it leads, and that others who should bring it jobs cannot.
 	unreached atomic.Bool
+	// unanswered says that it leads, and has knocked at its followers in vain.
+	unanswered atomic.Bool
 
 	mu    sync.Mutex
 	quiet map[string]int // for how many rounds each caller has been, if that is under knockRounds
+	// When a gateway last called, and when anybody did.
+	lastGateway, lastCall time.Time
 	// steady counts the rounds in a row in which a gateway has called. One that is starting or stopping reaches some nodes before others.
 	steady atomic.Int64
 }
@@ -61,7 +65,24 @@ const anyGateway = ""
 func (r *reach) hear(caller string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.quiet[caller] = 0
+	r.quiet[caller], r.lastCall = 0, time.Now()
+	if caller == anyGateway {
+		r.lastGateway = r.lastCall
+	}
+}
+
+// lost returns since when every gateway has been gone, or every knock has failed, or else zero. Those who never called are not missed.
+// It goes by time, since rounds are slow while knocks time out.
+func (r *reach) lost() time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if time.Since(r.lastGateway) < knockRounds*knockEvery {
+		return time.Time{}
+	}
+	if time.Since(r.lastCall) >= knockRounds*knockEvery && r.unanswered.Load() {
+		return r.lastCall
+	}
+	return r.lastGateway
 }
 
 func (r *reach) hears(caller string) bool {
@@ -142,11 +163,12 @@ func (n *node) keepInReach(ctx context.Context) {
 			led = 0
 		}
 		var successor string
-		var unreached bool
+		var unreached, unanswered bool
 		if led >= knockRounds {
-			successor, unreached = n.findReached(ctx)
+			successor, unreached, unanswered = n.findReached(ctx)
 		}
 		n.reach.unreached.Store(unreached)
+		n.reach.unanswered.Store(unanswered)
 		switch {
 		case successor != "":
 			n.log.Warn("handing the lead to a peer, since the other sequencers or the gateways cannot reach this node", "peer", successor)
@@ -159,21 +181,23 @@ func (n *node) keepInReach(ctx context.Context) {
 }
 
 // findReached is for a leader. It reports whether jobs cannot get to it, and names a peer that could do better.
-func (n *node) findReached(ctx context.Context) (successor string, unreached bool) {
+// Unanswered says that it asked, and no follower could tell.
+func (n *node) findReached(ctx context.Context) (successor string, unreached, unanswered bool) {
 	majority := len(n.cfg.Peers)/2 + 1
 	lacksPeers := func() bool {
 		return len(n.cfg.Peers)-len(slices.DeleteFunc(n.network.Others(), n.reach.hears)) < majority
 	}
 	lacksGateways := func() bool { return len(n.cfg.GatewayKeys) > 0 && !n.reach.hears(anyGateway) }
 	if !lacksPeers() && !lacksGateways() {
-		return "", false
+		return "", false, false
 	}
 	followers := n.followers(ctx)
+	unanswered = len(followers) == 0
 	switch {
 	case lacksPeers():
 		unreached = slices.ContainsFunc(followers, func(p progress) bool { return !n.reach.hears(p.name) })
 		if len(followers) < majority { // they could not do without this node's vote, so a link that still works must do
-			return "", slices.ContainsFunc(followers, func(p progress) bool { return !n.reach.hears(p.name) && !p.Linked })
+			return "", slices.ContainsFunc(followers, func(p progress) bool { return !n.reach.hears(p.name) && !p.Linked }), unanswered
 		}
 	case lacksGateways():
 		followers = slices.DeleteFunc(followers, func(p progress) bool { return !p.Gateways })
@@ -185,7 +209,7 @@ func (n *node) findReached(ctx context.Context) (successor string, unreached boo
 			successor, most = p.name, p.Applied
 		}
 	}
-	return successor, unreached
+	return successor, unreached, unanswered
 }
 
 // followers knocks at every peer, and returns those that follow this node.

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/sys/disk/disktest"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func TestALeaderThatNoPeerCanDialHandsOver(t *testing.T) { // SQ105
@@ -79,4 +81,66 @@ func TestTradeGoesOnWhileOnlyNewConnectionsToTheLeaderFail(t *testing.T) { // SQ
 	taking := c.sign(taker, 0, take(100))
 	c.post(a, taking)
 	require.Equal(t, []exchange.Outcome{exchange.OK}, c.outcomesOf(taking))
+}
+
+func TestCancelsGoFirstOnceAfterNobodyCouldReachAnySequencer(t *testing.T) { // SQ200
+	t.Parallel()
+	for name, cut := range map[string]func(*cluster){
+		"every gateway is lost": (*cluster).loseGateway,
+		"no knock works": func(c *cluster) {
+			for _, m := range c.members {
+				for _, link := range m.toPeer {
+					link.set(exclusive)
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startSteadyCluster(t)
+			leader, _, _ := c.roles()
+			c.post(leader, c.sign(maker, 0, ask(1, 100)))
+			c.idle(leader, knockRounds*knockEvery)
+			cut(c)
+			c.idle(leader, minPatience+knockRounds*knockEvery)
+			stale, later := c.sign(taker, 0, take(100)), c.sign(taker, 1, take(100))
+			c.post(leader, stale)
+			require.Equal(t, []exchange.Outcome{exchange.Reopening}, c.outcomesOf(stale))
+			c.idle(leader, minPatience+knockRounds*knockEvery)
+			c.post(leader, later)
+			require.Equal(t, []exchange.Outcome{exchange.OK}, c.outcomesOf(later), "the cut lasts, but clients have a way round it")
+		})
+	}
+}
+
+func TestCancelsGoFirstIfTheSequencersRestartWhileEveryGatewayIsLost(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, knownbug.Bug{ID: "SQ200", Symptom: staleQuoteTraded, Race: true}, func(t *testing.T) { // a slow restart is an outage itself
+		c := startCluster(t)
+		c.post(0, c.sign(maker, 0, ask(1, 100)))
+		c.loseGateway()
+		c.stop(0, 1, 2)
+		c.start(0, 1, 2)
+		c.awaitReady(0, 1, 2)
+		c.idle(0, minPatience+knockRounds*knockEvery)
+		stale := c.sign(taker, 0, take(100))
+		c.post(0, stale)
+		require.Equal(t, []exchange.Outcome{exchange.Reopening}, c.outcomesOf(stale), staleQuoteTraded)
+	})
+}
+
+// loseGateway starts one, and cuts it off once it has worked.
+func (c *cluster) loseGateway() {
+	g := c.startGateway("gateway")
+	c.post(g, c.pay(bystander, 0))
+	for _, link := range c.members[g].toPeer {
+		link.set(severed)
+	}
+}
+
+// idle lets a node see the blocks of some span of time.
+func (c *cluster) idle(node int, span time.Duration) {
+	for at, end := c.height(), c.height()+uint64(span/c.genesis.BlockTime()); at <= end; at++ {
+		c.awaitHeight(node, at)
+	}
 }

@@ -33,6 +33,7 @@ type batch struct {
 	inbox   []ledger.InboxItem // that may be asked for
 	open    bool               // the leader takes transactions, or would but for the load
 	reached bool               // anybody's cancel can get to it, and is taken
+	silent  time.Time          // since when it cannot tell whether that is so, or zero
 	drafts  []*drafts
 	doubt   uint64     // the ticket of the last transaction whose outcome the preview cannot know, or 0
 	jobs    []*job.Job // which rest on these drafts and earlier ones
@@ -151,7 +152,7 @@ func (b *builder) build(next batch) {
 	}
 	tends := next.open && b.pen.TakesOwn()
 	if tends {
-		b.reopen(began, next.reached)
+		b.reopen(began, next.reached, next.silent)
 		b.collectFees()
 		b.sweep()
 	}

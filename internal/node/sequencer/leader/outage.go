@@ -16,6 +16,9 @@ import (
 //  2. All that is in the inbox by then is placed, since it may hold cancels that were forced meanwhile.
 //
 // It writes no time during a hold. So a leader that takes over then sees the same gap, and holds afresh.
+//
+// A leader that has lost its gateways or its peers' knocks, and gets no job, may be cut off or only idle. That silence is a gap too,
+// but its hold begins when it ends, since nothing else would end the hold on an idle chain.
 
 // openEvery is how often the time is written.
 const openEvery = time.Second
@@ -37,6 +40,7 @@ type moment struct {
 	now     time.Time
 	seen    time.Time // when the last block came. A halt counts from then, though it closes the leader only later.
 	reached bool      // see [batch]
+	silent  time.Time // likewise
 	quoted  bool      // some order rests
 	height  uint64    // of the last block that the leader has
 	tip     uint64    // and of the last that it has heard of
@@ -46,14 +50,17 @@ type moment struct {
 
 // holds is given each moment at which the leader takes transactions, and reports whether trading must be held.
 func (o *outage) holds(m moment) bool {
-	if o.stranded(m.now) && m.quoted {
+	if o.stranded(m.now) && m.quoted && m.silent.IsZero() {
 		o.inGrace, o.began = true, m.now
 	}
 	// Blocks that were missed come in a rush, and do not count.
 	if o.inGrace && m.now.Sub(o.began) < o.blockTime/2 {
 		o.through = max(m.height, m.tip) + uint64(o.grace/o.blockTime)
 	}
-	if m.reached {
+	switch silent := !m.silent.IsZero(); {
+	case silent && m.silent.Before(o.lastOpen): // a loss takes some seconds to notice
+		o.lastOpen = m.silent
+	case !silent && m.reached:
 		o.lastOpen = m.seen
 	}
 	if o.inGrace && m.now.Sub(o.began) >= o.grace && m.height >= o.through {
@@ -100,9 +107,9 @@ func (b *builder) quoted() bool {
 }
 
 // reopen comes before each batch that the leader is open for.
-func (b *builder) reopen(now time.Time, reached bool) {
+func (b *builder) reopen(now time.Time, reached bool, silent time.Time) {
 	o, before := &b.outage, b.outage
-	holding := o.holds(moment{now: now, seen: b.head.Seen, reached: reached, quoted: b.quoted(), height: b.head.Height, tip: b.view.Ledger.Tip().Height,
+	holding := o.holds(moment{now: now, seen: b.head.Seen, reached: reached, silent: silent, quoted: b.quoted(), height: b.head.Height, tip: b.view.Ledger.Tip().Height,
 		added: b.head.InboxPlaced + uint64(len(b.head.Inbox)), ahead: max(b.inbox, b.head.InboxPlaced)})
 	if o.inGrace && !before.inGrace {
 		b.log.Warn("no transaction could be sent for a while, so cancels go first", "since", before.lastOpen, "hold", o.grace)
@@ -113,7 +120,7 @@ func (b *builder) reopen(now time.Time, reached bool) {
 	case held && !holding:
 		b.own(frame.Op{Kind: frame.ResumeTrading})
 	}
-	if !holding && reached && now.Sub(o.noted) >= openEvery {
+	if !holding && reached && silent.IsZero() && now.Sub(o.noted) >= openEvery {
 		b.entry.Open(o.lastOpen)
 		o.noted = now
 	}

@@ -45,6 +45,38 @@ func TestAHoldLastsUntilCancelsHaveHadTheirChance(t *testing.T) { // SQ108
 	}
 }
 
+func TestASilenceIsAnOutageFromItsStartAndIsHeldAtItsEnd(t *testing.T) { // SQ200
+	type step struct {
+		second, lost int
+		job, holds   bool
+	}
+	for name, steps := range map[string][]step{
+		"the gateways come back": {{second: 4}, {second: 5, lost: 1}, {second: 12, holds: true}, {second: 22}},
+		"they come back soon":    {{second: 5, lost: 1}, {second: 10}, {second: 15, job: true}},
+		"they stay away": {
+			{second: 5, lost: 1}, {second: 30, lost: 1}, {second: 40, lost: 1, job: true, holds: true},
+			{second: 50, lost: 1}, {second: 60, lost: 1, job: true},
+		},
+		"clients go round them":               {{second: 5, lost: 1, job: true}, {second: 14, lost: 1}, {second: 20, lost: 1, job: true}},
+		"a job came before it was noticed":    {{second: 3, job: true}, {second: 5, lost: 1}, {second: 12, job: true}},
+		"another loss follows":                {{second: 5, lost: 1, job: true}, {second: 10, lost: 6}, {second: 20, job: true, holds: true}},
+		"they were lost under another leader": {{second: 1, lost: -100}, {second: 2, lost: -100, job: true}},
+	} {
+		start, lost := time.Now(), time.Time{}
+		at := func(second int) time.Time { return start.Add(time.Duration(second) * time.Second) }
+		leading := session{Lost: func() time.Time { return lost }, lastJob: start}
+		o := outage{patience: 10 * time.Second, grace: 10 * time.Second, blockTime: 2 * time.Second, lastOpen: start}
+		for _, s := range steps {
+			if lost = (time.Time{}); s.lost != 0 {
+				lost = at(s.lost)
+			}
+			now := at(s.second)
+			m := moment{now: now, seen: now, reached: true, silent: leading.silentSince(s.job, now), quoted: true, height: uint64(s.second / 2)}
+			require.Equal(t, s.holds, o.holds(m), "%s: %+v", name, s)
+		}
+	}
+}
+
 func TestAKeyThatStartsAgainAfterAGapGetsItsWait(t *testing.T) { // SQ110
 	var p parking
 	now, early := time.Now(), &job.Tx{Key: 1, Sequence: 1}

@@ -47,6 +47,8 @@ type session struct {
 	lastTicket uint64       // that it may give, which bounds the backlog with the entries in flight
 	decided    []*job.Job   // in this turn
 	lacking    []uint64     // keys, in this turn
+	lastJob    time.Time    // or when the session began
+	bypassed   time.Time    // the latest loss during which a job has come
 
 	next    batch // in progress
 	batches chan batch
@@ -65,7 +67,7 @@ type session struct {
 }
 
 func newSession(options Options, known *sequences) *session {
-	return &session{Options: options, logID: options.Replica.Log().ID, sequences: known, arrived: make(chan struct{}, 1),
+	return &session{Options: options, logID: options.Replica.Log().ID, sequences: known, arrived: make(chan struct{}, 1), lastJob: time.Now(),
 		ripe: make(chan struct{}, 1), pace: newPace(&options), doubts: doubts{blockTime: options.Genesis.BlockTime()},
 		batches: make(chan batch, maxDrafted), weights: make(chan weighed, maxDrafted+2), dispatched: known.tickets.next - 1, weighed: known.tickets.next - 1}
 }
@@ -194,6 +196,7 @@ func (s *session) turn(next *batch, jobs []*job.Job, full bool, now time.Time) {
 	s.refusal = s.Closed()
 	next.open = s.refusal == job.NoRefusal || s.refusal == job.Overloaded
 	next.reached = s.refusal == job.NoRefusal && (len(jobs) > 0 || s.Reached())
+	next.silent = s.silentSince(len(jobs) > 0, now)
 	s.lastTicket = log.Posted().Ticket + uint64(backlog.MaxBlocks*s.head.Room.Block.Signatures)
 	s.drafter.oldKeys, s.drafter.wide = s.View.OldKeys(), s.pace.wide.Load()
 	s.orderAll(jobs, s.drafter.oldKeys, now)
@@ -205,10 +208,28 @@ func (s *session) turn(next *batch, jobs []*job.Job, full bool, now time.Time) {
 	next.jobs, next.oldest, s.decided = s.decided, s.parking.oldest(s.sequences.tickets.first), nil
 }
 
+// silentSince returns since when clients may have had no way in, or zero. One job during a loss shows that they have one.
+func (s *session) silentSince(jobCame bool, now time.Time) time.Time {
+	lost := s.Lost()
+	if jobCame {
+		s.lastJob = now
+	}
+	switch {
+	case !lost.After(s.bypassed):
+		return time.Time{}
+	case jobCame:
+		s.bypassed = lost
+		return time.Time{}
+	case s.lastJob.After(lost):
+		return s.lastJob
+	}
+	return lost
+}
+
 // dispatch gives the builder all that has been accepted, which may be in the middle of a turn.
 func (s *session) dispatch() {
 	next := s.next
-	s.next, s.dispatched = batch{open: next.open, reached: next.reached}, s.sequences.tickets.next-1
+	s.next, s.dispatched = batch{open: next.open, reached: next.reached, silent: next.silent}, s.sequences.tickets.next-1
 	next.drafts, next.doubt = s.drafter.take(), s.doubts.last
 	next.hurry = slices.ContainsFunc(next.drafts, func(part *drafts) bool { return len(part.txs) > batchTxs })
 	if len(next.jobs) > 0 {
