@@ -16,13 +16,25 @@ Each block also has the late votes for the one before. Proof from them may come 
 
 **Cost.** With two of seven down, a third that has lost its disk waits for one of them.
 
-**What remains.** A copy of a disk whose later votes are in no block that it runs, and with no honest peer that is up. Either it is very recent, or the node was down for the other blocks, or it skips them because its peers have pruned them.
-It looks like a sound disk that was switched off, and that node must vote, or two silent validators could halt the ledger for good at any restart.
-`TestTwoLiarsAndARecentCopyOfADiskOfSevenDoNotSignAgainWhatTwoAbsentValidatorsHold` is expected to fail, and must: it starts again any node that is still in doubt, which used to let a run miss the fork. Nor can waiting help if the lost votes reached only liars, who then hold the only commit.
+**Second fix.** A copy whose later votes are in no block that it runs looks like a sound disk. It was let vote, since two silent validators could otherwise halt the ledger at any restart.
+A halt is the smaller harm, so every start now waits for five sound peers, and the guard no longer asks what the disk has forgotten.
+`TestTwoLiarsAndARecentCopyOfADiskOfSevenDoNotSignAgainWhatTwoAbsentValidatorsHold` forked before, and passes.
+
+**Its cost.** Once three of seven have stopped, the ledger waits for all seven, or for an act. On seven real nodes, once, it stood when a third restarted, and went on 2 s after the two were back. [A patch](DK11-sound-disks-vote.patch) brings back the rule that lost.
+
+**Wrong guess.** That the return of one of the two would end the wait. That one has just started too, and may be a second old copy (`TestTwoLiarsAndTwoRecentCopiesOfSevenDoNotSignAgainWhatAnAbsentValidatorHolds`).
+The two tests of a disk that lacks a vote hung on that, and now bring both back.
+
+**What remains.** A precommit that reached only liars cannot be recalled, and they then hold the only commit. That takes two liars and one disk of seven, or one liar and two disks of five.
+`comet.TestALiarThatAloneHeardTwoLostDisksGetsNoSecondBlockSigned` shows the fork of five, and is expected to fail. These were weighed on paper, and not built:
+
+| rule | why not |
+| --- | --- |
+| Take over a peer's lock, with its quorum of prevotes as proof | The liars can give the honest signers that quorum only after those have reported. |
+| A lost disk never votes at the open height | No ledger would come back from the loss of over a third of its disks without an act, and an old copy would still vote. |
+| Peers' receipts for each precommit before it leaves | It should close this, for one more exchange in every block, once all validators run it. It is the next to try. |
 
 One liar does the same to a devnet of four. The rule was tried there, and one cut link then kept a new chain from ever starting.
-
-**What an operator can do.** While two validators are away, restore a third without its `data/consensus/`, which makes it wait.
 
 Second reading: on seven real nodes with two away, an empty disk waited in both tries. But a copy that was 12 to 55 blocks old voted in five tries of seven, and in all three with 50 ms on its links.
 A peer's last commit need hold only five votes, so a copy of any age can go unnoticed. No liar was run.

@@ -1,5 +1,5 @@
 # LE6: the ledger halts if every holder of a signed block loses its disk
-Status: fixed, by an act. Unaided, the ledger must wait.
+Status: partly fixed, by an act. Unaided, the ledger waits.
 
 **How it showed.** A tester of recent fixes had three of five validators precommit a block, and a fourth prevote for it. All four lost their disks. The fifth had seen the precommits, and not the block.
 With all five up and honest, no block came in 150 s, and `status` blamed a slow disk or link.
@@ -18,7 +18,7 @@ Before acts, the way out was to rename `consensus/` on every node once no reader
 
 Second reading: five real nodes halted in both tries, and `status` named the right three. With one of their disks back, the same block was decided 31 s later. With `consensus/` renamed on all, another came in 1 s. No reader was run.
 The argument holds for its case, but not for every such halt. In the engine's test cluster, a liar showed its prevote to one validator, which precommitted and lost its disk. While the liar kept silent no block came in 11 rounds; with that disk kept, one did.
-The other three had precommitted to no block, so nobody could hold a commit.
+The other three had precommitted to no block, so nobody could hold a commit. `comet.TestALiarAndOneLostDiskHaltNothing` stages that, and is expected to fail.
 
 **Failed attempt.** A rule could release a lock once 3 of 5, or 5 of 7, have precommitted otherwise in its round and in each before. That proves that there is no commit only if no more validators precommit twice in a round than may lie.
 But an honest one does so too, if it loses its disk and its first precommit reached only a liar. The developer found this case of five, by reading:

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/node/validator/comet"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // loseBlocksBesideLiars has a ledger make blocks that only its last nodes, the absent ones, still hold. The first
@@ -40,8 +39,8 @@ func loseBlocksBesideLiars(t *testing.T, validators, emptied, absent int, old bo
 	for i := range validators {
 		w.votesInNoDoubt(i)
 	}
-	if old {
-		w.eventually("the first node has signed", w.hasSigned(0))
+	for i := 0; old && i < emptied; i++ {
+		w.eventually("the node has signed", w.hasSigned(i))
 	}
 	for i := range absent {
 		w.Stop(holder - i)
@@ -100,9 +99,12 @@ func TestTwoLiarsAndALostDiskOfSevenDoNotSignAgainWhatTwoAbsentValidatorsHold(t 
 // The node that starts sees just what it would if its disk were sound and the two absent validators were the faulty ones.
 func TestTwoLiarsAndARecentCopyOfADiskOfSevenDoNotSignAgainWhatTwoAbsentValidatorsHold(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, knownbug.Bug{ID: "DK11", Symptom: "block 1 was signed again"}, func(t *testing.T) {
-		loseBlocksBesideLiars(t, 7, 1, 2, true)
-	})
+	loseBlocksBesideLiars(t, 7, 1, 2, true)
+}
+
+func TestTwoLiarsAndTwoRecentCopiesOfSevenDoNotSignAgainWhatAnAbsentValidatorHolds(t *testing.T) {
+	t.Parallel()
+	loseBlocksBesideLiars(t, 7, 2, 1, true)
 }
 
 // `quayside status --wait` goes by the status, and must not let the next node restart too soon.
@@ -141,7 +143,7 @@ func TestADiskThatLacksAVoteWhichAPeerHasWaitsAsAnEmptyOneDoes(t *testing.T) {
 	restore()
 	w.Restart(0)
 	w.awaitsAllOf(5, 0)
-	w.Restart(6)
+	w.restart(5, 6)
 	w.eventually("the node votes", func() bool { return w.status(0).GetVoting() })
 }
 
@@ -169,7 +171,7 @@ func TestADiskThatLacksAVoteWhichABlockHasWaitsAsAnEmptyOneDoes(t *testing.T) {
 	restore()
 	w.Restart(0)
 	w.awaitsAllOf(5, 0)
-	w.Restart(6)
+	w.restart(5, 6)
 	w.eventually("the node votes", func() bool { return w.status(0).GetVoting() })
 }
 

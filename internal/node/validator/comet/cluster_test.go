@@ -151,6 +151,7 @@ type member struct {
 
 	// These may be set, and may block.
 	beforeReceive atomic.Pointer[func(p2p.Envelope)]
+	misses        atomic.Pointer[func(p2p.Envelope) bool] // which of the honest validators' messages are lost
 	beforeSave    atomic.Pointer[func()]
 	lies          atomic.Int64 // how many of the liar's messages it has dealt with
 	starved       atomic.Bool  // no chunks come, even slowly
@@ -288,6 +289,9 @@ func (t tap) Receive(e p2p.Envelope) {
 	} else {
 		if before := t.beforeReceive.Load(); before != nil {
 			(*before)(e)
+		}
+		if misses := t.misses.Load(); misses != nil && (*misses)(e) {
+			return
 		}
 		t.wires.RLock()
 		defer t.wires.RUnlock()

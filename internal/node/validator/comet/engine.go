@@ -404,8 +404,8 @@ func (e *Engine) Standing(height int64) Standing {
 		return s
 	case leansOnDoubt(peers.answered, peers.inDoubt, quorum):
 		cause = fmt.Sprintf("%d of the %d validators heard have just started, so their disks may be old or empty", peers.inDoubt, s.Heard)
-	case s.Heard >= quorum && e.signer.forgot() && leansOnLiars(peers.answered, peers.inDoubt, quorum, all):
-		cause = fmt.Sprintf("this node's disk is old or empty, the %d validators heard are too few to make up for that", s.Heard)
+	case s.Heard >= quorum && leansOnLiars(peers.answered, peers.inDoubt, quorum, all):
+		cause = fmt.Sprintf("this node's disk may be old or empty, the %d validators heard are too few to make up for that", s.Heard)
 	default:
 		return s
 	}

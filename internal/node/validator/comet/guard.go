@@ -28,13 +28,12 @@ const rollCallGrace = 2 * time.Second
 // nothing without word from every one. That includes a chain's first block, since lost disks look like
 // a new chain. A node that has had that word, and has reached the tip, is in doubt no longer.
 //
-// No rule can ask more of a disk that may be sound: faulty validators could then halt the ledger at any restart,
-// by keeping silent. But a disk that is empty, or lacks a vote that a peer or a block shows, is known to have forgotten.
-// That node waits until those it hears include an honest member of every quorum, not counting itself.
+// A starting node also waits until those it hears include an honest member of every quorum, not counting itself.
+// Of seven that takes five others that are in no doubt, so once three have stopped the ledger waits for all. If it went on,
+// two liars and an old copy of this disk could sign again the blocks that only two absent validators hold.
 type guard struct {
 	peers, quorum int
 	overdue       time.Duration
-	forgot        bool // this node's disk is known to be old or empty
 
 	quorumSince time.Time
 	settled     bool
@@ -62,18 +61,10 @@ const (
 	needed                    // sign at the tip as well
 )
 
-// learn notes whether the disk is known to have forgotten, and reports whether that voids what the guard has settled.
-// The proof can be in any block that the node fetches, long after the peers have answered.
-func (g *guard) learn(forgot bool) (void bool) {
-	void = g.settled && !g.heardAll && forgot && !g.forgot
-	g.forgot, g.settled = forgot, g.settled && !void
-	return void
-}
-
 // mayBeLost reports whether a validator that has not answered may hold blocks, where nobody else does.
 func (g *guard) mayBeLost(s survey) bool {
 	return !g.settled && s.answered < g.peers &&
-		(leansOnDoubt(s.answered, s.inDoubt, g.quorum) || g.forgot && leansOnLiars(s.answered, s.inDoubt, g.quorum, g.peers+1))
+		(leansOnDoubt(s.answered, s.inDoubt, g.quorum) || leansOnLiars(s.answered, s.inDoubt, g.quorum, g.peers+1))
 }
 
 // leansOnLiars reports whether a quorum that had this node in it may share only faulty members with the sound peers that answered.

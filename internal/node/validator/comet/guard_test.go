@@ -30,13 +30,14 @@ func TestGuard(t *testing.T) {
 		"no quorum, however long":     {[]step{{0, 9, 9, 0, 3, 0, holdAll}, {99 * s, 9, 9, 99 * s, 3, 0, holdAll}}, 0},
 		"a ledger that moves":         {[]step{{0, 9, 50, 0, 6, 6, aboveFence}, {s, 51, 51, 0, 6, 6, aboveFence}}, 52},
 		"all restart at once":         {[]step{{0, 9, 9, 0, 6, 0, needed}}, 11},
-		"needed, with two missing":    {[]step{{0, 9, 9, 0, 4, 4, holdAll}, {s, 9, 9, s, 4, 4, holdAll}, {2 * s, 9, 9, 2 * s, 4, 4, needed}}, 11},
-		"an old chain needs a quorum": {[]step{{time.Hour, 0, 9, 0, 4, 4, holdAll}, {time.Hour + 2*s, 9, 9, 0, 4, 4, needed}}, 11},
+		"two missing, however long":   {[]step{{0, 9, 9, 0, 4, 4, holdAll}, {99 * s, 9, 9, 99 * s, 4, 4, holdAll}}, 0},
+		"needed, with one missing":    {[]step{{0, 9, 9, 0, 5, 4, holdAll}, {s, 9, 9, s, 5, 4, holdAll}, {2 * s, 9, 9, 2 * s, 5, 4, needed}}, 11},
+		"an old chain needs a quorum": {[]step{{time.Hour, 0, 9, 0, 5, 4, holdAll}, {time.Hour + 2*s, 9, 9, 0, 5, 4, needed}}, 11},
 		"needed, but behind":          {[]step{{0, 9, 50, 9 * s, 6, 4, aboveFence}, {s, 50, 50, 0, 6, 4, needed}}, 52},
 		"a late peer has the ledger":  {[]step{{0, 0, 0, 0, 5, 0, holdAll}, {s, 0, 50, s, 6, 0, aboveFence}}, 52},
 		"voters that make no block":   {[]step{{0, 9, 9, 9 * s, 6, 6, aboveFence}, {6 * s, 9, 9, 15 * s, 6, 6, needed}}, 11},
 		"the quorum is lost again":    {[]step{{0, 9, 9, 0, 6, 6, aboveFence}, {9 * s, 9, 9, 9 * s, 3, 3, aboveFence}}, 11},
-		"the grace starts over":       {[]step{{0, 9, 9, 0, 4, 0, holdAll}, {s, 9, 9, 0, 3, 0, holdAll}, {2 * s, 9, 9, 0, 4, 0, holdAll}}, 0},
+		"the grace starts over":       {[]step{{0, 9, 9, 0, 5, 0, holdAll}, {s, 9, 9, 0, 3, 0, holdAll}, {2 * s, 9, 9, 0, 5, 0, holdAll}}, 0},
 	} {
 		start := time.Now()
 		g := guard{peers: 6, quorum: 5, overdue: 6 * s}
@@ -56,7 +57,7 @@ func TestTooManyNodesInDoubtNeedWordFromEveryValidator(t *testing.T) {
 		validators, quorum, answered, inDoubt int
 		want                                  verdict
 	}{
-		{7, 5, 4, 1, needed}, {7, 5, 4, 2, holdAll}, {7, 5, 4, 3, holdAll}, {7, 5, 5, 2, needed}, {7, 5, 5, 3, holdAll}, {7, 5, 6, 6, needed},
+		{7, 5, 4, 1, holdAll}, {7, 5, 5, 1, needed}, {7, 5, 4, 2, holdAll}, {7, 5, 4, 3, holdAll}, {7, 5, 5, 2, holdAll}, {7, 5, 5, 3, holdAll}, {7, 5, 6, 6, needed},
 		{5, 4, 3, 1, needed}, {5, 4, 3, 2, holdAll}, {5, 4, 3, 3, holdAll}, {4, 3, 2, 1, needed}, {4, 3, 2, 2, holdAll},
 	} {
 		for _, tip := range []int64{0, 9} {
@@ -196,7 +197,7 @@ func TestAClosedSignerLeavesItsFileAlone(t *testing.T) {
 	}
 }
 
-func TestADiskThatIsKnownToHaveForgottenNeedsAnHonestMemberOfEveryQuorum(t *testing.T) {
+func TestEveryStartNeedsAnHonestMemberOfEveryQuorum(t *testing.T) {
 	for _, c := range []struct {
 		validators, quorum, answered, inDoubt int
 		waits                                 bool
@@ -204,26 +205,9 @@ func TestADiskThatIsKnownToHaveForgottenNeedsAnHonestMemberOfEveryQuorum(t *test
 		{7, 5, 4, 1, true}, {7, 5, 5, 1, false}, {7, 5, 5, 2, true}, {7, 5, 6, 7, false},
 		{6, 5, 4, 1, false}, {5, 4, 3, 1, false}, {4, 3, 2, 1, false}, {1, 1, 0, 1, false},
 	} {
-		g := guard{peers: c.validators - 1, quorum: c.quorum, forgot: true}
+		g := guard{peers: c.validators - 1, quorum: c.quorum}
 		if got := g.mayBeLost(survey{answered: c.answered, inDoubt: c.inDoubt}); got != c.waits {
 			t.Errorf("%+v: got %v", c, got)
-		}
-	}
-}
-
-func TestLateProofOfAForgottenVoteVoidsAFenceThatTooFewVouchedFor(t *testing.T) {
-	for answered, want := range map[int]verdict{4: holdAll, 5: needed, 6: needed} {
-		g := guard{peers: 6, quorum: 5}
-		s := survey{now: time.Now(), height: 3, tip: 50, answered: answered, voting: 4, inDoubt: 1}
-		g.decide(s)
-		s.now = s.now.Add(time.Hour)
-		if got := g.decide(s); got != aboveFence {
-			t.Fatalf("behind, with %d answers: verdict %d", answered, got)
-		}
-		void := g.learn(true)
-		s.height = s.tip
-		if got := g.decide(s); got != want || void != (answered < 6) || g.learn(true) {
-			t.Errorf("with %d answers: verdict %d, void %v", answered, got, void)
 		}
 	}
 }

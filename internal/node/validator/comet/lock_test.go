@@ -1,17 +1,20 @@
 package comet
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func (m *member) voteOf(by *member, kind cmtproto.SignedMsgType, round int32) *types.Vote {
@@ -29,18 +32,39 @@ func (m *member) voteOf(by *member, kind cmtproto.SignedMsgType, round int32) *t
 // The liar holds a commit of its block, which it can show to any reader. Two of the three that signed it lose their disks, in turn.
 func TestALiarAndTwoLostDisksSignNoSecondBlockAtTheOpenHeight(t *testing.T) {
 	w := newCluster(t, 1)
-	own, unaware, lost, sound := plainly(w.liar.block()), w.honest[0], w.honest[1:3], w.honest[3]
+	loseTwoLocks(w, func(*member) *member { return w.honest[3] }, func() {})
+}
+
+// The same, but the precommits of those two reach no honest validator.
+func TestALiarThatAloneHeardTwoLostDisksGetsNoSecondBlockSigned(t *testing.T) {
+	knownbug.Expect(t, knownbug.Bug{ID: "DK11", Symptom: "a second block was signed", Race: true}, func(t *testing.T) {
+		w := newCluster(t, 1)
+		for _, m := range w.honest {
+			m.misses.Store(new(func(e p2p.Envelope) bool {
+				message, isVote := e.Message.(*cmtcons.Vote)
+				return isVote && isLock(message.Vote) && message.Vote.Height == 1 && message.Vote.Round == 0 &&
+					!bytes.Equal(message.Vote.ValidatorAddress, w.honest[3].key.PubKey().Address())
+			}))
+		}
+		loseTwoLocks(w, func(signer *member) *member { return signer }, func() { w.liarAway.Store(true) })
+	})
+}
+
+// loseTwoLocks has two of the liar's three signers lose their disks, once the witness of each has its precommit.
+func loseTwoLocks(w *cluster, witness func(signer *member) *member, then func()) {
+	t, own, unaware, lost := w.t, plainly(w.liar.block()), w.honest[0], w.honest[1:3]
 	signers := w.honest[1:]
 	for _, m := range signers {
 		m.holdRelay(patience)
 	}
 	w.liar.propose(own, signers...)
 	w.liar.vote(cmtproto.PrevoteType, 1, own.BlockID, signers...)
-	w.awaitEach(signers, "a precommit", func(m *member) bool { return sound.voteOf(m, cmtproto.PrecommitType, 0) != nil })
+	w.awaitEach(signers, "a precommit", func(m *member) bool { return witness(m).voteOf(m, cmtproto.PrecommitType, 0) != nil })
 
 	for _, m := range lost {
 		m.restartOn(t.TempDir())
 	}
+	then()
 	w.liar.vote(cmtproto.PrecommitType, 1, types.BlockID{}, w.honest...)
 	var other types.BlockID
 	w.await("another block in round 1", func() bool {
@@ -118,6 +142,40 @@ func TestTheNextEraGoesOnAfterABlockThatEveryHolderHasLost(t *testing.T) { // LE
 		m.start(func(e *Engine) { e.vouchedAt = 1 })
 	}
 	require.NotEqual(t, own.Hash, w.decided(1).Commit.BlockID.Hash)
+}
+
+// Nobody can hold a commit here, since the other three precommit to no block.
+func TestALiarAndOneLostDiskHaltNothing(t *testing.T) {
+	const symptom = "every honest validator has had a turn, and no block came"
+	knownbug.Expect(t, knownbug.Bug{ID: "LE6", Symptom: symptom}, func(t *testing.T) {
+		w := newCluster(t, 1)
+		own, bystander, voters := plainly(w.liar.block()), w.honest[0], w.honest[1:]
+		victim := voters[0]
+		for _, m := range voters {
+			m.holdRelay(patience)
+		}
+		w.liar.propose(own, voters...)
+		for _, m := range w.honest {
+			m.misses.Store(new(func(e p2p.Envelope) bool { // the victim stops before it passes the liar's prevote on
+				message, isVote := e.Message.(*cmtcons.Vote)
+				return isVote && bytes.Equal(message.Vote.ValidatorAddress, w.liar.key.PubKey().Address())
+			}))
+		}
+		w.liar.vote(cmtproto.PrevoteType, 1, own.BlockID, victim)
+		w.awaitEach(w.honest, "its precommit", func(m *member) bool { return m.voteOf(victim, cmtproto.PrecommitType, 0) != nil })
+		victim.restartOn(t.TempDir())
+		w.liar.leave()
+		w.grace.Store(0)
+		w.liarAway.Store(true)
+		w.awaitEach(w.honest, "round 1", func(m *member) bool { return m.engine.consensus.GetRoundState().Round > 0 })
+		for _, m := range w.honest {
+			m.holdRelay(0)
+		}
+		w.await("a turn for each", func() bool {
+			return bystander.Progress().Height > 0 || bystander.engine.consensus.GetRoundState().Round > 4
+		})
+		require.NotZero(t, bystander.Progress().Height, symptom)
+	})
 }
 
 // prevotes stands in for consensus. A quorum has prevoted for no block in round unlocking.

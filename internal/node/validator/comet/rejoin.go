@@ -62,12 +62,9 @@ func (e *Engine) askGuard(g *guard) error {
 	if e.vouchedAt > 0 {
 		return e.allow(p.Height+1, noRound, 0)
 	}
-	// The tip and the signer are read last, so that they cover every report that was counted.
+	// The tip is read last, so that it covers every report that was counted.
 	peers := e.rollCall.count(p.Height + 1)
 	tip := e.rollCall.knownTip()
-	if g.learn(e.signer.forgot()) {
-		e.signer.hold()
-	}
 	from, round, doubt := p.Height+1, peers.round, int64(0)
 	switch g.decide(survey{
 		now: time.Now(), height: p.Height, tip: tip, idle: time.Since(p.At),
