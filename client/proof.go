@@ -170,8 +170,18 @@ func (p *BalanceProof) eras(g *Genesis, known []Handover) (era.List, error) {
 }
 
 // Check returns what the proof shows, trusting only the validators that g names and those to whom they have handed over.
-// Given the handovers of a [Network], it also refuses blocks that a restore lost, and those that are placed or dated after their signers' era. It does no I/O.
+// Given the handovers of a [Network], it also refuses blocks that a restore lost, those that are placed or dated after their signers' era,
+// and those whose signers have retired, for which only [Client.CheckProof] can vouch. It does no I/O.
 func (p *BalanceProof) Check(g *Genesis, known ...Handover) (*Proved, error) {
+	proved, err := p.signed(g, known)
+	if err == nil && proved.Retired {
+		return nil, fmt.Errorf("%w, or too old to check with no network: its signers have retired, so their keys could have forged it. Check it against the ledger, or ask for a new one", ErrBadProof)
+	}
+	return proved, err
+}
+
+// signed returns what the proof's signers state, even if they have retired.
+func (p *BalanceProof) signed(g *Genesis, known []Handover) (*Proved, error) {
 	if p.Version > proofVersion {
 		return nil, fmt.Errorf("the proof has version %d, and this release reads version %d", p.Version, proofVersion)
 	} else if id := g.ID().String(); p.Version < plainProof || p.ChainID != id {
@@ -225,11 +235,11 @@ func (p *BalanceProof) Check(g *Genesis, known ...Handover) (*Proved, error) {
 // retired keys have forged. If too few nodes answer, or they have pruned that block, it returns what was signed, and the error wraps [ErrProofUnconfirmed].
 func (c *Client) CheckProof(ctx context.Context, p *BalanceProof) (*Proved, error) {
 	tip := c.ledger.Tip(ctx) // and any newer eras
-	proved, err := p.Check(c.genesis, c.ledger.Eras.List().Handovers()...)
+	proved, err := p.signed(c.genesis, c.ledger.Eras.List().Handovers())
 	if err != nil {
 		return nil, err
 	}
-	eras, _ := p.eras(c.genesis, c.ledger.Eras.List().Handovers()) // Check has passed all three
+	eras, _ := p.eras(c.genesis, c.ledger.Eras.List().Handovers()) // all three have just passed
 	encoded, _ := hex.DecodeString(p.SignedHeader)
 	header, _ := eras.Header(encoded)
 	kept, unknown := c.ledger.BlockHash(ctx, header.Height)

@@ -14,7 +14,6 @@ import (
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/ledgerclient/storytest"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // retiredChain returns a ledger whose validators have all been replaced, with a proof from before then and one that their keys have forged.
@@ -71,10 +70,7 @@ func TestTheLedgerTellsAnOldProofFromOneThatRetiredKeysForged(t *testing.T) {
 }
 
 func TestAProofThatRetiredKeysForgedIsRefusedWithNoNetwork(t *testing.T) {
-	const symptom = "the forgery passes"
-	knownbug.Expect(t, knownbug.Bug{ID: "UP84", Symptom: symptom}, func(t *testing.T) {
-		s, _, forged := retiredChain(t)
-		_, err := forged.Check(s.Genesis, s.Handovers...)
-		require.ErrorIs(t, err, ErrBadProof, symptom)
-	})
+	s, _, forged := retiredChain(t)
+	_, err := forged.Check(s.Genesis, s.Handovers...)
+	require.ErrorIs(t, err, ErrBadProof, "the forgery passes")
 }

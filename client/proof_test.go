@@ -67,9 +67,8 @@ func TestAProofNeedsItsHandoversAndKnownOnesExposeARetiredSet(t *testing.T) {
 
 	smaller := eratest.Voted(era.Act{Kind: era.Change, Chain: g.ID(), Number: 2, Parent: change.Hash(), Validators: eratest.SetOf(keys[2:]...)}, keys[1:]...)
 	known := []Handover{handover, eratest.Handover([]era.Act{smaller}, 30, keys[2:]...)}
-	for left, retired := range map[int]bool{1: false, 2: true} {
-		proved, err := prove(founding, 9, keys[:4]).Check(g, known[:left]...)
-		require.NoError(t, err)
-		require.Equal(t, retired, proved.Retired, "with %d of 4 signers gone", left)
+	for left, want := range map[int]error{1: nil, 2: ErrBadProof} {
+		_, err := prove(founding, 9, keys[:4]).Check(g, known[:left]...)
+		require.ErrorIs(t, err, want, "with %d of 4 signers gone", left)
 	}
 }

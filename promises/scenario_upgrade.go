@@ -120,7 +120,9 @@ func (r *Run) askKeepsake(promise, when string, k keepsake) {
 	shows("an order still rests", "771", "order", "list", "--key", k.orderKey)
 	shows("a payment is found", k.id, "tx", k.id)
 	shows("the first withdrawal is found", r.payees[0], "withdrawal", "0")
-	shows("an old proof holds", dollars(opening[0]), "proof", "check", k.proof, "--genesis", filepath.Join(r.Dir, "genesis.json"))
+	alone := r.write("stranger/genesis.json", readFile(filepath.Join(r.Dir, "genesis.json")))
+	shows("an old proof holds by the genesis alone", dollars(opening[0]), "proof", "check", k.proof, "--genesis", alone)
+	shows("an old proof holds against the ledger", dollars(opening[0]), "proof", "check", k.proof, "--network", r.Dir)
 	copied := r.payFile(when+"/invoice.csv", k.invoice.payer, rows(40, 5, "invoice"))
 	for _, file := range []payFile{k.invoice, copied} {
 		r.owe(promise, fmt.Sprint(when, ", a paid file was run again: ", r.command(file.args("--timeout", "20s")...)), 1, 1, k.invoice.payments...)

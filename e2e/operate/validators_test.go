@@ -138,10 +138,10 @@ func TestEveryValidatorIsReplacedUnderLoadAndInADispute(t *testing.T) {
 func (s *site) wantAStrangerConvinced(changes int) {
 	require.Len(s.t, s.saveProof("after.json").Handovers, changes)
 	for _, genesis := range []string{"founding/genesis.json", "cluster/genesis.json"} {
-		s.run("proof", "check", "before.json", "--genesis", genesis)
 		s.run("proof", "check", "after.json", "--genesis", genesis)
 	}
-	require.Contains(s.t, s.run("proof", "check", "before.json", "--genesis", "cluster/genesis.json"), "not proved")
+	s.run("proof", "check", "before.json", "--genesis", "founding/genesis.json")
+	s.refuses("its signers have retired", "proof", "check", "before.json", "--genesis", "cluster/genesis.json")
 	require.Contains(s.t, s.run("proof", "check", "before.json"), "The ledger has that block now")
 	address := s.freeAddress()
 	watcher := s.spawn(s.binary, "watch", "--genesis", "founding/genesis.json", "--ledger", strings.Join(s.Ledger, ","), "--dir", "watcher", "--listen", address)

@@ -131,13 +131,10 @@ func showProof(out *Output, g *genesis.Genesis, proved *client.Proved, err error
 	case proved == nil:
 		return err
 	case err != nil && proved.Retired:
-		return fmt.Errorf("its signers have retired, so their keys could have forged it, and %w. Ask for a new proof, or check the signatures alone with --genesis", err)
+		return fmt.Errorf("its signers have retired, so their keys could have forged it, and %w. Ask for a new proof", err)
 	}
 	balances := []map[string]string{}
 	heading := "Proved"
-	if proved.Retired && !proved.Confirmed {
-		heading = "Signed by retired validators, and not proved"
-	}
 	if g.Devnet {
 		heading += " on a devnet, whose money is not real"
 	}
@@ -163,8 +160,6 @@ func standingOf(proved *client.Proved, unconfirmed error) string {
 	switch {
 	case proved.Confirmed:
 		return "The ledger has that block now."
-	case proved.Retired:
-		return "Whoever has their old keys could have forged this. Unless you had it before they retired, check it with --network, or ask for a new proof."
 	case unconfirmed != nil:
 		return fmt.Sprintf("But %v.\n%s", unconfirmed, open)
 	}
