@@ -5,11 +5,13 @@ Status: partly fixed
 - **Found by** a model tester, on 80eb7e1.
 - **Showed:** listed as `127.0.0.1` and `localhost`, one liar made `balance --ledger` print its own figure, though three honest nodes were listed.
 - **Cause:** nodes are told apart by their URLs.
-- **Fix:** the light client wants one more equal answer for each entry beyond the number of validators, up to a quorum.
-- **Cost:** with such a list, more nodes must be up.
-- **Tests:** `ledgerclient.TestALiarUnderTwoNamesIsOutvoted`.
+- **First fix:** one more equal answer for each entry beyond the number of validators. A second name in another node's place still counted twice.
+- **Fix:** a node signs its answer, the request and the caller's challenge. The Go client and the app count validators' keys. The TypeScript and Python libraries ask no ledger node.
+- **Cost:** a signature and a check for each such call. Unsigned answers, as earlier releases give, need a quorum of nodes. So do all in the app once most founders have left, since it knows only their keys.
+- **Failed first:** a challenge in the URL, which needs no leave from a browser. Released nodes refuse any unknown parameter. Mocks passed, and the test on real nodes found it.
+- **Tests:** `ledgerclient.TestALiarWhoseSecondNameReplacesAnotherNodeIsOutvoted`, whose honest mocks now sign, and `TestAThirdOfTheValidatorsAreBelievedByTheirSignatures`.
 
 ## What is left
 
-A second name that takes another node's place in the list still counts twice (`TestALiarWhoseSecondNameReplacesAnotherNodeIsOutvoted`), and so does any in the nodes' own counts of who has pruned a block.
-Comparing IP addresses would refuse clusters on one machine, and miss a proxy. Validators would have to sign these answers.
+A liar can pass for an earlier release, so one with a quorum of names is believed (`TestALiarWithAQuorumOfNamesIsOutvoted`, expected to fail). That can end when unsigned answers need no longer be taken.
+The nodes' own counts, of who has pruned a block, of the pace, of heartbeats and of a standby's stakes, still go by names.

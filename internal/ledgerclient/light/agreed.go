@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -89,24 +90,32 @@ func present[T interface {
 func agreed[T proto.Message](ctx context.Context, c *Client, ask func(context.Context, node) (T, error)) (none T, _ error) {
 	type told struct {
 		answer[T]
-		from int
+		from   int
+		signer genesis.Address
+		signed bool
 	}
 	limited, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	answers := make(chan told)
 	for i, n := range c.nodes {
 		go func() {
+			learn := sync.OnceFunc(func() { _ = c.Eras.LearnFrom(limited, n.signed) }) // failing that, its key counts for nothing
 			for again := true; again; again = clock.Sleep(limited, retryPause) {
-				value, err := ask(limited, n)
+				vouched, voucher := withVoucher(limited)
+				value, err := ask(vouched, n)
+				signer, signed := voucher.signer()
+				if signed && !c.Eras.List().Newest().Validators.Has(signer) {
+					learn()
+				}
 				select {
-				case answers <- told{answer[T]{value, err}, i}:
+				case answers <- told{answer[T]{value, err}, i, signer, signed}:
 				case <-limited.Done():
 				}
 			}
 		}()
 	}
 	var (
-		given   = map[[32]byte]map[int]bool{}
+		given   = map[[32]byte]voices{}
 		strays  = map[int]bool{}
 		problem error
 	)
@@ -126,20 +135,23 @@ func agreed[T proto.Message](ctx context.Context, c *Client, ask func(context.Co
 			}
 			if a.err != nil {
 				if limited.Err() == nil {
-					problem = fmt.Errorf("fewer than %d gave the same answer; %s: %s", need, c.nodes[a.from].url, a.err.Error())
+					problem = fmt.Errorf("fewer than %d validators gave the same answer; %s: %s", need, c.nodes[a.from].url, a.err.Error())
 				}
 				continue
 			}
 			key := sha256.Sum256(encoded)
-			if given[key] == nil {
-				given[key] = map[int]bool{}
+			if _, known := given[key]; !known {
+				given[key] = voices{map[int]bool{}, map[int]genesis.Address{}}
 			}
-			given[key][a.from] = true
-			if len(given[key]) >= need {
+			given[key].nodes[a.from] = true
+			if a.signed {
+				given[key].signers[a.from] = a.signer
+			}
+			if c.believes(given[key]) {
 				return a.value, nil
 			}
 		case <-limited.Done():
-			problem = cmp.Or(problem, fmt.Errorf("fewer than %d gave the same answer", need))
+			problem = cmp.Or(problem, fmt.Errorf("fewer than %d validators gave the same answer", need))
 			return none, errors.Join(ctx.Err(), fmt.Errorf("%w: %w", ErrUnreachable, problem))
 		}
 	}

@@ -2,13 +2,14 @@
 // a transaction now and then or checks a proof. It links nothing of a node.
 //
 // It trusts no node. What the validators signed is checked against the genesis and
-// the handovers since, and the rest is believed once more nodes say it than may lie.
+// the handovers since, and the rest is believed once more validators say it than may lie.
 package light
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -48,6 +49,7 @@ func New(g *genesis.Genesis, http connect.HTTPClient, addresses []string) (*Clie
 	if len(addresses) == 0 {
 		return nil, errors.New("no ledger address was given")
 	}
+	http = challenging{http, g.ID()}
 	c, pinned := &Client{Eras: NewEras(g)}, call.Pin(http, g.ID())
 	for _, address := range addresses {
 		url := call.URL(address)
@@ -66,11 +68,21 @@ func New(g *genesis.Genesis, http connect.HTTPClient, addresses []string) (*Clie
 // faulty returns how many validators may lie without harm.
 func (c *Client) faulty() int { return c.Eras.List().Newest().Validators.Faulty() }
 
-// witnesses returns how many of the listed nodes must say a thing. Each entry beyond the validators' number may be a
-// liar's second name. More than a quorum cannot be asked for, since the others may be retired or down.
-func (c *Client) witnesses() int {
+// witnesses returns how many validators must sign a thing.
+func (c *Client) witnesses() int { return min(len(c.nodes), c.faulty()+1) }
+
+// voices are the nodes that have given one answer, by their places in the list, and the keys of those that signed it.
+type voices struct {
+	nodes   map[int]bool
+	signers map[int]genesis.Address
+}
+
+// believes reports whether more validators have signed an answer than may lie. Nodes that do not sign may be one liar
+// under several names, so it takes a quorum of those. More cannot be asked for, since the others may be retired or down.
+func (c *Client) believes(v voices) bool {
 	set := c.Eras.List().Newest().Validators
-	return min(len(c.nodes), set.Faulty()+1+max(len(c.nodes)-len(set), 0), set.Quorum())
+	signers := len(set) - len(set.Without(slices.Collect(maps.Values(v.signers))))
+	return signers > set.Faulty() || len(v.nodes) >= min(len(c.nodes), set.Quorum())
 }
 
 // OutnumbersLiars reports whether the client knows enough nodes for what they agree on to be true.

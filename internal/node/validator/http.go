@@ -17,6 +17,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/parallel"
 	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/ledgerclient/light"
 	"github.com/tidewell/quayside/internal/node/validator/oldblocks"
 	"github.com/tidewell/quayside/internal/sys/net/budget"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
@@ -42,7 +43,8 @@ func (n *node) mount(server *serve.Server) {
 		}
 		return []connect.HandlerOption{connect.WithInterceptors(s.scans.Answers())}
 	})
-	server.Service(apiconnect.NewLedgerServiceHandler(s, serve.HandlerOptions(max(maxRequestBytes, 2*n.genesis.Limits.TxBytes)), reads))
+	path, calls := apiconnect.NewLedgerServiceHandler(s, serve.HandlerOptions(max(maxRequestBytes, 2*n.genesis.Limits.TxBytes)), reads)
+	server.Service(path, light.SignAnswers(calls, n.key, n.id))
 	server.Mux.HandleFunc("GET /v1/blocks/{height}", n.serveBlock)
 	chunks := &chunkService{node: n, offers: s.submits, uploads: budget.NewSeats(maxUploads, "uploads")}
 	server.Mux.HandleFunc("POST /v1/offers", chunks.serveOffer)

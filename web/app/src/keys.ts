@@ -25,6 +25,11 @@ export function signerOf({ publicKey, secret }: HeldKey): SigningKey {
   return { publicKey, sign: async (message) => new Uint8Array(await crypto.subtle.sign(ED25519, secret, message)) };
 }
 
+export async function isSignedBy(publicKey: string, message: Uint8Array, signature: string): Promise<boolean> {
+  const key = await crypto.subtle.importKey("raw", new Uint8Array(hexToBytes(publicKey)), ED25519, false, ["verify"]);
+  return crypto.subtle.verify(ED25519, key, new Uint8Array(hexToBytes(signature)), new Uint8Array(message));
+}
+
 export async function newKey(): Promise<HeldKey> {
   const pair = await crypto.subtle.generateKey(ED25519, false, ["sign", "verify"]);
   const publicKey = new Uint8Array(await crypto.subtle.exportKey("raw", pair.publicKey));

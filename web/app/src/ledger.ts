@@ -1,12 +1,19 @@
 /** The little of the base ledger that a purse needs: its balance, and a send. */
-import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, concatBytes, hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64 } from "@scure/base";
 import { type Client, DeadlineError } from "@tidewell/quayside";
-import { type HeldKey, signerOf } from "./keys.js";
+import { type HeldKey, isSignedBy, signerOf } from "./keys.js";
 import { settings } from "./settings.js";
 
 const SEND = 1;
 const PATIENCE_MS = 5000;
+const SIGNED = /^([0-9a-f]{64})([0-9a-f]{128})$/;
+
+interface Cursors {
+  signingId?: string;
+  ledgerFee?: string;
+}
 
 interface Answer {
   height?: string;
@@ -15,22 +22,38 @@ interface Answer {
   refusals?: { message: string }[];
 }
 
-async function post<T>(node: string, method: string, request: object): Promise<T> {
-  const response = await fetch(`${node}/quayside.v1.LedgerService/${method}`, {
-    method: "POST",
-    headers: { "Content-Type": "application/json" },
-    body: JSON.stringify(request),
-    signal: AbortSignal.timeout(PATIENCE_MS),
-  });
+/** Returns an answer, and the key that signed it, if any did. One node may be listed under two names. */
+async function post<T>(client: Client, node: string, method: string, request: object): Promise<[T, string?]> {
+  const [challenge, body] = [bytesToHex(randomBytes(16)), JSON.stringify(request)];
+  const signal = AbortSignal.timeout(PATIENCE_MS);
+  const ask = (headers: Record<string, string>) =>
+    fetch(`${node}/quayside.v1.LedgerService/${method}`, {
+      method: "POST",
+      headers: { "Content-Type": "application/json", ...headers },
+      body,
+      signal,
+    });
+  // A browser may not send that header to a node of an earlier release.
+  const response = await ask({ "Quayside-Challenge": challenge }).catch(() => ask({}));
   if (!response.ok) {
     throw new Error(`${node} answered with status ${response.status}`);
   }
-  return (await response.json()) as T;
+  const text = await response.text();
+  const answer = JSON.parse(text) as T;
+  const [, key, signature] = SIGNED.exec(response.headers.get("Quayside-Answer") ?? "") ?? [];
+  const message = concatBytes(
+    utf8ToBytes("quayside/answer/1"),
+    hexToBytes(settings.chainId),
+    sha256(utf8ToBytes(body)),
+    sha256(utf8ToBytes(text)),
+    utf8ToBytes(`application/json ${method} ${challenge}`),
+  );
+  return key && signature && (await isSignedBy(key, message, signature)) ? [answer, key] : [answer];
 }
 
 /**
- * Calls every node, since they pass no transaction on. It returns what `read` makes of the answers, once more nodes
- * have said that than may lie. An answer from the past does not count.
+ * Calls every node, since they pass no transaction on. It returns what `read` makes of the answers, once more
+ * validators have signed that than may lie, or a quorum of nodes has said it. An answer from the past does not count.
  */
 function call<R extends object>(
   client: Client,
@@ -40,20 +63,22 @@ function call<R extends object>(
 ): Promise<R> {
   const floor = client.verifiedHeight;
   const nodes = [...new Set(settings.ledger)];
-  const { validators } = JSON.parse(client.chain.genesisJson) as { validators: unknown[] };
-  const needed = Math.min(nodes.length, Math.ceil(Math.max(nodes.length, validators.length) / 3));
-  const given: string[] = [];
+  const { validators } = JSON.parse(client.chain.genesisJson) as { validators: string[] };
+  const needed = Math.ceil(validators.length / 3);
+  const quorum = Math.min(nodes.length, Math.floor((2 * Math.max(nodes.length, validators.length)) / 3) + 1);
+  const given = new Map<string, (string | undefined)[]>();
   const answers = nodes.map(async (node) => {
     // Unlike other nodes, a ledger node names its history and its fee only here.
-    const { signingId, ledgerFee } = await post<{ signingId?: string; ledgerFee?: string }>(node, "GetCursors", {});
-    const answer = await post<Answer>(node, method, request);
+    const [{ signingId, ledgerFee }, first] = await post<Cursors>(client, node, "GetCursors", {});
+    const [answer, signer] = await post<Answer>(client, node, method, request);
     if (signingId !== base64.encode(hexToBytes(client.chain.signingId)) || BigInt(answer.height ?? 0) < floor) {
       throw new Error(`${node} is not up to date`);
     }
     const result = read(answer, BigInt(ledgerFee ?? 0));
     const said = Object.values(result).join();
-    given.push(said);
-    if (given.filter((other) => other === said).length < needed) {
+    const signers = [...(given.get(said) ?? []), signer === first ? signer : undefined];
+    given.set(said, signers);
+    if (validators.filter((key) => signers.includes(key)).length < needed && signers.length < quorum) {
       throw new Error(`too few nodes agree with ${node}`);
     }
     return result;

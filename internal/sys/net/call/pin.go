@@ -13,6 +13,9 @@ import (
 // ChainHeader is on every answer of every node, and holds its chain's id in hex.
 const ChainHeader = "Quayside-Chain"
 
+// A ledger node signs its answer to a call that has a ChallengeHeader. AnswerHeader then holds its key and the signature, in hex.
+const ChallengeHeader, AnswerHeader = "Quayside-Challenge", "Quayside-Answer"
+
 // ErrOtherChain means that a node serves another chain than its caller's.
 var ErrOtherChain = errors.New("it serves another chain")
 

@@ -118,8 +118,8 @@ func (s *Server) Run(ctx context.Context, cfg Config) error {
 	protocols.SetUnencryptedHTTP2(true)
 	anyOrigin := cors.New(cors.Options{
 		AllowedMethods: connectcors.AllowedMethods(),
-		AllowedHeaders: append(connectcors.AllowedHeaders(), pass.Header),
-		ExposedHeaders: append(connectcors.ExposedHeaders(), call.ChainHeader, call.SigningHeader),
+		AllowedHeaders: append(connectcors.AllowedHeaders(), pass.Header, call.ChallengeHeader),
+		ExposedHeaders: append(connectcors.ExposedHeaders(), call.ChainHeader, call.SigningHeader, call.AnswerHeader),
 		MaxAge:         int(time.Hour.Seconds()),
 	})
 	var running handlers
