@@ -14,6 +14,8 @@ const (
 	Disputed = "a verifier knows of later validators than those who signed the restore"
 	// RolledBack is said by a node that has been shown a signed block which it does not have.
 	RolledBack = "the ledger has been rolled back, and goes on only after `quayside act --lossy`"
+	// OldGenesis is said by a node that has no block, and will not help to make the first.
+	OldGenesis = "this node has no block, and the genesis is over a day old, so the chain may have begun elsewhere"
 	// AwaitsSigners is said by a node that has signed an act which too few others have.
 	AwaitsSigners = "waits for the other signers"
 	// AwaitsAct is said by a node that has been told to make no more blocks in its era.

@@ -20,8 +20,20 @@ On real processes, once each: images of that age stood until the verifier had re
 
 **Fix, with [acts](../acts.md).** A node from a backup now waits for an act, and it is the era's second block that waits for a challenger. Readers show their last signed header, and one that the ledger lacks stops it until a lossy act.
 
-**What is left.** Images that no verifier or sequencer has outlived, if they are under 10 minutes old or the verifiers stay away for 10 minutes.
-`validator.TestRecentImagesThatNoReaderHasOutlivedWaitForAChallenger` is expected to fail. No rule can close this: with its verifiers away, a node has the same disk and hears the same peers
+**Fix, for images of any age.** A node now holds at every start, unless its peers vote. A verifier that answers from behind gets the full 10 minutes from its last progress. Absent ones are waited for as long as the ledger had stood, from 10 s to 10 minutes.
+`validator.TestRecentImagesThatNoReaderHasOutlivedWaitForAChallenger` failed before. [LE9](LE9-a-restart-in-mid-rejoin-waits-for-a-challenger.md)'s test asked for no hold at all; it now asks for no mark, and that the ledger goes on unaided.
+
+| on real processes, once each, on three busy cores | four more blocks came after |
+| --- | --- |
+| every node killed and started | 5 s |
+| the ledger started alone | 12 s |
+| the same, if absent verifiers always get 10 minutes ([the patch](OP24-always-ten-minutes.patch)) | not in 50 s, where NODE-1 allows 45 |
+| fresh images, beside an emptied verifier that is cut off | not in 20 s, and 3 s after it was let through |
+
+The longer wait would also cover a verifier that returns late within those 10 minutes. It lost because every short power cut with the operator gone would stop exits for that long, while an image is at least as old as its restore takes.
+
+**What is left.** Images that no verifier or sequencer has outlived go on once a challenger has their last block, or the verifiers have stayed away.
+`validator.TestImagesWhoseReadersNeverReturnSignNoLostBlockAgain` is expected to fail. No rule can close this: with its verifiers away, a node has the same disk and hears the same peers
 as after a power cut with the operator gone, when it must go on. A challenger's heartbeat could not end the hold, since a liar can send one too.
 
 **Why no system can tell.** Take two runs that agree until the images are made. In one the power fails then. In the other the chain goes on, and every machine is later put back. At the next start each process has the same bytes and the same clock in both,

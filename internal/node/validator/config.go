@@ -25,7 +25,7 @@ type Config struct {
 	// anyone check the chain from genesis, or refill a history. Turn it on for a node that has nowhere
 	// to put them, and leave two with archives. See journal/ledger-archive.md.
 	KeepBlocks uint64         `toml:"keep_blocks,omitempty" comment:"Deletes old blocks in place of archiving them: keep this many from before the last final batch, and at least a window."`
-	Verifiers  []string       `toml:"verifiers,omitempty" comment:"Client ports of challengers. After a restore or a long stop, the ledger waits until one has replayed."`
+	Verifiers  []string       `toml:"verifiers,omitempty" comment:"Client ports of challengers. After a restore or a stop of every node, the ledger waits until one has replayed."`
 	Archive    archive.Config `toml:"archive,omitempty" comment:"Where old blocks go. By default that is the folder archive, in the home."`
 	Peers      []Peer         `toml:"peers" comment:"The other validators, and any that are about to join."`
 }

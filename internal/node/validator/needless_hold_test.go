@@ -1,6 +1,7 @@
 package validator_test
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -19,5 +20,8 @@ func TestALedgerThatRestartsWhileOneNodeCatchesUpNeedsNoChallenger(t *testing.T)
 	up := c.Client(0)
 	require.Eventually(t, func() bool { return up.Statuses(t.Context())[0].Status.GetHeight() > 0 }, validatortest.Patience, 10*time.Millisecond)
 	c.StopAll()
-	require.False(t, holdsAtStart(t, c), "it waits for a challenger, though nothing was restored")
+	c.Restart(0)
+	awaitProblem(t, c, "no quorum", 0)
+	require.NoDirExists(t, filepath.Join(c.Data(0), "restored"), "it takes itself for a backup")
+	c.StartAll()
 }

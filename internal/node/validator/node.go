@@ -156,10 +156,11 @@ type node struct {
 	sighted  atomic.Pointer[sighting]
 	tipRose  clock.Signal // when sighted did
 
-	restored bool          // it started with [storage.restoredMark]
-	held     atomic.Bool   // see [node.hold]
-	guarded  atomic.Uint64 // the era whose first block a challenger has
-	disputed atomic.Uint64 // the era whose act a listed verifier cannot accept
+	restored   bool          // it started with [storage.restoredMark]
+	foundsLate bool          // see [node.isLateToFound]
+	held       atomic.Bool   // see [node.hold]
+	guarded    atomic.Uint64 // the era whose first block a challenger has
+	disputed   atomic.Uint64 // the era whose act a listed verifier cannot accept
 }
 
 func (n *node) run(outer context.Context) error {

@@ -38,6 +38,8 @@ func (n *node) pauseAt(e era.Era, height uint64) string {
 		return f.problem(height - 1)
 	case n.outdated(e):
 		return fmt.Sprintf("era %d has ended, and this node has yet to reach the next", e.Number)
+	case e.Number == 0 && height == 1 && n.foundsLate:
+		return ledgerclient.OldGenesis + "; if it has never had a block, create data/first-start and restart this node"
 	case n.finish.covers(e, height):
 		return ""
 	case n.finish.covers(e, height-1):

@@ -25,8 +25,9 @@ const (
 	// A verifier gets this long, and this many bytes, for its status.
 	verifierPatience    = 2 * time.Second
 	verifierAnswerBytes = 1 << 20
-	// longStop is the age from which a last block may be that of a disk's image, and how long such a node waits for verifiers that are away.
-	longStop = 10 * time.Minute
+	// Verifiers that are away are waited for as long as the ledger has stood, within these bounds. No more time than that
+	// can have been lost, and an outage at most doubles. One that is behind and gets no further is waited for the longest.
+	shortestHold, longestHold = 10 * time.Second, 10 * time.Minute
 )
 
 // restoredMark is there from when a node starts with blocks and no record of its votes, until that is known to be harmless.
@@ -55,12 +56,12 @@ func (n *node) openMarks() error {
 	return err
 }
 
-// mustHold reports whether the node may have been restored. An image of a whole disk shows only by its age.
+// mustHold reports whether the node may have been restored. Nothing tells an image of a whole disk from the disk itself.
 func (n *node) mustHold() bool {
 	if p := n.pending(); p != nil && p.Opens.Kind == era.Restore && !n.restored {
 		return false // its second block waits instead
 	}
-	return n.restored || n.store.Height() > 0 && len(n.cfg.Verifiers) > 0 && n.hooks.Now().Sub(n.lastDate()) > longStop
+	return n.restored || n.store.Height() > 0 && len(n.cfg.Verifiers) > 0
 }
 
 // lastDate returns that of the node's last block, or of the genesis.
@@ -77,32 +78,49 @@ func (n *node) lastDate() time.Time {
 // If an honest peer votes, they have not all stopped, and nothing is lost. Nor is it if one has kept its record of votes.
 // Short of that, a node from a backup waits for an act, whose signers pass for such peers.
 //
-// A node with an old last block may be on an image, and so may all its peers. Their verifiers may then have to replay from block 1,
-// and a window that ran meanwhile could make a false root final. A long outage looks the same, and must end without the
-// operator. So that node also goes on once no verifier has been seen to get further, or past the last block, for [longStop].
+// Any other node may be on an image, and so may all its peers. It waits for their verifiers.
 func (n *node) hold(ctx context.Context) error {
-	client := call.NewClient()
-	defer client.CloseIdleConnections()
-	progress := lastSeen{}
-	for astrayAt := n.hooks.Now(); n.held.Load(); {
-		if !clock.Sleep(ctx, holdInterval) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if n.held.Load() && !n.restored {
+		asking.Go(func() { n.awaitVerifiers(ctx) }) // apart, so that a silent one keeps nobody from a running ledger
+	}
+	for n.held.Load() {
+		if !clock.Sleep(ctx, comet.WatchInterval) {
 			return nil
 		}
 		e := n.engine()
 		peers, faulty := e.Standing(n.store.Height()+1), e.Era.Validators.Faulty()
-		switch {
-		case peers.PeersVoting > faulty, n.restored && peers.PeersSound > faulty:
+		if peers.PeersVoting > faulty || n.restored && peers.PeersSound > faulty {
 			n.held.Store(false)
-		case !n.restored:
-			replayed, astray := n.replayed(ctx, client, progress)
-			now := n.hooks.Now()
-			if astray {
-				astrayAt = now
-			}
-			n.held.Store(!replayed && now.Sub(astrayAt) <= longStop)
 		}
 	}
 	return disk.RemoveAll(n.disk.restoredMark())
+}
+
+// awaitVerifiers ends the hold once a challenger has the last block. Verifiers may have to replay from block 1, and a window
+// that ran meanwhile could make a false root final. But an outage must end without the operator, so the wait for those that are away is bounded.
+func (n *node) awaitVerifiers(ctx context.Context) {
+	client := call.NewClient()
+	defer client.CloseIdleConnections()
+	seen, since := lastSeen{}, n.hooks.Now()
+	forAbsent := min(max(since.Sub(n.lastDate()), shortestHold), longestHold)
+	for clock.Sleep(ctx, holdInterval) {
+		replayed, astray := n.replayed(ctx, client, seen)
+		now, patience := n.hooks.Now(), forAbsent
+		if astray {
+			since = now
+		}
+		if seen.farFrom(uint64(n.tip())) {
+			patience = longestHold
+		}
+		if ctx.Err() == nil && (replayed || now.Sub(since) > patience) {
+			n.held.Store(false)
+			return
+		}
+	}
 }
 
 // awaitChallenger lets the second block after a restore be made once a challenger has the first. Verifiers
@@ -138,13 +156,34 @@ func (n *node) challengers() []string {
 // needsChallenger is false for a devnet that lists none, which has no money to wait for.
 func (n *node) needsChallenger() bool { return len(n.challengers()) > 0 || !n.genesis.Devnet }
 
-// lastSeen is the block at which each verifier stood when it was last asked. One that does not move guards nothing, like one that is down.
-type lastSeen map[string]uint64
+// lastSeen is how far each verifier that has answered has got.
+type lastSeen map[string]replay
+
+type replay struct {
+	height, highest uint64
+	starts          int // how often it has begun again
+}
+
+// maxReplays keeps a verifier that crashes in a loop from passing for one that gets on.
+const maxReplays = 4
 
 func (f lastSeen) rises(verifier string, height uint64) bool {
 	before := f[verifier]
-	f[verifier] = height // it may have begun again
-	return height > before
+	if height < before.height {
+		before.starts++
+	}
+	f[verifier] = replay{height, max(height, before.highest), before.starts}
+	return height > before.highest || height > before.height && before.starts < maxReplays
+}
+
+// farFrom reports whether one was further from the tip than the one block by which an outage can leave it.
+func (f lastSeen) farFrom(tip uint64) bool {
+	for _, r := range f {
+		if r.height+1 < tip || r.height > tip+1 {
+			return true
+		}
+	}
+	return false
 }
 
 // replayed reports whether a listed challenger stands at the ledger's last block. One that is past it follows a lost history.
@@ -171,7 +210,7 @@ func (n *node) replayed(ctx context.Context, client *http.Client, progress lastS
 	calls.Wait()
 	tip := uint64(n.tip())
 	for i, s := range statuses {
-		if s.GetChainId() == n.id.String() && (heights[i] > tip+1 || progress.rises(listed[i], heights[i])) {
+		if s.GetChainId() == n.id.String() && (progress.rises(listed[i], heights[i]) || heights[i] > tip+1) {
 			astray = true
 		}
 	}

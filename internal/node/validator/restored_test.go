@@ -49,6 +49,11 @@ func (v *standIn) GetVerifierStatus(context.Context, *api.GetVerifierStatusReque
 	return v.status.Load(), nil
 }
 
+func (v *standIn) awaitQuestions(t *testing.T) {
+	asked := v.asked.Load()
+	require.Eventually(t, func() bool { return v.asked.Load() > asked+20 }, validatortest.Patience, 10*time.Millisecond)
+}
+
 func (v *standIn) serveRestores(w http.ResponseWriter, _ *http.Request) {
 	var told ledgerclient.Restores
 	if id := v.signingID.Load(); id != nil {
@@ -304,15 +309,11 @@ func TestALedgerThatIsRestoredFromOldImagesWaitsForAChallenger(t *testing.T) {
 	standAt := func(height uint64) {
 		verifier.status.Store(&api.GetVerifierStatusResponse{ChainId: c.Genesis.ID().String(), Challenger: new(api.Challenger), Position: &api.Position{Height: height}})
 	}
-	awaitQuestions := func() {
-		asked := verifier.asked.Load()
-		require.Eventually(t, func() bool { return verifier.asked.Load() > asked+20 }, validatortest.Patience, 10*time.Millisecond)
-	}
 	holds := func(height uint64, span time.Duration) {
 		standAt(height)
-		awaitQuestions()
+		verifier.awaitQuestions(t)
 		later(span)
-		awaitQuestions()
+		verifier.awaitQuestions(t)
 		require.False(t, up.Statuses(t.Context())[0].Status.GetVoting())
 	}
 	holds(1<<20, time.Hour) // it has kept the lost blocks, and then replays for an hour
@@ -355,13 +356,56 @@ func TestALongOutageEndsThoughAVerifierIsOneBlockAhead(t *testing.T) {
 	}, validatortest.Patience, 10*time.Millisecond)
 }
 
-func TestRecentImagesThatNoReaderHasOutlivedWaitForAChallenger(t *testing.T) {
+// stopClocks has the clocks of stopped nodes move only when the function that it returns is called.
+func stopClocks(c *validatortest.Cluster) (later func(time.Duration)) {
+	var passed atomic.Int64
+	start := time.Now()
+	for _, n := range c.Nodes {
+		n.Hooks.Now = func() time.Time { return start.Add(time.Duration(passed.Load())) }
+	}
+	return func(by time.Duration) { passed.Add(int64(by)) }
+}
+
+func TestRecentImagesThatNoReaderHasOutlivedWaitForAChallenger(t *testing.T) { // OP24
 	t.Parallel()
-	const symptom = "it goes on while its only challenger has replayed nothing"
+	c, verifier := guardedLedger(t)
+	up := c.Client(0)
+	must(up.Block(t.Context(), 5))
+	restoreImages(t, c)
+	later := stopClocks(c)
+	require.True(t, holdsAtStart(t, c), "it goes on while its only challenger is away")
+
+	standAt := func(height uint64) {
+		verifier.status.Store(&api.GetVerifierStatusResponse{ChainId: c.Genesis.ID().String(), Challenger: new(api.Challenger), Position: &api.Position{Height: height}})
+	}
+	standAt(0)
+	verifier.awaitQuestions(t)
+	later(9 * time.Minute)
+	verifier.awaitQuestions(t)
+	require.False(t, up.Statuses(t.Context())[0].Status.GetVoting(), "it goes on while its only challenger has replayed nothing")
+	require.Eventually(t, func() bool {
+		first := up.Statuses(t.Context())[0].Status
+		standAt(first.GetTip())
+		return first.GetVoting()
+	}, validatortest.Patience, 10*time.Millisecond)
+}
+
+func TestImagesWhoseReadersNeverReturnSignNoLostBlockAgain(t *testing.T) {
+	t.Parallel()
+	const symptom = "it signed another block in place of a lost one"
 	knownbug.Expect(t, knownbug.Bug{ID: "OP24", Symptom: symptom}, func(t *testing.T) {
-		c, _ := guardedLedger(t)
-		restoreImages(t, c)
-		require.True(t, holdsAtStart(t, c), symptom)
+		w := newWorld(t, 1)
+		w.StartAll()
+		lost := must(era.First(w.Genesis).Header(w.rollBack(func() { w.advance(5) }).SignedHeader))
+		w.Nodes[0].Config.Verifiers = []string{must(serve.FreeAddress())}
+		later := stopClocks(w.Cluster)
+		w.Restart(0)
+		for began := time.Now(); w.status(0).GetHeight() < lost.Height; time.Sleep(10 * time.Millisecond) {
+			if later(time.Minute); time.Since(began) > validatortest.Patience {
+				return
+			}
+		}
+		require.Equal(t, lost.Hash, must(w.Client().BlockHash(t.Context(), lost.Height)), symptom)
 	})
 }
 
@@ -378,6 +422,43 @@ func TestAVerifierThatGetsNoFurtherHaltsTheLedgerNoLongerThanOneThatIsDown(t *te
 		later(time.Hour)
 		return up.Statuses(t.Context())[0].Status.GetVoting()
 	}, validatortest.Patience, 100*time.Millisecond)
+}
+
+func TestAVerifierThatCrashesInALoopDoesNotHaltTheLedgerForGood(t *testing.T) { // LE200
+	t.Parallel()
+	c, verifier := guardedLedger(t)
+	up := c.Client(0)
+	must(up.Block(t.Context(), 6))
+	c.StopAll()
+	later := stopClocks(c)
+	require.True(t, holdsAtStart(t, c))
+	var turns int
+	require.Eventually(t, func() bool {
+		turns++
+		verifier.status.Store(&api.GetVerifierStatusResponse{ChainId: c.Genesis.ID().String(), Position: &api.Position{Height: uint64(turns%2 + 1)}})
+		later(time.Minute)
+		return up.Statuses(t.Context())[0].Status.GetVoting()
+	}, validatortest.Patience, 250*time.Millisecond)
+}
+
+func TestEmptyNodesFoundAnOldChainOnlyIfTheirOwnersSaySo(t *testing.T) { // ER114
+	t.Parallel()
+	w := newWorld(t, 2)
+	anHourLater(w.Cluster)(24 * time.Hour)
+	restartAll(w.Cluster)
+	require.Zero(t, awaitProblem(t, w.Cluster, ledgerclient.OldGenesis))
+	for i := range w.Nodes {
+		w.eventually("the nodes hear each other", func() bool { return w.status(i).GetValidatorsHeard() == 2 })
+		require.False(t, w.status(i).GetVoting() || w.hasSigned(i)())
+		check(os.WriteFile(filepath.Join(w.Data(i), "first-start"), nil, 0o600))
+	}
+	w.StopAll()
+	w.StartAll()
+	w.advance(3)
+	w.agree(0, 1)
+	w.Wipe(0) // it needs nobody's word to fetch a chain that has begun
+	w.Restart(0)
+	w.eventually("the empty node votes", func() bool { return w.status(0).GetVoting() })
 }
 
 func TestEmptyNodesWithNoWitnessFoundNoChainTwice(t *testing.T) {

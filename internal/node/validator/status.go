@@ -51,7 +51,7 @@ func (n *node) status() *api.LedgerGetStatusResponse {
 			s.ValidatorsHeard, len(members), s.Quorum)
 	case n.held.Load():
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
-		s.Problem = "no quorum: this node's last block is over 10 minutes old, so it " + ledgerclient.AwaitsChallenger
+		s.Problem = "no quorum: the whole ledger has stopped, so this node " + ledgerclient.AwaitsChallenger
 	case standing.AwaitsAll != "":
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
 		s.Problem = "no quorum: " + standing.AwaitsAll

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"time"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -46,7 +47,17 @@ func (n *node) hearWitness() (err error) {
 	if n.witness, err = ReadWitness(n.disk.home()); err != nil {
 		return err
 	}
+	n.foundsLate = n.isLateToFound()
 	return n.weigh(n.verify(&api.LedgerShowHeaderRequest{SignedHeader: n.witness.Header}))
+}
+
+// foundingTime is for how long after its genesis a chain begins unasked.
+const foundingTime = 24 * time.Hour
+
+// isLateToFound covers a home that was copied before the first block, and so has no witness.
+// The owner's word for a late launch is kept in data/, so that it is lost with the blocks.
+func (n *node) isLateToFound() bool {
+	return n.hooks.Now().Sub(n.genesis.Created) > foundingTime && !exists(filepath.Join(string(n.disk), "first-start"))
 }
 
 // BackedUp returns the highest block of any backup that the home has been told of, or 0 if a restore has followed that.

@@ -99,6 +99,7 @@ func TestDiagnosisNamesTheFirstCause(t *testing.T) {
 		{"a decided block that nobody has", 0, 5, func(a *Answer) {
 			a.Ledger.Condition, a.Ledger.Problem, a.Ledger.Tip = api.LedgerCondition_LEDGER_CONDITION_STALLED, "stalled", 10
 		}, Stuck, "block 10 was decided, and no validator that is up has it"},
+		{"empty nodes of an old chain", 0, 5, func(a *Answer) { haltedBy(ledgerclient.OldGenesis)(a); a.Ledger.Height = 0 }, Stuck, "restore its backup"},
 		{"backups with no act", 0, 5, haltedBy(ledgerclient.FromBackup), Stuck, "run `quayside act --lossy` on each"},
 		{"a rollback that a reader has shown", 0, 5, haltedBy(ledgerclient.RolledBack), Stuck, "it has been rolled back"},
 		{"a restore that undid a change of validators", 0, 5, haltedBy(ledgerclient.Disputed), Stuck, "restore the backup again with that verifier running"},

@@ -64,6 +64,9 @@ func (s Survey) halted(height uint64) string {
 	case len(restored) > 0:
 		return fmt.Sprintf(what+"%s started from a backup, and too few validators have disks of their own. Start those that do. "+
 			"If their disks are lost, stop every ledger node, and run `quayside act --lossy` on each.", strings.Join(restored, ", "))
+	case len(begun) == 0 && len(lost) == 0 && len(saying(ledgerclient.OldGenesis)) > 0:
+		return fmt.Sprintf(what+"no validator has a block, and the genesis is over a day old. If the chain has run before, restore its backup. "+
+			"If it has never had a block, create the file data/first-start on %s, and restart them.", strings.Join(saying(ledgerclient.OldGenesis), ", "))
 	case len(finished) > 0 && len(up)-len(finished) < quorum:
 		return fmt.Sprintf(what+"%s will make no more until an act. Stop every ledger node, and run `quayside act` on each.", strings.Join(finished, ", "))
 	case len(up) < quorum && len(hearing) == 0:
@@ -71,9 +74,9 @@ func (s Survey) halted(height uint64) string {
 	case len(hearing) < quorum:
 		return fmt.Sprintf(what+"%d validators are up, but too few hear each other. Check the network between their peer ports.", len(up))
 	case len(held) > 0 && len(lost) == 0 || len(saying(ledgerclient.AfterRestore)) > 0:
-		return fmt.Sprintf(what+"it has stood for over 10 minutes or it has been restored, so it waits until a challenger stands at its last block. That must be one that %s can reach, "+
+		return fmt.Sprintf(what+"its nodes have all stopped or it has been restored, so it waits until a challenger stands at its last block. That must be one that %s can reach, "+
 			"under `verifiers` in node.toml, which `quayside configure` writes. "+
-			"After a mere outage it also goes on once no verifier has answered for 10 minutes, or when those nodes restart with none listed.", strings.Join(held, ", "))
+			"After a mere outage it also goes on once no verifier has got further for as long as it stood, or 10 minutes at most, or when those nodes restart with none listed.", strings.Join(held, ", "))
 	case len(lost) == 0 && len(s.names(deploy.Ledger, awaitsAll)) > 0:
 		return fmt.Sprintf(what+"validators that have just started wait to hear every other. Check the network to the peer ports of %s.",
 			strings.Join(s.leastHeard(), ", "))
