@@ -1,6 +1,7 @@
 package ledgerclient_test
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ledgerclient/storytest"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func TestOnlyAPresentValidatorsLatestAdvertCounts(t *testing.T) {
@@ -43,4 +45,17 @@ func TestANodeThatIsListedAndAdvertisedUnderTwoNamesCountsOnce(t *testing.T) {
 	up.Meet(ledgerclient.NewAdvert(storytest.Keys[4], s.Genesis.ID(), strings.Replace(s.Address, "127.0.0.1", "localhost", 1), time.Now()))
 	require.Len(t, up.Adverts(), 1)
 	require.False(t, up.Pruning(t.Context(), 1).Kept, "it takes two")
+}
+
+func TestAnAdvertAimsNoReaderAtAnotherServerOfItsNetwork(t *testing.T) {
+	knownbug.Expect(t, knownbug.Bug{ID: "LE201", Symptom: "the bystander was called"}, func(t *testing.T) {
+		s := storytest.New(t, storyGenesis())
+		s.Grow(2)
+		s.ReplaceAll()
+		up := reader(t, s)
+		up.Statuses(t.Context())
+		bystander := mockNode(t, func(http.ResponseWriter, *http.Request) { t.Error("the bystander was called") })
+		up.Meet(ledgerclient.NewAdvert(storytest.Keys[4], s.Genesis.ID(), bystander, time.Now()))
+		up.Statuses(t.Context())
+	})
 }

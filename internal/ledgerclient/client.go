@@ -20,6 +20,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -93,7 +94,10 @@ func (c *Client) newNode(url string) *node {
 func New(g *genesis.Genesis, addresses []string) (*Client, error) {
 	c := &Client{genesis: g, chain: g.ID(), signers: signers{genesis: g}, http: call.NewClient(), inBlocks: newHeld()}
 	c.fetching, c.blockTimeout, c.chunkTimeout = semaphore.NewWeighted(fetchingBytes), pollTimeout, ChunkTimeout
-	c.identity.init(c.http.Transport.(*http.Transport), c.chain)
+	transport := c.http.Transport.(*http.Transport)
+	bounds := &fence{faulty: c.faulty, resolve: net.DefaultResolver.LookupNetIP, connect: transport.DialContext}
+	transport.DialContext = bounds.dial
+	c.identity.init(transport, c.chain)
 	c.http.Transport = &c.identity
 	var err error
 	if c.Client, err = light.New(g, c.http, addresses); err != nil {
@@ -105,6 +109,7 @@ func New(g *genesis.Genesis, addresses []string) (*Client, error) {
 		if c.NodeAt(address) >= 0 {
 			continue // or a liar that is listed twice would vouch for itself
 		}
+		bounds.list(call.URL(address))
 		c.listed = append(c.listed, c.newNode(call.URL(address)))
 	}
 	c.roster.Store(&roster{all: c.listed})

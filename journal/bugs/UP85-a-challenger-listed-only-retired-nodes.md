@@ -17,6 +17,6 @@ A node can be listed under one name and advertised under another, so counts of n
 
 **Failed first.** The unit tests passed while no real node's adverts could be read: the answer had no stated length, which the reader demands. The test on real processes found it.
 
-**Limits.** A reader that is down while every node that it knows goes away must be given a new address. Clients and commands learn none. A faulty validator can have readers send their usual requests to any host and port.
+**Limits.** A reader that is down while every node that it knows goes away must be given a new address. Clients and commands learn none. Where a faulty validator can send readers is [LE201](LE201-an-advert-aimed-readers-anywhere.md).
 
 **Tests.** `validator.TestAReaderThatListsOnlyARetiredNodeFindsTheValidators`, `ledgerclient.TestOnlyAPresentValidatorsLatestAdvertCounts`, and the outsider in `operate.TestEveryValidatorIsReplacedUnderLoadAndInADispute`.
