@@ -239,7 +239,9 @@ func FuzzRecord(f *testing.F) {
 	// So must the block be, which bears the time. They inherit it.
 	const variable = "FUZZ_RECORD"
 	if os.Getenv(variable) == "" {
-		c := validatortest.Start(f, g, keys, validatortest.Opening)
+		c := validatortest.New(f, g, keys, validatortest.Opening)
+		c.Nodes[0].Hooks.Now = func() time.Time { return g.Created }
+		c.StartAll()
 		f.Setenv(variable, hex.EncodeToString(fetch(c.Addresses[0], "/v1/blocks/2"))) // the first with a commit inside
 		c.StopAll()
 	}
@@ -265,6 +267,7 @@ func TestFreshHeightCoversABlockThatIsServedAndNotYetRun(t *testing.T) { // FR1
 	up := cluster.Client()
 	must(up.Block(ctx, 2))
 	old := up.Statuses(ctx)[0].Status
+	old.ServedCommit = nil // a busy node may have one, which would prove the next block by itself
 	old.Tip = must(up.Block(ctx, old.Height+1)).Height
 	for want, serves := range map[uint64]bool{old.Tip: true, old.Height: false} {
 		running := relay(t, cluster.Addresses[0], func(r *http.Request, body []byte) []byte {
