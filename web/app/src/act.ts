@@ -73,12 +73,26 @@ function twinOf(client: Client, actions: Action[], operations: Operation[]): Act
 const onlyCancels = (operations: Operation[]) =>
   operations.every(({ kind }) => kind === "cancel" || kind === "cancel_all");
 
-/** The key's next nonce. A cancel is saved even offline, under the one that the phone expects. */
-async function nonceFor(client: Client, entry: verifier.Key, actions: Action[], operations: Operation[]) {
+class HeldUpError extends Error {}
+
+/** The sequencers must have the earlier actions first, or the next would take a nonce of theirs. */
+async function offerUnsent(client: Client, key: HeldKey, actions: Action[]): Promise<void> {
+  const unsent = actions.filter(({ stage, signingId }) => stage === "sending" && signingId === client.chain.signingId);
+  for (const earlier of unsent.reverse()) {
+    const refusal = await offer(client, earlier, key);
+    if (refusal?.retryAfterMs && refusal.code !== sequencer.Refusal_Code.SEQUENCE_GAP) {
+      throw new HeldUpError(`“${earlier.title}” is still waiting to be accepted: ${refusal.message}`);
+    }
+  }
+}
+
+/** The key's next nonce. A cancel is saved even offline or in a queue, under the one that the phone expects. */
+async function nonceFor(client: Client, key: HeldKey, entry: verifier.Key, actions: Action[], operations: Operation[]) {
   try {
+    await offerUnsent(client, key, actions);
     return await client.nextSequence(entry.index);
   } catch (error) {
-    if (!(error instanceof DeadlineError && onlyCancels(operations))) {
+    if (!((error instanceof DeadlineError || error instanceof HeldUpError) && onlyCancels(operations))) {
       throw error;
     }
     const { signingId } = client.chain;
@@ -136,19 +150,9 @@ export function act(
     if (twin && twin.id !== options?.besides) {
       throw new TwinError(twin);
     }
-    // The sequencers must have the earlier ones first, or this one would take a nonce of theirs.
-    const unsent = actions.filter(
-      ({ stage, signingId }) => stage === "sending" && signingId === client.chain.signingId,
-    );
-    for (const earlier of unsent.reverse()) {
-      const refusal = await offer(client, earlier, key);
-      if (refusal?.retryAfterMs && refusal.code !== sequencer.Refusal_Code.SEQUENCE_GAP) {
-        throw new Error(`“${earlier.title}” is still waiting to be accepted: ${refusal.message}`);
-      }
-    }
     const [lastBlock, { next: sequence, signingId }] = await Promise.all([
       lastBlockFor(client, operations),
-      nonceFor(client, entry, actions, operations),
+      nonceFor(client, key, entry, actions, operations),
     ]);
     if (signingId !== client.chain.signingId) {
       throw new RestoredError(signingId, client.chain.signingId);

@@ -10,15 +10,25 @@ const KEPT_ACTIONS = 200;
 export const awaitsPayout = (action: Action) =>
   withdrawalOf(action) !== undefined && !(action.fast ? action.fast.delivered : action.paid);
 
+/** Whether a later action waits for this one to use up its nonce, which it does even when it has expired. */
+const isNeeded = ({ key, signingId, sequence }: Action, actions: Action[]) =>
+  actions.some(
+    (other) => isUnderWay(other) && other.key === key && other.signingId === signingId && other.sequence > sequence,
+  );
+
 /** Finds out what became of an action's nonce. With no result, it is unused and the action can still run. */
-async function fateOf(client: Client, action: Action): Promise<Pick<Action, "stage" | "posted"> | undefined> {
+async function fateOf(
+  client: Client,
+  action: Action,
+  needed = false,
+): Promise<Pick<Action, "stage" | "posted"> | undefined> {
   const { key, position } = await client.key(action.key);
   if (key?.publicKey !== action.publicKey) {
     return { stage: "dropped" };
   }
   if (key.nextSequence <= action.sequence) {
     const late = action.lastBlock > 0n && (position?.height ?? 0n) >= action.lastBlock;
-    return late || key.revoked ? { stage: "dropped" } : undefined;
+    return (late && !needed) || key.revoked ? { stage: "dropped" } : undefined;
   }
   try {
     const { transaction } = await client.transaction({ key: action.key, sequence: action.sequence });
@@ -52,14 +62,20 @@ async function afterRestore(client: Client, action: Action): Promise<void> {
   });
 }
 
-async function carry(client: Client, device: Device, action: Action, agreedBatch: bigint): Promise<void> {
+async function carry(
+  client: Client,
+  device: Device,
+  action: Action,
+  agreedBatch: bigint,
+  needed: boolean,
+): Promise<void> {
   if (action.signingId !== client.chain.signingId) {
     return afterRestore(client, action);
   }
   if (isUnderWay(action)) {
     // Either half must go on while the other's nodes are out of reach.
     const settle = async () => {
-      const fate = await fateOf(client, action);
+      const fate = await fateOf(client, action, needed);
       if (fate) {
         await change("actions", action.id, (old) =>
           old && isUnderWay(old) ? { ...old, ...fate, revision: old.revision + 1 } : old,
@@ -104,7 +120,7 @@ export async function follow(client: Client, { device, actions }: Required<Store
     actions.map((action, age) =>
       age >= KEPT_ACTIONS && !isUnderWay(action) && !awaitsPayout(action)
         ? change("actions", action.id, () => undefined)
-        : carry(client, device, action, agreedBatch),
+        : carry(client, device, action, agreedBatch, isNeeded(action, actions)),
     ),
   );
 }

@@ -83,6 +83,32 @@ export async function reviewJobs(t: TestContext, { devnet, client, newPhone }: A
     assert.deepEqual((await client.orders(account, { market: "AWAY-USD" })).orders, []);
   });
 
+  await t.test("a cancel is saved behind an action that is still sending, and outlasts its expiry", async () => {
+    const review = await list("HELD-USD", "sell", []);
+    await review("sell", "8", "25.00");
+    await tap("Sell 8 LAX");
+    await reach("Posted");
+    await review("sell", "9", "26.00");
+    const submit = "**/quayside.v1.SequencerService/Submit";
+    await page.context().route(submit, (route) => route.abort());
+    try {
+      await tap("Sell 9 LAX");
+      await see("Do not send it again");
+      const height = async () => (await client.references(0, [])).position?.height ?? 0n;
+      const { limits } = JSON.parse(client.chain.genesisJson) as { limits: { inbox_blocks: number } };
+      const blocksIn = (ms: number) => Math.ceil(ms / Number(client.chain.blockTimeMs));
+      const late = (await height()) + BigInt(Math.max(limits.inbox_blocks, blocksIn(20_000)) + blocksIn(3000));
+      await open("trade/market/HELD-USD");
+      await tap("Cancel");
+      await see("Do not send it again");
+      await eventually(async () => ((await height()) > late ? true : undefined));
+    } finally {
+      await page.context().unroute(submit);
+    }
+    await see("Cancelled 8 LAX");
+    assert.deepEqual((await client.orders(account, { market: "HELD-USD" })).orders, []);
+  });
+
   await t.test("a receipt says what has since become of its open order", async () => {
     const review = await list("SHUT-USD", "sell", []);
     await review("sell", "7", "25.00");
