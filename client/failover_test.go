@@ -61,3 +61,13 @@ func TestADatedReadPassesOverAVerifierThatIsTooOld(t *testing.T) { // LV112
 	require.NoError(t, read(patchy{}.handler(), patchy{timeMs: 5}.handler()))
 	require.ErrorIs(t, read(patchy{}.handler(), patchy{}.handler()), errOldVerifier)
 }
+
+func TestShortLivedFeedsLeaveAFrozenVerifier(t *testing.T) { // CL255
+	c := among(t, frozen, patchy{kept: []uint64{0}}.handler())
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	for _, err := range c.WatchTransactions(ctx, 0, Filter{}) {
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	}
+	require.EqualValues(t, 1, c.verifiers.turn.Load())
+}

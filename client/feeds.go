@@ -160,12 +160,21 @@ func posted[Request, T any, Message feedMessage[T]](ctx context.Context, f Feeds
 	}
 }
 
-var errStreamEnded = errors.New("the feed ended or fell silent")
+var (
+	errStreamEnded = errors.New("the feed ended or fell silent")
+	errNeverBegan  = errors.New("it sent nothing before the caller gave up")
+)
 
 // receive passes one node's stream to take, until that returns false or the node falls silent.
 func receive[Node, Request, T any](ctx context.Context, node Node,
 	open func(Node, context.Context, Request) (*connect.ServerStreamForClient[T], error), request Request, take func(*T) (more bool, err error),
-) error {
+) (err error) {
+	caller, opened, begun := ctx, time.Now(), false
+	defer func() {
+		if !begun && caller.Err() != nil && (errors.Is(caller.Err(), context.DeadlineExceeded) || time.Since(opened) > hedgeAfter) {
+			err = errNeverBegan
+		}
+	}()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(feedSilence, cancel)
@@ -177,6 +186,7 @@ func receive[Node, Request, T any](ctx context.Context, node Node,
 	defer stream.Close()
 	defer cancel() // first, since Close reads what is left
 	for ; stream.Receive(); silence.Reset(feedSilence) {
+		begun = true
 		silence.Stop() // the caller's time is not the node's
 		if more, err := take(stream.Msg()); !more {
 			return err

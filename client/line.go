@@ -12,8 +12,21 @@ import (
 
 // An order needs news from a verifier now and then, for its expiry. A cancel needs none, and must not wait for
 // that order. Nor may the order come after it, and rest. So an order that a cancel overtakes is never sent.
+// Nor is a new key or a grant that a revocation overtakes. That holds for any key, since only the chain knows which number is whose.
 
-var errCancelledFirst = errors.New("it was cancelled while it waited for a verifier")
+var errCancelledFirst = errors.New("it was cancelled while it waited for a verifier, by a later cancel or revocation")
+
+// isUrgent reports whether a transaction only ends orders and rights, and so may pass the line.
+func isUrgent(ops []Op) bool {
+	return !slices.ContainsFunc(ops, func(op Op) bool {
+		onlyKeeps := op.Kind == frame.KeepKey && !op.OrAdd
+		return !isCancel(op) && !endsRights(op) && op.Kind != frame.Sweep && !onlyKeeps
+	})
+}
+
+func endsRights(op Op) bool {
+	return revokes(op) && op.Kind != frame.Sweep || op.Kind == frame.RevokeOtherKeys
+}
 
 // waiter is a call to Send that waits for a verifier, or behind one that does.
 type waiter struct {
@@ -106,7 +119,7 @@ func leadingCancels(ops []Op) []Op {
 	return ops
 }
 
-// overtake clears the way for some transactions' cancels. Each earlier waiter whose order they
+// overtake clears the way for some transactions' cancels and revocations. Each earlier waiter that they
 // cover has until it is overdue to be queued first, and is otherwise dropped.
 func (s *Signer) overtake(txs [][]Op, own *waiter) {
 	s.mu.Lock()
@@ -120,10 +133,13 @@ func (s *Signer) overtake(txs [][]Op, own *waiter) {
 	}
 }
 
-// covers reports whether a cancel among some operations would remove an order that others place.
-func covers(cancels, orders []Op) bool {
-	return slices.ContainsFunc(orders, func(order Op) bool {
-		return order.Places() && slices.ContainsFunc(cancels, func(cancel Op) bool { return removes(cancel, order.Market, order.OrderID) })
+// covers reports whether some operations may end an order or a right that earlier ones make.
+func covers(later, earlier []Op) bool {
+	return slices.ContainsFunc(earlier, func(op Op) bool {
+		if givesRights(op) {
+			return slices.ContainsFunc(later, endsRights)
+		}
+		return op.Places() && slices.ContainsFunc(later, func(cancel Op) bool { return removes(cancel, op.Market, op.OrderID) })
 	})
 }
 

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"crypto/ed25519"
 	"net/http"
 	"testing"
 	"time"
@@ -46,6 +48,34 @@ func TestAnOrderThatACancelOvertakesIsNeverSent(t *testing.T) {
 	require.NoError(t, post(t.Context(), s, Cancel(2, 7)))
 	require.ErrorIs(t, <-other, ErrNotTaken)
 	node.want(t, CancelAll(1), Cancel(2, 8), Cancel(2, 7))
+}
+
+func TestRightsThatARevocationOvertakesAreNeverGiven(t *testing.T) { // CL250, CL254
+	bot := AddressOf(ed25519.NewKeyFromSeed([]byte("the seed of a key that is no dev")))
+	for name, ops := range map[string][]Op{
+		"by public key": {AddKey(bot, false), RevokePublicKey(bot)},
+		"by number":     {KeepOrAddKey(bot, 3, 0), RevokeKey(3)},
+		"grants":        {Grant(3, Limit{Price: 1}), RevokeGrants(3)},
+		"all others":    {AddKey(bot, false), KeepKey(Address{1}, 2), RevokeOtherKeys()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, s, wait := withFrozenVerifiers(t)
+			s.toldEdition = 3
+			order, rights := wait(Place(Order{ID: 7, Price: 1, Lots: 1})), wait(ops[0])
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			_, err := s.Send(ctx, ops[1:]...)
+			require.NoError(t, err)
+			select {
+			case err = <-rights:
+			case <-ctx.Done():
+			}
+			require.ErrorIs(t, err, ErrNotTaken)
+			require.Empty(t, order)
+			require.EqualValues(t, 1, s.Next())
+		})
+	}
 }
 
 func TestStaleQuotesAreCancelledWhileTheNewOnesWait(t *testing.T) {

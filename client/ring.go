@@ -128,7 +128,7 @@ func (r *ring[Node]) try(ctx context.Context, call func(Node) error) error {
 		if ctx.Err() == nil || last == nil {
 			last = r.failed(at, err)
 		}
-		if ctx.Err() == nil && !crowded(err) {
+		if ctx.Err() == nil && !crowded(err) || errors.Is(err, errNeverBegan) {
 			r.turn.CompareAndSwap(turn, turn+1)
 		}
 		if wait.after(ctx, err) != nil {

@@ -161,8 +161,13 @@ func (s *Sent) settle(ctx context.Context) error {
 }
 
 // undone returns an error if the client has met a restore, after which what it was told may no longer hold.
+// A sequencer's or a relay's word for one is enough, unless the transaction went past them.
 func (s *Sent) undone() error {
-	if restored := s.client.readPin.Restored(); restored != nil {
+	restored := s.client.readPin.Restored()
+	if restored == nil && !s.forced {
+		restored = s.client.sequencersPin.Restored()
+	}
+	if restored != nil {
 		return s.unknown(restored)
 	}
 	return nil

@@ -156,6 +156,7 @@ func (s *Signer) IDAt(sequence uint64, ops ...Op) string {
 //
 // A cancel waits for no verifier. If an order that it covers has waited [ReadPatience] for one, that order fails
 // and the cancel goes. The cancels that start such a waiting transaction go ahead by themselves.
+// A revocation goes ahead too, and any new key or grant that it passes fails.
 //
 // If ctx ends while every attempt has been refused, as under overload, the signer offers
 // an empty transaction under the same number. Its fate is [ErrUnknown] until one of the two
@@ -201,7 +202,7 @@ func (s *Signer) send(ctx context.Context, txs [][]Op, asked uint64, record func
 		s.learnFee(ctx, ops)
 	}
 	at := s.standing.Load()
-	urgent := !slices.ContainsFunc(txs, func(ops []Op) bool { return !reduces(ops) })
+	urgent := !slices.ContainsFunc(txs, func(ops []Op) bool { return !isUrgent(ops) })
 	if urgent {
 		at = &standing{edition: max(at.edition, s.toldEdition)}
 	}

@@ -80,3 +80,15 @@ func TestAfterARestoreNothingIsCalledPosted(t *testing.T) {
 	require.ErrorIs(t, sent.Posted(t.Context()), ErrRestored)
 	require.ErrorIs(t, sent.Accepted(t.Context()), ErrRestored)
 }
+
+func TestASequencerThatTellsOfARestoreTakesBackItsWord(t *testing.T) { // CL252
+	node := newRestorable(t, goods.ID())
+	s := signerOf(t, clientOf(t, node, node, node))
+	sent, err := s.Send(t.Context(), Transfer(1, 0, 5))
+	require.NoError(t, err)
+	require.NoError(t, sent.Posted(t.Context()))
+	node.restore(restoredID(1))
+	require.ErrorIs(t, post(t.Context(), s, Transfer(1, 0, 6)), ErrRestored)
+	require.ErrorIs(t, sent.Posted(t.Context()), ErrRestored)
+	require.ErrorIs(t, sent.Accepted(t.Context()), ErrUnknown)
+}

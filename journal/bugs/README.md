@@ -124,7 +124,13 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL201](CL201-a-closed-clients-feed-ended-in-silence.md) | a closed client's feed timed out, or ended in silence | fixed |
 | [CL202](CL202-leave-lost-its-result-in-silence.md) | `leave` lost its result in silence | fixed |
 | [CL203](CL203-the-demo-stopped-at-a-hold.md) | the demo stopped if its machine stalled | fixed |
+| [CL250](CL250-a-revocation-overtook-its-key.md) | a revocation overtook its signer's earlier new key or grant | fixed |
 | [CL251](CL251-a-blocking-feed-lost-payments.md) | Python's blocking live feed lost payments after a signal | fixed |
+| [CL252](CL252-posted-after-a-sequencers-restore.md) | an undone payment was called posted after a sequencer had told of the restore | fixed |
+| [CL253](CL253-a-statement-hid-a-restore.md) | a statement that was resumed across a restore gave a generic error | fixed |
+| [CL254](CL254-revoking-other-keys-waited.md) | revoking all other keys waited behind an order | fixed |
+| [CL255](CL255-short-feeds-stayed-on-a-frozen-node.md) | short-lived feeds never left a frozen verifier | fixed |
+| [CL256](CL256-a-second-offline-cancel-was-dropped.md) | the app saved only the first cancel that was tapped offline | fixed |
 | [CL153](CL153-a-cancel-in-a-listed-market-needs-the-ledger.md) | a cancel in a listed market needs the ledger | fixed |
 | [SQ130](SQ130-a-key-shares-anothers-burst.md) | a key that shares a counter is refused for another's burst | partly fixed |
 | [SQ113](SQ113-an-order-that-expired-starved-a-cancel-all.md) | a stranger's order that expired starved a maker's cancel-all | fixed |

@@ -226,6 +226,26 @@ async def test_too_many_references_are_refused_at_once(stage):
         await client.references(3, ["INV-1"] * 20_000)
 
 
+async def test_short_lived_feeds_leave_a_frozen_verifier(stage, monkeypatch):
+    monkeypatch.setattr("quayside._ring._UNANSWERED_S", 0)
+    frozen, other = await stage.node(), await stage.node(WatchPayments=lambda _: [v.WatchPaymentsResponse(next=8)])
+    client = await stage.client(frozen, other)
+    feed = client.watch_payments(3, start=0)
+    wait = asyncio.ensure_future(anext(feed))
+    await frozen.asked("WatchPayments")
+    wait.cancel()
+    await feed.aclose()
+    assert (await anext(client.watch_payments(3, start=0))).next == 8
+    assert len(frozen.requests["WatchPayments"]) == 1
+
+
+async def test_a_statement_that_is_resumed_across_a_restore_says_so(stage):
+    node = await stage.node(GetStatement=lambda _: failure("failed_precondition"))
+    saved, node.signing_id = node.signing_id, RESTORED
+    with pytest.raises(q.RestoredError):
+        await (await stage.client(node)).statement(3, start=7, signing_id=saved)
+
+
 async def test_a_feed_goes_on_after_a_wait_for_it_was_cancelled(stage):
     thawed = asyncio.Event()
 

@@ -203,6 +203,28 @@ async def test_a_cancel_passes_an_order_that_waits_for_a_verifier_and_ends_one_t
     assert node.submitted[-1][:4] == bytes([7, 1, 0x89, 10 + 30])
 
 
+@pytest.mark.parametrize(
+    ("rights", "revocation"),
+    [
+        (q.add_key(KEY.public_key, trade_only=False), [q.revoke_public_key(KEY.public_key)]),
+        (q.keep_key(KEY.public_key, add=True), [q.revoke_key(3)]),
+        (q.grant(3, market=0, price=1, max_loss=1, max_lots=1), [q.revoke_grants(3)]),
+        (q.add_key(KEY.public_key, trade_only=False), [q.keep_key(KEY.public_key), q.revoke_other_keys()]),
+    ],
+)
+async def test_rights_that_a_revocation_overtakes_are_never_given(stage, rights, revocation):
+    node = await stage.node()
+    node.chain.rules_edition = 3
+    signer = await stage.signer(node)
+    node.answers["FindReferences"] = silence
+    waiting, covered = (asyncio.create_task(signer.send(op)) for op in (order(0), rights))
+    assert (await asyncio.create_task(signer.send(*revocation))).sequence == 0
+    assert covered.done()
+    with pytest.raises(q.NotTakenError, match="while it waited for a verifier"):
+        await covered
+    assert waiting.cancel()
+
+
 async def test_a_cancel_stays_behind_an_order_for_which_a_verifier_answers(stage, monkeypatch):
     monkeypatch.setattr("quayside._signer._READ_PATIENCE_S", 100)
     signer = await stage.signer(await stage.node())
@@ -312,6 +334,18 @@ async def test_after_a_restore_nothing_is_called_posted(stage):
     node.signing_id = RESTORED
     with pytest.raises(q.RestoredError):
         await client.account(3)
+    with pytest.raises(q.UnknownFateError, match="restored"):
+        await sent.posted()
+
+
+async def test_a_sequencer_that_tells_of_a_restore_takes_back_its_word(stage):
+    node = await stage.node()
+    signer = await stage.signer(node)
+    sent = await signer.send(PAY)
+    await sent.posted()
+    node.signing_id = RESTORED
+    with pytest.raises(q.UnknownFateError, match="restored"):
+        await signer.execute(PAY)
     with pytest.raises(q.UnknownFateError, match="restored"):
         await sent.posted()
 

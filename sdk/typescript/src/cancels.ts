@@ -12,17 +12,32 @@ export function onlyReduces(operations: readonly Operation[]): boolean {
   return operations.every((op) => isCancel(op) || REVOCATIONS.includes(op.kind));
 }
 
+export const givesRights = (op: Operation) =>
+  op.kind === "add_key" || op.kind === "grant" || (op.kind === "keep_key" && op.add === true);
+
+const endsRights = ({ kind }: Operation) => kind.startsWith("revoke_");
+
+/** Whether a transaction only ends orders and rights, and so may pass the line. */
+export function isUrgent(operations: readonly Operation[]): boolean {
+  return operations.every(
+    (op) => isCancel(op) || endsRights(op) || op.kind === "sweep" || (op.kind === "keep_key" && !op.add),
+  );
+}
+
 export function leadingCancels(operations: readonly Operation[]): readonly Operation[] {
   const end = operations.findIndex((op) => !isCancel(op));
   return end < 0 ? operations : operations.slice(0, end);
 }
 
-/** Whether a cancel among some operations would remove an order that others place. */
-export function covers(cancels: readonly Operation[], orders: readonly Operation[]): boolean {
-  return orders.some(
+/** Whether some operations may end an order or a right that earlier ones make. */
+export function covers(later: readonly Operation[], earlier: readonly Operation[]): boolean {
+  if (later.some(endsRights) && earlier.some(givesRights)) {
+    return true; // only the chain knows which number is whose
+  }
+  return earlier.some(
     (order) =>
       (order.kind === "place_order" || order.kind === "replace") &&
-      cancels.some((op) =>
+      later.some((op) =>
         op.kind === "cancel_all"
           ? op.market === ALL_MARKETS || op.market === order.market
           : op.kind === "cancel" && op.market === order.market && op.orderId === order.orderId,

@@ -1,4 +1,4 @@
-import { onlyReduces } from "./cancels.js";
+import { givesRights, isUrgent } from "./cancels.js";
 import { whole } from "./encoding.js";
 import { InputError, OldRulesError } from "./errors.js";
 import type { Operation, Whole } from "./operations.js";
@@ -10,8 +10,6 @@ type Asked = Whole | "never" | undefined;
 const STALEST = 1 / 8;
 
 const isOrder = ({ kind }: Operation) => kind === "place_order" || kind === "replace";
-const givesRights = (op: Operation) =>
-  op.kind === "add_key" || op.kind === "grant" || (op.kind === "keep_key" && op.add);
 
 /** How many times `inbox_blocks` a transaction lives by default, or 0 if it never expires. */
 const livesOf = (operations: readonly Operation[]) =>
@@ -73,7 +71,7 @@ export class Expiry {
 
   /** For a cancel, what was known on connecting is enough. */
   #edition(operations: readonly Operation[]): number {
-    return Math.max(this.#standing.edition, onlyReduces(operations) ? this.reader.chain.rulesEdition : 0);
+    return Math.max(this.#standing.edition, isUrgent(operations) ? this.reader.chain.rulesEdition : 0);
   }
 
   /** Returns 0 for none. */

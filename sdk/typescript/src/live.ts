@@ -213,6 +213,7 @@ export class Live {
     if (hello.chainId !== chainId) {
       throw new OtherChainError(`the relay serves chain ${hello.chainId.slice(0, 40)}, and not ${chainId}`);
     }
+    signing.meet(hello.signingId || chainId, chainId, false);
     for (const { after } of this.#channels.values()) {
       const history = new SigningPin(); // a saved cursor can be older than the reader
       history.take(after?.signingId ?? hello.signingId, chainId);

@@ -245,7 +245,7 @@ export class Reader {
     return this.#signing.seen ?? this.chain.signingId;
   }
 
-  /** Is set once a verifier has told of a restore. This reader is then of no more use. */
+  /** Is set once any node has told of a restore. Connect another reader then. */
   get restored(): RestoredError | undefined {
     return this.#signing.restored;
   }
@@ -487,6 +487,8 @@ export class Reader {
       checkUnderstood(times, page.timeMs > 0n || !Object.values(times).some(Boolean));
       page.signingId ||= this.signingId;
       return page;
+    }).catch((error: unknown) => {
+      throw this.#asRestore(error, options.signingId);
     });
   }
 
@@ -870,10 +872,15 @@ export class Reader {
         yield message;
       }
     } catch (error) {
-      const refused = error instanceof ConnectError && error.code === Code.FailedPrecondition;
-      throw refused && signingId !== this.signingId
-        ? new RestoredError(this.signingId, signingId, error.rawMessage)
-        : error;
+      throw this.#asRestore(error, signingId);
     }
+  }
+
+  /** Returns a `RestoredError` in place of a verifier's refusal of another history's place. */
+  #asRestore(error: unknown, signingId = this.chain.chainId): unknown {
+    const refused = error instanceof ConnectError && error.code === Code.FailedPrecondition;
+    return refused && signingId !== this.signingId
+      ? new RestoredError(this.signingId, signingId, error.rawMessage)
+      : error;
   }
 }

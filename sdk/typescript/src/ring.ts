@@ -198,9 +198,13 @@ export class Ring<Service extends DescService> {
       const patience = new Patience(signal);
       let failure: unknown = new Error("the feed ended");
       let current = performance.now();
+      let begun = false;
       try {
         for await (const message of open(this.#dial(node, patience), { signal: patience.attempt.signal })) {
           patience.stop(); // a slow reader is not a silent node
+          if (!begun) {
+            [begun, this.#unansweredMs] = [true, 0];
+          }
           this.link.signing.keep();
           const health = healthOf(message);
           yield message;
@@ -214,6 +218,9 @@ export class Ring<Service extends DescService> {
         }
       } catch (error) {
         failure = error;
+        if (signal.aborted && !begun) {
+          this.#gaveUp(turn, performance.now() - current);
+        }
       } finally {
         patience.stop();
         patience.attempt.abort();

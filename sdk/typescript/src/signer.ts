@@ -1,6 +1,6 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { parseChecksummed } from "./address.js";
-import { covers, leadingCancels, onlyReduces, READ_PATIENCE_MS } from "./cancels.js";
+import { covers, isUrgent, leadingCancels, onlyReduces, READ_PATIENCE_MS } from "./cancels.js";
 import type { Amount } from "./catalog.js";
 import { type CallOptions, expired, Life, onDeadline, toError } from "./deadline.js";
 import { refuseForbidden } from "./devkeys.js";
@@ -118,6 +118,7 @@ export class Signer {
    *
    * A cancel waits behind such an order for a second at most. Then it goes ahead, and the waiting orders that it covers
    * fail. The cancels that start a waiting transaction go ahead too, by themselves.
+   * So does a revocation, and any new key or grant that it passes fails.
    *
    * If the options' time ends while every attempt has been refused, as under overload, the signer offers an empty
    * transaction under the same number. Its fate is unknown until one of the two is posted. Otherwise the signer
@@ -299,7 +300,7 @@ export class Signer {
     }
     stop();
     if (news instanceof Error) {
-      this.#line.forEach(({ leave, ready, operations }) => leave(ready && onlyReduces(operations) ? undefined : news));
+      this.#line.forEach(({ leave, ready, operations }) => leave(ready && isUrgent(operations) ? undefined : news));
     } else {
       this.#moveLine();
     }
@@ -307,7 +308,7 @@ export class Signer {
 
   /** Sends a waiter's cancels past the line. The orders before it that they cover would come after them, and so fail. */
   #overtake(waiter: Waiter): void {
-    const whole = waiter.ready && onlyReduces(waiter.operations);
+    const whole = waiter.ready && isUrgent(waiter.operations);
     const cancels = whole ? waiter.operations : leadingCancels(waiter.operations);
     if (cancels.length === 0) {
       return;

@@ -13,12 +13,12 @@ const numberOf = (id: string, chainId: string) =>
  * it moves to any later id, since the first node may have missed a restore.
  */
 export class SigningPin {
-  /** The restore that it has met. */
+  /** A restore that it has met, or that a pin which it seeds has. */
   restored: RestoredError | undefined;
   #id: string | undefined;
   #kept = false;
 
-  /** A seed gives this pin the id that it keeps, and learns nothing from this one. */
+  /** A seed gives this pin the id that it keeps, and is never moved by this one. */
   constructor(private readonly seed?: SigningPin) {}
 
   /** The newest id that an answer has named. */
@@ -52,6 +52,9 @@ export class SigningPin {
       }
       if (this.#kept) {
         this.restored = new RestoredError(told, this.#id);
+        if (this.seed) {
+          this.seed.restored = this.restored;
+        }
         throw this.restored;
       }
     }

@@ -110,6 +110,24 @@ test("a feed waits for the verifier that has its history", async (t) => {
   assert.equal((await run(client.watchTrades({ from: 0 }).next())).value?.next, 1n);
 });
 
+test("short-lived feeds leave a frozen verifier", async (t) => {
+  let frozen: string | undefined;
+  const { client, run } = await behind(t, {
+    verifier: (host) => ({
+      async *watchTrades() {
+        await wait((frozen ??= host) === host ? 2000 : 0);
+        yield { next: 1n };
+      },
+    }),
+  });
+  const briefly = async () => {
+    const stop = new AbortController();
+    void wait(1000).then(() => stop.abort());
+    return (await run(client.watchTrades({ from: 0, signal: stop.signal }).next())).value?.next;
+  };
+  assert.deepEqual([await briefly(), await briefly()], [undefined, 1n]);
+});
+
 test("a feed that begins in an outage keeps trying, and ends quietly", async (t) => {
   const inOutage = <T>(answer: T) => (performance.now() < 150_000 ? Promise.reject(down()) : answer);
   const { client, run } = await behind(t, {

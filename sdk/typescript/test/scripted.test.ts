@@ -632,6 +632,36 @@ test("a cancel goes past an order that waits for a verifier, and an order that i
   assert.equal(await requote, "NotTakenError");
 });
 
+test("rights that a revocation overtakes are never given", async (t) => {
+  let down = false;
+  const { signer } = await scripted(t, {
+    verifier: {
+      getChain: () => ({ chainId: vectors.chain, blockTimeMs: 10n, rulesEdition: 3, genesisJson: '{"devnet":true}' }),
+      findReferences: () => (down ? Promise.reject(new ConnectError("down", Code.Unavailable)) : {}),
+    },
+  });
+  down = true;
+  const order = endOf(signer.send(placeOrder({ market: 0, orderId: 1, side: "buy", price: 1, lots: 1 })));
+  const { publicKey } = key;
+  const add = { kind: "add_key", publicKey, tradeOnly: false } as const;
+  const keep = { kind: "keep_key", publicKey } as const;
+  const grant = { kind: "grant", key: 3, market: 0, price: 1, maxLoss: 1, maxLots: 1 } as const;
+  for (const [rights, ...revocation] of [
+    [add, { kind: "revoke_public_key", publicKey }],
+    [
+      { ...keep, add: true },
+      { kind: "revoke_key", key: 3 },
+    ],
+    [grant, { kind: "revoke_grants", key: 3 }],
+    [add, keep, { kind: "revoke_other_keys" }],
+  ] as const) {
+    const covered = endOf(signer.send(rights));
+    await (await signer.send(revocation)).posted();
+    assert.equal(await Promise.race([covered, sleep(0, "waiting")]), "NotTakenError");
+  }
+  assert.equal(await Promise.race([order, sleep(0, "waiting")]), "waiting");
+});
+
 test("a cancel stays behind an order for which a verifier answers", async (t) => {
   const { signer, requests } = await scripted(t, {});
   const order = signer.send(placeOrder({ market: 0, orderId: 1, side: "buy", price: 1, lots: 1 }));
@@ -741,6 +771,28 @@ test("after a restore nothing is called posted", async (t) => {
   id = restoredId(1);
   await assert.rejects(client.references(0, []), { name: "RestoredError" });
   await assert.rejects(sent.posted(), { name: "UnknownFateError", message: /restored/ });
+});
+
+test("a sequencer that tells of a restore takes back its word", async (t) => {
+  let id = vectors.chain;
+  const { signer } = await scripted(t, { signingId: () => id });
+  const sent = await signer.send(pay(1));
+  await sent.posted();
+  id = restoredId(1);
+  await assert.rejects(signer.execute(pay(2)), { message: /restored/ });
+  await assert.rejects(sent.posted(), { name: "UnknownFateError", message: /restored/ });
+});
+
+test("a statement that is resumed across a restore says so", async (t) => {
+  const signingId = restoredId(1);
+  const { client } = await scripted(t, {
+    signingId: () => signingId,
+    verifier: { getStatement: () => Promise.reject(new ConnectError("another history", Code.FailedPrecondition)) },
+  });
+  await assert.rejects(client.statement(3, { from: 7, signingId: vectors.chain }), {
+    name: "RestoredError",
+    signingId,
+  });
 });
 
 test("a stale quote is not believed, and no quote does not mean that an earlier offer is unsold", async (t) => {

@@ -23,17 +23,29 @@ def only_reduces(operations: Sequence[Operation]) -> bool:
     return all(op.kind in (*_CANCELS, *_REVOCATIONS) for op in operations)
 
 
+def _gives_rights(op: Operation) -> bool:
+    return op.kind in ("add_key", "grant") or (op.kind == "keep_key" and bool(op.owner))
+
+
+def is_urgent(operations: Sequence[Operation]) -> bool:
+    """Whether a transaction only ends orders and rights, and so may pass the line."""
+    kinds = (*_CANCELS, *_REVOCATIONS, "keep_key", "revoke_other_keys")
+    return all(op.kind in kinds and not _gives_rights(op) for op in operations)
+
+
 def leading_cancels(operations: Sequence[Operation]) -> Sequence[Operation]:
     return list(takewhile(lambda op: op.kind in _CANCELS, operations))
 
 
-def covers(cancels: Sequence[Operation], orders: Sequence[Operation]) -> bool:
-    """Whether a cancel among some operations would remove an order that others place."""
+def covers(later: Sequence[Operation], earlier: Sequence[Operation]) -> bool:
+    """Whether some operations may end an order or a right that earlier ones make."""
+    if any(op.kind.startswith("revoke_") for op in later) and any(map(_gives_rights, earlier)):
+        return True  # only the chain knows which number is whose
     return any(
         cancel.listing in (order.listing, ALL_MARKETS) and cancel.order_id in (order.order_id, None)
-        for order in orders
+        for order in earlier
         if order.kind in _ORDERS
-        for cancel in cancels
+        for cancel in later
         if cancel.kind in _CANCELS
     )
 
@@ -42,7 +54,7 @@ def _lives(op: Operation) -> int:
     """How many times `inbox_blocks` it lives by default, or 0 if it never expires."""
     if op.kind in _ORDERS:
         return 1
-    return 2 if op.kind in ("add_key", "grant") or (op.kind == "keep_key" and op.owner) else 0
+    return 2 if _gives_rights(op) else 0
 
 
 class Expiry:

@@ -240,9 +240,10 @@ class Reader:
             **_from(start),
         )
         dated = bool(request.from_time_ms or request.to_time_ms)
-        page = await self._read(
-            "GetStatement", request, v.GetStatementResponse, timeout, lambda page: dated and not page.time_ms
-        )
+        with self._verifiers.naming_restores(request):
+            page = await self._read(
+                "GetStatement", request, v.GetStatementResponse, timeout, lambda page: dated and not page.time_ms
+            )
         page.signing_id = self.signing_id
         return page
 

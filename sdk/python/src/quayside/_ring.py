@@ -136,13 +136,15 @@ class Ring:
             turn, current = self.turn, monotonic()
             try:
                 async with aclosing(start(self.node(turn))) as messages:
-                    async for message in messages:
+                    message = await self._attempt(turn, lambda *_: anext(messages, None))
+                    while message is not None:
                         health = health_of(message)
                         yield message
                         failures = failures if health == "stuck" else _Failures()
                         current = monotonic() if health == "current" else current
                         if self.size > 1 and (health == "stuck" or monotonic() - current > _STALE_FEED_S):
                             raise NodeError("its feed is stale")
+                        message = await anext(messages, None)
             except (NodeError, OtherChainError) as error:
                 await self._move_on(turn, error, failures)
 

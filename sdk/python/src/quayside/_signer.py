@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from ._addresses import parse_checksummed
 from ._catalog import Amount
-from ._expiry import Expiry, LastBlock, covers, leading_cancels, only_reduces
+from ._expiry import Expiry, LastBlock, covers, is_urgent, leading_cancels, only_reduces
 from ._operations import ALL_MARKETS, Operation, block, cancel_all, cap_fee, transfer, withdraw
 from ._outbox import Outbox
 from ._reader import Reader
@@ -92,6 +92,7 @@ class Signer:
 
         It waits while the queue is full, and now and then for a verifier, to learn an order's expiry. A cancel waits
         behind such an order for a second at most. Then it goes ahead, and the waiting orders that it covers fail.
+        A revocation goes ahead too, and any new key or grant that it passes fails.
 
         If the time ends while every attempt has been refused, the signer offers an empty transaction under the same
         number. Otherwise it resends the same bytes until it knows their fate, or is closed.
@@ -286,7 +287,7 @@ class Signer:
             await self._expiry.refresh()
         except Exception as error:
             for turn, draft in list(self._line.items()):
-                if not only_reduces(draft.operations):
+                if not is_urgent(draft.operations):
                     self._leave(turn, error)
         finally:
             timer.cancel()
@@ -301,7 +302,7 @@ class Signer:
     def _overtake(self, turn: _Turn) -> None:
         """Sends a waiter's cancels past the line. The earlier orders that they cover would come after them, so fail."""
         draft = self._line[turn]
-        whole = only_reduces(draft.operations) and not self._expiry.needs_news(draft.operations, draft.last_block)
+        whole = is_urgent(draft.operations) and not self._expiry.needs_news(draft.operations, draft.last_block)
         cancels = draft.operations if whole else leading_cancels(draft.operations)
         if not cancels or turn.cancelled():
             return

@@ -1,7 +1,7 @@
 """What keeps reads in order, whichever verifier answers."""
 
-from collections.abc import AsyncGenerator, Awaitable, Callable
-from contextlib import aclosing, suppress
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
+from contextlib import aclosing, contextmanager, suppress
 from itertools import count
 from math import inf
 from typing import Any
@@ -169,12 +169,12 @@ class Verifiers:
                 return "current"
             return "moving" if message.next > reached or message.height > height else "stuck"
 
-        with suppress(ClosedError):
+        with suppress(ClosedError), self.naming_restores(request):
             # The start is fixed first, so that a node that fails before its first message leaves no gap.
             first = (await self.news(inf)).position.transactions if start is None else whole("start", start)
             reached = first
             request.signing_id = self.signing_id if start is None else signing_id or self.chain.chain_id
-            async with aclosing(self._unless_restored(self.ring.follow(resume, health_of), request)) as messages:
+            async with aclosing(self.ring.follow(resume, health_of)) as messages:
                 async for message in messages:
                     request.signing_id = message.signing_id = message.signing_id or request.signing_id
                     reached = message.next = max(reached, message.next)
@@ -184,11 +184,11 @@ class Verifiers:
                     await self._keep_up(height, reached if reached > first else 0, message.freshness, inf)
                     yield message
 
-    async def _unless_restored(self, messages: AsyncGenerator[Any, None], request: Any) -> AsyncGenerator[Any, None]:
+    @contextmanager
+    def naming_restores(self, request: Any) -> Iterator[None]:
+        """Raises `RestoredError` if a verifier refuses the request's place as one of another history."""
         try:
-            async with aclosing(messages):
-                async for message in messages:
-                    yield message
+            yield
         except NodeError as error:
             if error.code == "failed_precondition" and request.signing_id != self.signing_id:
                 raise RestoredError(self.signing_id, request.signing_id, str(error)) from None
