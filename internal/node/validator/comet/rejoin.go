@@ -93,7 +93,7 @@ func (e *Engine) allow(from int64, round int32, doubt int64) error {
 	if err != nil {
 		return err
 	}
-	return e.cast(votes...)
+	return e.recast(votes)
 }
 
 // resume casts the votes that consensus asked for in a pause, once that is over. It runs until ctx ends.
