@@ -178,3 +178,12 @@ Other work shared its 32 cores. Its failures were sorted by reading their logs.
 | `TestCancelsGoFirstAfterAnOutage` | The outcomes are those of a hold that has run out. It lasts 3 s by the clock, and the test needs several blocks of it. | Unchanged. |
 | `TestWatchersAndAlerts` | Its healthy run raised the alerts of a halted ledger and a verifier that is behind. | Unchanged. |
 | `TestJobs`, `TestEachLieIsThrownOutAndHonestMoneyIsPaid`, and other tests of the app and the explorer | Deadlines passed, and orders met stale books. | Unchanged. |
+
+## The validator's tests under the race detector
+
+CI refused 45d645c after 72 minutes: eleven of the validator's tests failed under the detector, and their nodes had been silent for up to two minutes.
+That stage ran up to eight packages of twelve tests at once, beside 24 clusters of the sequencer and the verifier. Under the detector `follow/replay` alone takes 23 GB and 1,700 s of processor time.
+The validator's 109 tests passed twice on eight cores: four at a time in one process, and three at a time in a process each. The failure itself was not reproduced.
+
+`.ci/race` now has one queue for the tests of all packages, with a process for each, and runs one for every three cores.
+We guessed that the detector itself scales badly within one process. At that width it did not: the two runs took 1,665 and 1,542 s of processor time.
