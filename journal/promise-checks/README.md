@@ -43,6 +43,7 @@ Every run of [the checker](../../promises/README.md), the failed and unfinished 
 | 41e154f | [72463814](41e154f-72463814.txt), with [the causes](41e154f.md) | **all 67;** `archive` and `idle` did not finish | 15 min | NODE-1 and so SPLIT-2, on saturated cores; ROOT-7 and so BRIEF-2; 156 held, 24 are by hand, and 7 not exercised |
 | ccf1c5f | [72463814](ccf1c5f-72463814.txt), with [the causes](ccf1c5f.md) | `outages` and `faults` beside fd0fdb2; `archive`, `idle`, `unarchived`, and two new ones on seeds of their own | 33 min | NODE-1 and NODE-2, in both builds, when starved on purpose; a draft of `last-copies` did not finish |
 | bf9045c | [755609157](bf9045c-755609157.txt), with [the causes](bf9045c.md) | **all 69;** `idle` did not finish | 16 min | ROOT-7 and so BRIEF-2; 167 held, 25 are by hand, and ARCH-10 was not exercised |
+| 5bc8a42 | 809372909; **its record was lost** | 24 of 69, beside a run of CI | | NODE-1 and so SPLIT-2: in `more-nodes` an emptied validator was 29 blocks behind after 45 s. No control ran. |
 
 The runs on 494f8eb, b570798, e2817a0, b917c92, dd883eb and 7076eea were each four parts side by side, each on eight cores of its own. A promise has its worst verdict among the parts.
 On b570798, `gateways` did not exercise POST-5, which GATE-1 needs. GATE-2 held there, and POST-5 held in other parts.
