@@ -81,7 +81,7 @@ That table missed a hashed reference, spellings that share only a second or thir
 
 `jobs.TestASpellingWithNoAliasesThatAnotherKeySendsAtOnceIsPaidOnce` now has four pairs of spellings. `exchange.TestHashedSpellingsPayOnceIfOneHasAliases` and `TestACheckedTransferMissesNoEqualPaymentSinceItsCheck` have the rules.
 
-**Cost.** The dearest payment takes 861 instructions for each unit, and the state up to 16 MB more. Native speed was not measured. A person is stopped, and `pay` tries again, for as long as a program keeps paying that payee that amount.
+**Cost.** The dearest payment takes 861 instructions for each unit. The two tables share the 16 MB, so the first forgets twice as soon: with 16 MB each, the worst state passed the promised 36 GB. Native speed was not measured. A person is stopped, and `pay` tries again, for as long as a program keeps paying that payee that amount.
 The app asks about any equal payment that a program has made in 90 days.
 
 **Rejected,** on paper: the libraries could send aliases as mere hints with every payment. That misses earlier releases and other languages, and makes the table forget sooner.

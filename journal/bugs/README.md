@@ -237,7 +237,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [EX60](EX60-the-explorer-said-untrue-things.md) | the explorer said four untrue things | fixed |
 | [LG-G](LG-G-an-unsigned-checkpoint.md) | an unsigned checkpoint took 23 times its size in memory | fixed |
 | [LE200](LE200-a-crash-loop-held-the-ledger.md) | a verifier that crashed in a loop held a restarted ledger without limit | fixed |
-| [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | fixed |
 | [LE250](LE250-votes-of-a-later-round-reached-nobody.md) | after lost consensus logs, votes of a later round reached nobody | fixed |
 | [LE9](LE9-a-restart-in-mid-rejoin-waits-for-a-challenger.md) | a ledger that restarts while one node catches up waits for a challenger | fixed |
 | [OP32](OP32-a-lost-decree-counts-again.md) | after a whole restore, a lost decree gave a stolen posting key back | fixed |

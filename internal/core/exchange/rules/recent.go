@@ -14,7 +14,7 @@ import (
 // alone, for a payer that has compared all up to some number itself: see [frame.Aliases.Checked]. That one never misses a payment.
 
 const (
-	recentRows = 1 << 18
+	recentRows = 1 << 17
 	// RecentCells is the most that the two tables have.
 	RecentCells = 2 * recentRows
 

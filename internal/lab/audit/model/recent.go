@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-const recentRows, recentPerRow = 1 << 18, 4
+const recentRows, recentPerRow = 1 << 17, 4
 
 var payeeEnding, words, shortForm = regexp.MustCompile(` @\d+$`), regexp.MustCompile(`[A-Z]+|\d+`), regexp.MustCompile(`^#.{22}@`)
 
