@@ -120,6 +120,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [style-review](style-review.md) | What did a newcomer trip over, in the manual and the code? |
 | | [switches](switches.md) | Which options are off by default, and where does the code say why? |
 | | [manual](manual.md) | How does the manual use the field's words, while commands keep their names? |
+| | [one-list](one-list.md) | Where did the manual contradict itself, and which statement held? |
 | speed | [baseline](baseline.md) | Which commit is speed measured against? |
 | | [figures-b792e2f](figures-b792e2f.md) | What did the release before 0.2.0 measure? |
 | | [figures-0.2.0](figures-0.2.0.md) | What did release 0.2.0 measure? |
