@@ -85,35 +85,43 @@ func present[T interface {
 	})
 }
 
-// agreed asks every node, again and again for up to callTimeout, until enough of
-// them have given the very same answer. Nodes that are a block apart soon do.
-func agreed[T proto.Message](ctx context.Context, c *Client, ask func(context.Context, node) (T, error)) (none T, _ error) {
-	type told struct {
-		answer[T]
-		from   int
-		signer genesis.Address
-		signed bool
-	}
-	limited, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	answers := make(chan told)
+// vouchedAnswer is a node's answer, with the key that signed it, if any did.
+type vouchedAnswer[T any] struct {
+	answer[T]
+	from   int
+	signer genesis.Address
+	signed bool
+}
+
+// keepAsking asks every node again and again, until ctx ends.
+func keepAsking[T any](ctx context.Context, c *Client, ask func(context.Context, node) (T, error)) <-chan vouchedAnswer[T] {
+	answers := make(chan vouchedAnswer[T])
 	for i, n := range c.nodes {
 		go func() {
-			learn := sync.OnceFunc(func() { _ = c.Eras.LearnFrom(limited, n.signed) }) // failing that, its key counts for nothing
-			for again := true; again; again = clock.Sleep(limited, retryPause) {
-				vouched, voucher := withVoucher(limited)
+			learn := sync.OnceFunc(func() { _ = c.Eras.LearnFrom(ctx, n.signed) }) // failing that, its key counts for nothing
+			for again := true; again; again = clock.Sleep(ctx, retryPause) {
+				vouched, voucher := withVoucher(ctx)
 				value, err := ask(vouched, n)
 				signer, signed := voucher.signer()
 				if signed && !c.Eras.List().Newest().Validators.Has(signer) {
 					learn()
 				}
 				select {
-				case answers <- told{answer[T]{value, err}, i, signer, signed}:
-				case <-limited.Done():
+				case answers <- vouchedAnswer[T]{answer[T]{value, err}, i, signer, signed}:
+				case <-ctx.Done():
 				}
 			}
 		}()
 	}
+	return answers
+}
+
+// agreed asks every node, again and again for up to callTimeout, until enough of
+// them have given the very same answer. Nodes that are a block apart soon do.
+func agreed[T proto.Message](ctx context.Context, c *Client, ask func(context.Context, node) (T, error)) (none T, _ error) {
+	limited, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	answers := keepAsking(limited, c, ask)
 	var (
 		given   = map[[32]byte]voices{}
 		strays  = map[int]bool{}

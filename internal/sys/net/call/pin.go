@@ -14,7 +14,10 @@ import (
 const ChainHeader = "Quayside-Chain"
 
 // A ledger node signs its answer to a call that has a ChallengeHeader. AnswerHeader then holds its key and the signature, in hex.
-const ChallengeHeader, AnswerHeader = "Quayside-Challenge", "Quayside-Answer"
+const (
+	ChallengeHeader = "Quayside-Challenge"
+	AnswerHeader    = "Quayside-Answer"
+)
 
 // ErrOtherChain means that a node serves another chain than its caller's.
 var ErrOtherChain = errors.New("it serves another chain")
