@@ -93,10 +93,13 @@ func requireWhole(t *testing.T, reference, p *peer, end *api.Position) {
 	})
 	requireSame(t, reference, p, end)
 	var answers [2][]proto.Message
+	signingID := must(reference.GetChain(t.Context(), new(api.GetChainRequest))).SigningId
 	batches := batchesAtOneHeight(t, reference, p, &api.ListBatchesRequest{From: 1})
 	for i, p := range []*peer{reference, p} {
 		for number := uint64(0); number < end.Transactions; number += 97 {
-			tx := must(p.GetTransaction(t.Context(), byNumber(number))).Transaction
+			request := byNumber(number)
+			request.SigningId = signingID
+			tx := must(p.GetTransaction(t.Context(), request)).Transaction
 			answers[i] = append(answers[i], tx, must(p.GetTransaction(t.Context(), byID(tx.Id))).Transaction)
 		}
 		for _, candle := range must(p.ListCandles(t.Context(), &api.ListCandlesRequest{Interval: "1m"})).Candles {
