@@ -83,6 +83,87 @@ func (LedgerCondition) EnumDescriptor() ([]byte, []int) {
 	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{0}
 }
 
+type LedgerGetStatusResponse_Cause int32
+
+const (
+	// From a release before 0.4.0.
+	LedgerGetStatusResponse_CAUSE_UNSPECIFIED LedgerGetStatusResponse_Cause = 0
+	// There is no problem, or `condition` says enough.
+	LedgerGetStatusResponse_OTHER             LedgerGetStatusResponse_Cause = 1
+	LedgerGetStatusResponse_LOST_BLOCK        LedgerGetStatusResponse_Cause = 2
+	LedgerGetStatusResponse_FROM_BACKUP       LedgerGetStatusResponse_Cause = 3
+	LedgerGetStatusResponse_AFTER_RESTORE     LedgerGetStatusResponse_Cause = 4
+	LedgerGetStatusResponse_AWAITS_CHALLENGER LedgerGetStatusResponse_Cause = 5
+	LedgerGetStatusResponse_DISPUTED_RESTORE  LedgerGetStatusResponse_Cause = 6
+	LedgerGetStatusResponse_ROLLED_BACK       LedgerGetStatusResponse_Cause = 7
+	LedgerGetStatusResponse_OLD_GENESIS       LedgerGetStatusResponse_Cause = 8
+	LedgerGetStatusResponse_AWAITS_SIGNERS    LedgerGetStatusResponse_Cause = 9
+	LedgerGetStatusResponse_AWAITS_ACT        LedgerGetStatusResponse_Cause = 10
+	LedgerGetStatusResponse_AWAITS_MOVE       LedgerGetStatusResponse_Cause = 11
+	LedgerGetStatusResponse_NOT_A_VALIDATOR   LedgerGetStatusResponse_Cause = 12
+)
+
+// Enum value maps for LedgerGetStatusResponse_Cause.
+var (
+	LedgerGetStatusResponse_Cause_name = map[int32]string{
+		0:  "CAUSE_UNSPECIFIED",
+		1:  "OTHER",
+		2:  "LOST_BLOCK",
+		3:  "FROM_BACKUP",
+		4:  "AFTER_RESTORE",
+		5:  "AWAITS_CHALLENGER",
+		6:  "DISPUTED_RESTORE",
+		7:  "ROLLED_BACK",
+		8:  "OLD_GENESIS",
+		9:  "AWAITS_SIGNERS",
+		10: "AWAITS_ACT",
+		11: "AWAITS_MOVE",
+		12: "NOT_A_VALIDATOR",
+	}
+	LedgerGetStatusResponse_Cause_value = map[string]int32{
+		"CAUSE_UNSPECIFIED": 0,
+		"OTHER":             1,
+		"LOST_BLOCK":        2,
+		"FROM_BACKUP":       3,
+		"AFTER_RESTORE":     4,
+		"AWAITS_CHALLENGER": 5,
+		"DISPUTED_RESTORE":  6,
+		"ROLLED_BACK":       7,
+		"OLD_GENESIS":       8,
+		"AWAITS_SIGNERS":    9,
+		"AWAITS_ACT":        10,
+		"AWAITS_MOVE":       11,
+		"NOT_A_VALIDATOR":   12,
+	}
+)
+
+func (x LedgerGetStatusResponse_Cause) Enum() *LedgerGetStatusResponse_Cause {
+	p := new(LedgerGetStatusResponse_Cause)
+	*p = x
+	return p
+}
+
+func (x LedgerGetStatusResponse_Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LedgerGetStatusResponse_Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_quayside_v1_ledger_proto_enumTypes[1].Descriptor()
+}
+
+func (LedgerGetStatusResponse_Cause) Type() protoreflect.EnumType {
+	return &file_quayside_v1_ledger_proto_enumTypes[1]
+}
+
+func (x LedgerGetStatusResponse_Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LedgerGetStatusResponse_Cause.Descriptor instead.
+func (LedgerGetStatusResponse_Cause) EnumDescriptor() ([]byte, []int) {
+	return file_quayside_v1_ledger_proto_rawDescGZIP(), []int{4, 0}
+}
+
 type LedgerSubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1,024 transactions, in a request of at most 8 MiB.
@@ -319,7 +400,9 @@ type LedgerGetStatusResponse struct {
 	// True unless it is set to prune, whether or not it has begun. Releases before 0.3.0 never set it.
 	KeepsAll bool `protobuf:"varint,18,opt,name=keeps_all,json=keepsAll,proto3" json:"keeps_all,omitempty"`
 	// The signatures on a later block than `height`, if it serves one that it has yet to apply. As `commit`.
-	ServedCommit  []byte `protobuf:"bytes,19,opt,name=served_commit,json=servedCommit,proto3" json:"served_commit,omitempty"`
+	ServedCommit []byte `protobuf:"bytes,19,opt,name=served_commit,json=servedCommit,proto3" json:"served_commit,omitempty"`
+	// What `problem` is about. Decide by this, since the words may change.
+	Cause         LedgerGetStatusResponse_Cause `protobuf:"varint,20,opt,name=cause,proto3,enum=quayside.v1.LedgerGetStatusResponse_Cause" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +568,13 @@ func (x *LedgerGetStatusResponse) GetServedCommit() []byte {
 		return x.ServedCommit
 	}
 	return nil
+}
+
+func (x *LedgerGetStatusResponse) GetCause() LedgerGetStatusResponse_Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return LedgerGetStatusResponse_CAUSE_UNSPECIFIED
 }
 
 type LedgerGetAccountRequest struct {
@@ -1955,7 +2045,7 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\"\x18\n" +
-	"\x16LedgerGetStatusRequest\"\xe2\x04\n" +
+	"\x16LedgerGetStatusRequest\"\x9d\a\n" +
 	"\x17LedgerGetStatusResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\fR\achainId\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\fR\tvalidator\x12:\n" +
@@ -1978,7 +2068,25 @@ const file_quayside_v1_ledger_proto_rawDesc = "" +
 	"\x0farchived_height\x18\x10 \x01(\x04R\x0earchivedHeight\x12'\n" +
 	"\x0farchive_problem\x18\x11 \x01(\tR\x0earchiveProblem\x12\x1b\n" +
 	"\tkeeps_all\x18\x12 \x01(\bR\bkeepsAll\x12#\n" +
-	"\rserved_commit\x18\x13 \x01(\fR\fservedCommit\"3\n" +
+	"\rserved_commit\x18\x13 \x01(\fR\fservedCommit\x12@\n" +
+	"\x05cause\x18\x14 \x01(\x0e2*.quayside.v1.LedgerGetStatusResponse.CauseR\x05cause\"\xf6\x01\n" +
+	"\x05Cause\x12\x15\n" +
+	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\t\n" +
+	"\x05OTHER\x10\x01\x12\x0e\n" +
+	"\n" +
+	"LOST_BLOCK\x10\x02\x12\x0f\n" +
+	"\vFROM_BACKUP\x10\x03\x12\x11\n" +
+	"\rAFTER_RESTORE\x10\x04\x12\x15\n" +
+	"\x11AWAITS_CHALLENGER\x10\x05\x12\x14\n" +
+	"\x10DISPUTED_RESTORE\x10\x06\x12\x0f\n" +
+	"\vROLLED_BACK\x10\a\x12\x0f\n" +
+	"\vOLD_GENESIS\x10\b\x12\x12\n" +
+	"\x0eAWAITS_SIGNERS\x10\t\x12\x0e\n" +
+	"\n" +
+	"AWAITS_ACT\x10\n" +
+	"\x12\x0f\n" +
+	"\vAWAITS_MOVE\x10\v\x12\x13\n" +
+	"\x0fNOT_A_VALIDATOR\x10\f\"3\n" +
 	"\x17LedgerGetAccountRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\"\xce\x01\n" +
 	"\x18LedgerGetAccountResponse\x12\x16\n" +
@@ -2136,74 +2244,76 @@ func file_quayside_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quayside_v1_ledger_proto_rawDescData
 }
 
-var file_quayside_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_quayside_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_quayside_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_quayside_v1_ledger_proto_goTypes = []any{
 	(LedgerCondition)(0),                // 0: quayside.v1.LedgerCondition
-	(*LedgerSubmitRequest)(nil),         // 1: quayside.v1.LedgerSubmitRequest
-	(*LedgerSubmitResponse)(nil),        // 2: quayside.v1.LedgerSubmitResponse
-	(*LedgerRefusal)(nil),               // 3: quayside.v1.LedgerRefusal
-	(*LedgerGetStatusRequest)(nil),      // 4: quayside.v1.LedgerGetStatusRequest
-	(*LedgerGetStatusResponse)(nil),     // 5: quayside.v1.LedgerGetStatusResponse
-	(*LedgerGetAccountRequest)(nil),     // 6: quayside.v1.LedgerGetAccountRequest
-	(*LedgerGetAccountResponse)(nil),    // 7: quayside.v1.LedgerGetAccountResponse
-	(*LedgerStake)(nil),                 // 8: quayside.v1.LedgerStake
-	(*LedgerGetCursorsRequest)(nil),     // 9: quayside.v1.LedgerGetCursorsRequest
-	(*LedgerGetCursorsResponse)(nil),    // 10: quayside.v1.LedgerGetCursorsResponse
-	(*LedgerGetHeaderRequest)(nil),      // 11: quayside.v1.LedgerGetHeaderRequest
-	(*LedgerGetHeaderResponse)(nil),     // 12: quayside.v1.LedgerGetHeaderResponse
-	(*LedgerSwapHeartbeatRequest)(nil),  // 13: quayside.v1.LedgerSwapHeartbeatRequest
-	(*LedgerSwapHeartbeatResponse)(nil), // 14: quayside.v1.LedgerSwapHeartbeatResponse
-	(*LedgerGetCatalogRequest)(nil),     // 15: quayside.v1.LedgerGetCatalogRequest
-	(*LedgerGetCatalogResponse)(nil),    // 16: quayside.v1.LedgerGetCatalogResponse
-	(*LedgerListForcedRequest)(nil),     // 17: quayside.v1.LedgerListForcedRequest
-	(*LedgerListForcedResponse)(nil),    // 18: quayside.v1.LedgerListForcedResponse
-	(*LedgerGetOutlineRequest)(nil),     // 19: quayside.v1.LedgerGetOutlineRequest
-	(*LedgerGetOutlineResponse)(nil),    // 20: quayside.v1.LedgerGetOutlineResponse
-	(*LedgerGetFinalRootRequest)(nil),   // 21: quayside.v1.LedgerGetFinalRootRequest
-	(*LedgerGetFinalRootResponse)(nil),  // 22: quayside.v1.LedgerGetFinalRootResponse
-	(*LedgerListHandoversRequest)(nil),  // 23: quayside.v1.LedgerListHandoversRequest
-	(*LedgerListHandoversResponse)(nil), // 24: quayside.v1.LedgerListHandoversResponse
-	(*LedgerShowHeaderRequest)(nil),     // 25: quayside.v1.LedgerShowHeaderRequest
-	(*LedgerShowHeaderResponse)(nil),    // 26: quayside.v1.LedgerShowHeaderResponse
-	(*Asset)(nil),                       // 27: quayside.v1.Asset
-	(*Market)(nil),                      // 28: quayside.v1.Market
+	(LedgerGetStatusResponse_Cause)(0),  // 1: quayside.v1.LedgerGetStatusResponse.Cause
+	(*LedgerSubmitRequest)(nil),         // 2: quayside.v1.LedgerSubmitRequest
+	(*LedgerSubmitResponse)(nil),        // 3: quayside.v1.LedgerSubmitResponse
+	(*LedgerRefusal)(nil),               // 4: quayside.v1.LedgerRefusal
+	(*LedgerGetStatusRequest)(nil),      // 5: quayside.v1.LedgerGetStatusRequest
+	(*LedgerGetStatusResponse)(nil),     // 6: quayside.v1.LedgerGetStatusResponse
+	(*LedgerGetAccountRequest)(nil),     // 7: quayside.v1.LedgerGetAccountRequest
+	(*LedgerGetAccountResponse)(nil),    // 8: quayside.v1.LedgerGetAccountResponse
+	(*LedgerStake)(nil),                 // 9: quayside.v1.LedgerStake
+	(*LedgerGetCursorsRequest)(nil),     // 10: quayside.v1.LedgerGetCursorsRequest
+	(*LedgerGetCursorsResponse)(nil),    // 11: quayside.v1.LedgerGetCursorsResponse
+	(*LedgerGetHeaderRequest)(nil),      // 12: quayside.v1.LedgerGetHeaderRequest
+	(*LedgerGetHeaderResponse)(nil),     // 13: quayside.v1.LedgerGetHeaderResponse
+	(*LedgerSwapHeartbeatRequest)(nil),  // 14: quayside.v1.LedgerSwapHeartbeatRequest
+	(*LedgerSwapHeartbeatResponse)(nil), // 15: quayside.v1.LedgerSwapHeartbeatResponse
+	(*LedgerGetCatalogRequest)(nil),     // 16: quayside.v1.LedgerGetCatalogRequest
+	(*LedgerGetCatalogResponse)(nil),    // 17: quayside.v1.LedgerGetCatalogResponse
+	(*LedgerListForcedRequest)(nil),     // 18: quayside.v1.LedgerListForcedRequest
+	(*LedgerListForcedResponse)(nil),    // 19: quayside.v1.LedgerListForcedResponse
+	(*LedgerGetOutlineRequest)(nil),     // 20: quayside.v1.LedgerGetOutlineRequest
+	(*LedgerGetOutlineResponse)(nil),    // 21: quayside.v1.LedgerGetOutlineResponse
+	(*LedgerGetFinalRootRequest)(nil),   // 22: quayside.v1.LedgerGetFinalRootRequest
+	(*LedgerGetFinalRootResponse)(nil),  // 23: quayside.v1.LedgerGetFinalRootResponse
+	(*LedgerListHandoversRequest)(nil),  // 24: quayside.v1.LedgerListHandoversRequest
+	(*LedgerListHandoversResponse)(nil), // 25: quayside.v1.LedgerListHandoversResponse
+	(*LedgerShowHeaderRequest)(nil),     // 26: quayside.v1.LedgerShowHeaderRequest
+	(*LedgerShowHeaderResponse)(nil),    // 27: quayside.v1.LedgerShowHeaderResponse
+	(*Asset)(nil),                       // 28: quayside.v1.Asset
+	(*Market)(nil),                      // 29: quayside.v1.Market
 }
 var file_quayside_v1_ledger_proto_depIdxs = []int32{
-	3,  // 0: quayside.v1.LedgerSubmitResponse.refusals:type_name -> quayside.v1.LedgerRefusal
+	4,  // 0: quayside.v1.LedgerSubmitResponse.refusals:type_name -> quayside.v1.LedgerRefusal
 	0,  // 1: quayside.v1.LedgerGetStatusResponse.condition:type_name -> quayside.v1.LedgerCondition
-	8,  // 2: quayside.v1.LedgerGetAccountResponse.stakes:type_name -> quayside.v1.LedgerStake
-	27, // 3: quayside.v1.LedgerGetCatalogResponse.assets:type_name -> quayside.v1.Asset
-	28, // 4: quayside.v1.LedgerGetCatalogResponse.markets:type_name -> quayside.v1.Market
-	1,  // 5: quayside.v1.LedgerService.Submit:input_type -> quayside.v1.LedgerSubmitRequest
-	4,  // 6: quayside.v1.LedgerService.GetStatus:input_type -> quayside.v1.LedgerGetStatusRequest
-	6,  // 7: quayside.v1.LedgerService.GetAccount:input_type -> quayside.v1.LedgerGetAccountRequest
-	9,  // 8: quayside.v1.LedgerService.GetCursors:input_type -> quayside.v1.LedgerGetCursorsRequest
-	13, // 9: quayside.v1.LedgerService.SwapHeartbeat:input_type -> quayside.v1.LedgerSwapHeartbeatRequest
-	11, // 10: quayside.v1.LedgerService.GetHeader:input_type -> quayside.v1.LedgerGetHeaderRequest
-	15, // 11: quayside.v1.LedgerService.GetCatalog:input_type -> quayside.v1.LedgerGetCatalogRequest
-	17, // 12: quayside.v1.LedgerService.ListForced:input_type -> quayside.v1.LedgerListForcedRequest
-	19, // 13: quayside.v1.LedgerService.GetOutline:input_type -> quayside.v1.LedgerGetOutlineRequest
-	21, // 14: quayside.v1.LedgerService.GetFinalRoot:input_type -> quayside.v1.LedgerGetFinalRootRequest
-	23, // 15: quayside.v1.LedgerService.ListHandovers:input_type -> quayside.v1.LedgerListHandoversRequest
-	25, // 16: quayside.v1.LedgerService.ShowHeader:input_type -> quayside.v1.LedgerShowHeaderRequest
-	2,  // 17: quayside.v1.LedgerService.Submit:output_type -> quayside.v1.LedgerSubmitResponse
-	5,  // 18: quayside.v1.LedgerService.GetStatus:output_type -> quayside.v1.LedgerGetStatusResponse
-	7,  // 19: quayside.v1.LedgerService.GetAccount:output_type -> quayside.v1.LedgerGetAccountResponse
-	10, // 20: quayside.v1.LedgerService.GetCursors:output_type -> quayside.v1.LedgerGetCursorsResponse
-	14, // 21: quayside.v1.LedgerService.SwapHeartbeat:output_type -> quayside.v1.LedgerSwapHeartbeatResponse
-	12, // 22: quayside.v1.LedgerService.GetHeader:output_type -> quayside.v1.LedgerGetHeaderResponse
-	16, // 23: quayside.v1.LedgerService.GetCatalog:output_type -> quayside.v1.LedgerGetCatalogResponse
-	18, // 24: quayside.v1.LedgerService.ListForced:output_type -> quayside.v1.LedgerListForcedResponse
-	20, // 25: quayside.v1.LedgerService.GetOutline:output_type -> quayside.v1.LedgerGetOutlineResponse
-	22, // 26: quayside.v1.LedgerService.GetFinalRoot:output_type -> quayside.v1.LedgerGetFinalRootResponse
-	24, // 27: quayside.v1.LedgerService.ListHandovers:output_type -> quayside.v1.LedgerListHandoversResponse
-	26, // 28: quayside.v1.LedgerService.ShowHeader:output_type -> quayside.v1.LedgerShowHeaderResponse
-	17, // [17:29] is the sub-list for method output_type
-	5,  // [5:17] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	1,  // 2: quayside.v1.LedgerGetStatusResponse.cause:type_name -> quayside.v1.LedgerGetStatusResponse.Cause
+	9,  // 3: quayside.v1.LedgerGetAccountResponse.stakes:type_name -> quayside.v1.LedgerStake
+	28, // 4: quayside.v1.LedgerGetCatalogResponse.assets:type_name -> quayside.v1.Asset
+	29, // 5: quayside.v1.LedgerGetCatalogResponse.markets:type_name -> quayside.v1.Market
+	2,  // 6: quayside.v1.LedgerService.Submit:input_type -> quayside.v1.LedgerSubmitRequest
+	5,  // 7: quayside.v1.LedgerService.GetStatus:input_type -> quayside.v1.LedgerGetStatusRequest
+	7,  // 8: quayside.v1.LedgerService.GetAccount:input_type -> quayside.v1.LedgerGetAccountRequest
+	10, // 9: quayside.v1.LedgerService.GetCursors:input_type -> quayside.v1.LedgerGetCursorsRequest
+	14, // 10: quayside.v1.LedgerService.SwapHeartbeat:input_type -> quayside.v1.LedgerSwapHeartbeatRequest
+	12, // 11: quayside.v1.LedgerService.GetHeader:input_type -> quayside.v1.LedgerGetHeaderRequest
+	16, // 12: quayside.v1.LedgerService.GetCatalog:input_type -> quayside.v1.LedgerGetCatalogRequest
+	18, // 13: quayside.v1.LedgerService.ListForced:input_type -> quayside.v1.LedgerListForcedRequest
+	20, // 14: quayside.v1.LedgerService.GetOutline:input_type -> quayside.v1.LedgerGetOutlineRequest
+	22, // 15: quayside.v1.LedgerService.GetFinalRoot:input_type -> quayside.v1.LedgerGetFinalRootRequest
+	24, // 16: quayside.v1.LedgerService.ListHandovers:input_type -> quayside.v1.LedgerListHandoversRequest
+	26, // 17: quayside.v1.LedgerService.ShowHeader:input_type -> quayside.v1.LedgerShowHeaderRequest
+	3,  // 18: quayside.v1.LedgerService.Submit:output_type -> quayside.v1.LedgerSubmitResponse
+	6,  // 19: quayside.v1.LedgerService.GetStatus:output_type -> quayside.v1.LedgerGetStatusResponse
+	8,  // 20: quayside.v1.LedgerService.GetAccount:output_type -> quayside.v1.LedgerGetAccountResponse
+	11, // 21: quayside.v1.LedgerService.GetCursors:output_type -> quayside.v1.LedgerGetCursorsResponse
+	15, // 22: quayside.v1.LedgerService.SwapHeartbeat:output_type -> quayside.v1.LedgerSwapHeartbeatResponse
+	13, // 23: quayside.v1.LedgerService.GetHeader:output_type -> quayside.v1.LedgerGetHeaderResponse
+	17, // 24: quayside.v1.LedgerService.GetCatalog:output_type -> quayside.v1.LedgerGetCatalogResponse
+	19, // 25: quayside.v1.LedgerService.ListForced:output_type -> quayside.v1.LedgerListForcedResponse
+	21, // 26: quayside.v1.LedgerService.GetOutline:output_type -> quayside.v1.LedgerGetOutlineResponse
+	23, // 27: quayside.v1.LedgerService.GetFinalRoot:output_type -> quayside.v1.LedgerGetFinalRootResponse
+	25, // 28: quayside.v1.LedgerService.ListHandovers:output_type -> quayside.v1.LedgerListHandoversResponse
+	27, // 29: quayside.v1.LedgerService.ShowHeader:output_type -> quayside.v1.LedgerShowHeaderResponse
+	18, // [18:30] is the sub-list for method output_type
+	6,  // [6:18] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_ledger_proto_init() }
@@ -2217,7 +2327,7 @@ func file_quayside_v1_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quayside_v1_ledger_proto_rawDesc), len(file_quayside_v1_ledger_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -1,19 +1,22 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/tidewell/quayside/internal/user/amount"
 )
 
+var errMoreMayBeListed = errors.New("more may be listed")
+
 // Asset returns the number of the asset with this symbol, in any letter case.
 func (c *Client) Asset(symbol string) (uint16, error) {
 	return c.find(func(k *known) (uint16, error) { return k.amounts.Find(symbol) })
 }
 
-// Market returns the number of the market with this name, in any letter case.
-func (c *Client) Market(name string) (uint16, error) {
+// ListedMarket is [Client.Market] by the ledger's word alone.
+func (c *Client) ListedMarket(name string) (uint16, error) {
 	return c.find(func(k *known) (uint16, error) { return k.markets.Find(name) })
 }
 
@@ -24,7 +27,7 @@ func (c *Client) find(in func(*known) (uint16, error)) (uint16, error) {
 	})
 	number, err := in(now)
 	if unread != nil {
-		return 0, fmt.Errorf("%w; more may be listed, but %s", err, unread.Error())
+		return 0, fmt.Errorf("%w; %w, but %s", err, errMoreMayBeListed, unread.Error())
 	}
 	return number, err
 }

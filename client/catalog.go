@@ -38,6 +38,7 @@ type known struct {
 
 type catalogCache struct {
 	atomic.Pointer[known]
+	told sync.Map // a set of toldMarket
 
 	mu      sync.Mutex // held while a miss is looked up
 	asked   time.Time

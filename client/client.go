@@ -76,7 +76,7 @@ type Client struct {
 	// By default it is the chain's inbox_blocks, a minute. Set it before the client is used.
 	OrderBlocks uint64
 	// NamesFromVerifiers takes listed assets and markets from a verifier while the ledger cannot be read, so that
-	// their orders can still be shown and cancelled. It is off since a false name or decimal point would misdirect money.
+	// their orders can still be shown. It is off since a false name or decimal point would misdirect money.
 	// Set it, before use, on a client that only reads and cancels. See journal/bugs/CL153-a-cancel-in-a-listed-market-needs-the-ledger.md.
 	NamesFromVerifiers bool
 

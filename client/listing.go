@@ -42,6 +42,9 @@ func (c *Client) List(ctx context.Context, admin ed25519.PrivateKey, changes ...
 
 // sendListings returns how to look up each change, once the ledger has them all.
 func (c *Client) sendListings(ctx context.Context, admin ed25519.PrivateKey, changes []Listing) (items []*api.GetTransactionRequest, _ error) {
+	if err := c.confirmMarket(AllMarkets); err != nil {
+		return nil, err
+	}
 	for len(items) == 0 || len(items) < len(changes) {
 		rest := changes[len(items):]
 		some := rest[:min(c.fitting(rest), len(rest))]

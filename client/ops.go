@@ -188,6 +188,11 @@ func (c *Client) checkOps(ops []Op) error {
 		if err := unsendable[ops[i].Aliases.Count]; err != nil {
 			return err
 		}
+		if ops[i].Places() || ops[i].Kind == frame.Grant {
+			if err := c.confirmMarket(ops[i].Market); err != nil {
+				return err
+			}
+		}
 		if kind := ops[i].Kind; kind == frame.Withdraw || kind == frame.OpenAccount || kind == frame.AddKey || ops[i].OrAdd {
 			if err := c.checkOwner(ops[i].PublicKey); err != nil {
 				return err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func TestARevokedKeysLaterAccountIsNotItsOwn(t *testing.T) { // CL150
@@ -52,4 +53,15 @@ func TestNothingIsSignedForAnAccountThatAStrangerOpenedLater(t *testing.T) { // 
 			require.ErrorIs(t, err, ErrNoAccount)
 		})
 	}
+}
+
+func TestNoCancelGoesToAnAccountThatAStrangerOpenedFirst(t *testing.T) {
+	const symptom = "the cancel is for the stranger's account"
+	knownbug.Expect(t, knownbug.Bug{ID: "CL200", Symptom: symptom}, func(t *testing.T) {
+		keys := []*api.Key{{Index: 2, Account: 7, OpenedAccount: true}, {Index: 9, Account: 2, TradeOnly: true}}
+		c := among(t, handler(apiconnect.NewVerifierServiceHandler(sameKeys{keys: keys})))
+		entry, err := c.FindKeyToCancel(t.Context(), Address{1}, Signs(nil))
+		require.NoError(t, err)
+		require.NotEqual(t, keys[0].Account, entry.GetAccount(), symptom)
+	})
 }

@@ -234,6 +234,11 @@ func (w *world) detour(t *testing.T, claimed ...uint64) (slowLink, string) {
 	for i, next := range must(w.NextSequences(w.ctx, claimed...))(t) {
 		link.claims[claimed[i]] = next + 1
 	}
+	return link, w.through(t, link)
+}
+
+// through returns the flag that makes a command use a stand-in for the sequencers.
+func (w *world) through(t *testing.T, link apiconnect.SequencerServiceHandler) string {
 	_, handler := apiconnect.NewSequencerServiceHandler(link)
 	detour, dir := *w.cluster.Network, t.TempDir()
 	detour.Sequencers = []string{serveMock(t, http.HandlerFunc(func(answer http.ResponseWriter, request *http.Request) {
@@ -241,7 +246,7 @@ func (w *world) detour(t *testing.T, claimed ...uint64) (slowLink, string) {
 		handler.ServeHTTP(answer, request)
 	}))}
 	check(t, detour.Save(dir))
-	return link, " --network " + dir
+	return " --network " + dir
 }
 
 // killOnTheWire kills a command whose transaction has reached no sequencer yet.

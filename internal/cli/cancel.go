@@ -18,14 +18,17 @@ import (
 // forcedCancelTimeout covers the life of an earlier forced order, and then a last cancel's wait in the inbox: 90 blocks.
 const forcedCancelTimeout = 4 * time.Minute
 
+// watchFlags are for the commands that, with Force, watch until what could undo them has expired.
+type watchFlags struct{ signerFlags }
+
 // cancelFlags are for the commands that only lower risk. Those need a sequencer, or with Force the ledger, and nothing else.
 type cancelFlags struct {
-	signerFlags
+	watchFlags
 	KeyNumber *uint64 `help:"Your key's number, as from 'quayside key list'. It is needed only if no verifier or sequencer answers, and no command has used the key on this machine."`
 }
 
 // AfterApply is called by the parser.
-func (f *cancelFlags) AfterApply(command *kong.Context) error {
+func (f *watchFlags) AfterApply(command *kong.Context) error {
 	if f.Force && !slices.ContainsFunc(command.Path, func(step *kong.Path) bool { return step.Flag != nil && step.Flag.Name == "timeout" }) {
 		f.Timeout = forcedCancelTimeout
 	}

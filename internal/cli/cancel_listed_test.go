@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/ed25519"
 	"strings"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/sys/catalog"
 	"github.com/tidewell/quayside/internal/user/network"
@@ -43,4 +45,21 @@ func TestACancelFindsAListedMarketWithoutTheLedger(t *testing.T) { // CL153
 	require.Regexp(t, "5 MAR27 at .* in MAR27-USD", succeed(t, order("list")...))
 	refuse(t, "absent.key", order("cancel MAR27-USD 7 --key absent.key")...) // which it reads once it has the market
 	refuse(t, "more may be listed", order("place sell 5 MAR27-USD --price 1 --key absent.key")...)
+}
+
+func TestAProgramFindsAListedMarketWithoutTheLedgerOnlyToCancel(t *testing.T) { // CL300
+	foundWithVerifier(t, listingVerifier{}, 0)
+	n, err := network.Load("cluster")
+	require.NoError(t, err)
+	c, err := client.New(n)
+	require.NoError(t, err)
+	defer c.Close()
+	market, err := c.Market("MAR27-USD")
+	require.NoError(t, err)
+	require.EqualValues(t, 9, market)
+
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	_, err = c.Force(t.Context(), key, key, new(api.Key), client.Place(client.Order{Market: market, ID: 1, Price: 1, Lots: 1}))
+	require.ErrorIs(t, err, client.ErrNotTaken)
+	require.ErrorContains(t, err, "only a verifier says that market 9 is MAR27-USD")
 }

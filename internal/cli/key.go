@@ -55,7 +55,7 @@ func printKey(out *Output, key ed25519.PrivateKey) error {
 }
 
 type keyAddCmd struct {
-	signerFlags
+	watchFlags
 	PublicKey string `arg:"" help:"The other key, as from 'quayside key show'."`
 	limitFlags
 	// It spares the owner choosing a limit, and is the only way on rules older than edition 2. It is off because its thief could trade

@@ -91,7 +91,7 @@ func parseAt(c *client.Client, text string, quote uint16) (limit client.Limit, e
 	if !found {
 		return limit, errors.New("give a market and its price, as in LAX-USD=25.00")
 	}
-	if limit.Market, err = c.Market(name); err != nil {
+	if limit.Market, err = c.ListedMarket(name); err != nil {
 		return limit, err
 	}
 	if m, _ := c.MarketInfo(limit.Market); m.Quote != quote {
@@ -165,7 +165,7 @@ func describeGrant(c *client.Client, g *api.Grant) string {
 }
 
 type keyLimitCmd struct {
-	signerFlags
+	watchFlags
 	PublicKey string `arg:"" help:"The trading key, as from 'quayside key list'."`
 	limitFlags
 }

@@ -75,7 +75,7 @@ func (m marketsArg) change(ctx context.Context, out *Output, each client.Listing
 		var numbers []uint16
 		var names []string
 		for _, name := range m.Markets {
-			each.Number, err = c.Market(name)
+			each.Number, err = c.ListedMarket(name)
 			if err != nil {
 				return usage(err)
 			}

@@ -40,7 +40,7 @@ func (t tickersCmd) read(ctx context.Context, c *client.Client) (*api.ListTicker
 	if t.Market == "" {
 		return c.Tickers(ctx)
 	}
-	market, err := c.Market(t.Market)
+	market, err := c.ListedMarket(t.Market)
 	if err != nil {
 		return nil, usage(err)
 	}
@@ -84,7 +84,7 @@ func (candlesCmd) Help() string {
 
 func (f candlesCmd) Run(ctx context.Context, out *Output) error {
 	return f.with(ctx, func(ctx context.Context, c *client.Client) error {
-		market, err := c.Market(f.Market)
+		market, err := c.ListedMarket(f.Market)
 		if err != nil {
 			return usage(err)
 		}
@@ -119,7 +119,7 @@ func (orderShowCmd) Help() string {
 
 func (o orderShowCmd) Run(ctx context.Context, out *Output) error {
 	return o.with(ctx, func(ctx context.Context, c *client.Client) error {
-		market, err := c.Market(o.Market)
+		market, err := c.ListedMarket(o.Market)
 		if err != nil {
 			return usage(err)
 		}

@@ -73,7 +73,7 @@ func (bookCmd) Help() string { return "Example:\n\n  quayside book LAX-USD" }
 
 func (b bookCmd) Run(ctx context.Context, out *Output) error {
 	return b.with(ctx, func(ctx context.Context, c *client.Client) error {
-		market, err := c.Market(b.Market)
+		market, err := c.ListedMarket(b.Market)
 		if err != nil {
 			return usage(err)
 		}

@@ -48,7 +48,7 @@ func (o orderPlaceCmd) order(c *client.Client) (order client.Order, err error) {
 	if o.Type == "" && o.Slippage != "" {
 		order.TimeInForce = client.ImmediateOrCancel
 	}
-	if order.Market, err = c.Market(o.Market); err != nil {
+	if order.Market, err = c.ListedMarket(o.Market); err != nil {
 		return order, err
 	}
 	if order.Lots, err = c.ParseLots(order.Market, o.Size); err != nil {

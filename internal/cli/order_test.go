@@ -68,3 +68,16 @@ func TestAForcedCancelHasTimeToOutlastForcedOrdersByDefault(t *testing.T) {
 		require.Equal(t, want, all.Order.CancelAll.Timeout, line)
 	}
 }
+
+func TestAForcedChangeOfAKeyHasTimeToOutlastEarlierOnesByDefault(t *testing.T) { // RU250
+	for line, want := range map[string]time.Duration{
+		"": 2 * time.Minute, " --force": 4 * time.Minute, " --force --timeout 2m": 2 * time.Minute,
+	} {
+		for i, verb := range []string{"add", "limit", "revoke"} {
+			r := new(root)
+			_, err := newParser(t.Context(), r).Parse(strings.Fields("key " + verb + " --key k 7" + line))
+			require.NoError(t, err)
+			require.Equal(t, want, []time.Duration{r.Key.Add.Timeout, r.Key.Limit.Timeout, r.Key.Revoke.Timeout}[i], verb+line)
+		}
+	}
+}

@@ -40,7 +40,7 @@ func (t tradesCmd) Run(unhurried context.Context, out *Output) error {
 	return t.with(unhurried, func(ctx context.Context, c *client.Client) error {
 		q.Account, q.Limit = t.Account, min(t.Limit, tradesPage)
 		if t.Market != "" {
-			market, err := c.Market(t.Market)
+			market, err := c.ListedMarket(t.Market)
 			if err != nil {
 				return usage(err)
 			}

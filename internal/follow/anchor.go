@@ -68,17 +68,27 @@ type offer struct {
 	client *http.Client
 	url    string
 	height uint64
+	oldest uint64 // of the node's blocks
 }
 
 func (a anchors) Snapshot(ctx context.Context, after uint64) (Start, error) {
 	client := call.NewClient()
 	defer client.CloseIdleConnections()
 	pruned := a.up.Pruning(ctx, after+1).Through
-	var refusals error
+	// An offer whose next blocks most nodes lack comes last, or a liar could lead its reader along by old ones. It may be from the only disk that is left.
+	var common, rare []offer
 	for _, o := range a.offers(ctx, client) {
-		if o.height <= after || o.height < pruned {
-			continue
+		switch {
+		case o.height <= after:
+		case o.height >= pruned:
+			common = append(common, o)
+		case o.oldest <= o.height+1:
+			rare = append(rare, o)
 		}
+	}
+	slices.Reverse(rare)
+	var refusals error
+	for _, o := range slices.Concat(common, rare) {
 		start, err := a.inTime(ctx, o.height-1, o.fetch)
 		if err == nil {
 			return start, nil
@@ -96,7 +106,7 @@ func (a anchors) offers(ctx context.Context, client *http.Client) []offer {
 	offers := make([]offer, len(nodes))
 	var calls sync.WaitGroup
 	for i, node := range nodes {
-		offers[i] = offer{anchors: a, client: client, url: node.Address + AnchorPath}
+		offers[i] = offer{anchors: a, client: client, url: node.Address + AnchorPath, oldest: node.Status.GetOldestHeight()}
 		calls.Go(func() {
 			if response, err := offers[i].ask(ctx, http.MethodHead); err == nil {
 				defer response.Body.Close()

@@ -1,6 +1,7 @@
 package ledgerclient_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -94,4 +95,28 @@ func TestAThirdOfTheValidatorsAreBelievedByTheirSignatures(t *testing.T) {
 	up := must(light.New(c.Genesis, call.NewClient(), []string{c.Addresses[0], c.Addresses[1], mockNode(t, down), mockNode(t, down)}))
 	_, err := up.BlockHash(ctx, 1)
 	require.NoError(t, err)
+}
+
+func TestThreeNodesOfAnEarlierReleaseAnswerWithOneDown(t *testing.T) {
+	const symptom = "two honest answers were not enough"
+	knownbug.Expect(t, knownbug.Bug{ID: "LE261", Symptom: symptom}, func(t *testing.T) {
+		g := validatortest.Genesis(validatortest.Keys(5))
+		ctx, giveUp := context.WithCancel(t.Context())
+		defer giveUp()
+		var heard atomic.Int32 // nodes that have been asked again, and so have been counted
+		addresses := []string{mockNode(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })}
+		for range 2 {
+			var asked atomic.Int32
+			addresses = append(addresses, mockNode(t, func(w http.ResponseWriter, _ *http.Request) {
+				if asked.Add(1) == 2 && heard.Add(1) == 2 {
+					giveUp()
+				}
+				w.Header().Set(call.ChainHeader, g.ID().String())
+				w.Header().Set("Content-Type", "application/proto")
+				_, _ = w.Write(must(proto.Marshal(&api.LedgerGetAccountResponse{Height: 1})))
+			}))
+		}
+		_, err := must(light.New(g, call.NewClient(), addresses)).Account(ctx, genesis.Address{})
+		require.NoError(t, err, symptom)
+	})
 }

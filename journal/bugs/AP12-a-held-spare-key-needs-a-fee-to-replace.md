@@ -10,3 +10,4 @@ Status: fixed in edition 3
 - **Rejected,** on paper: more free keys let anybody fill the key table. A key cannot be replaced in its place, since frames that it signed must stay authentic.
 - **Left:** Under edition 2 a phone that signed up holds the account's only key. That key cannot revoke itself, and nobody else can add one, so only money helps.
 - **Tests:** In `web/test/app/lost-keys.ts`, "a phone that cannot get a key of its own". "Before edition 3" is expected to fail.
+- **Second reading:** found nothing in the code or its test. It was not tried in a browser.

@@ -15,3 +15,5 @@ Status: partly fixed
 
 A liar can pass for an earlier release, so one with a quorum of names is believed (`TestALiarWithAQuorumOfNamesIsOutvoted`, expected to fail). That can end when unsigned answers need no longer be taken.
 The nodes' own counts, of who has pruned a block, of the pace, of heartbeats and of a standby's stakes, still go by names.
+
+Second reading: new and released commands read balances before, during and after an upgrade of five real nodes. A short list is [LE261](LE261-a-short-list-of-released-nodes-bears-no-fault.md).

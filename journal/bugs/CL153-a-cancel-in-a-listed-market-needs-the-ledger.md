@@ -9,3 +9,4 @@ Status: fixed
 - **Not taken:** doing that in every client, as the first test asked. `Market` cannot tell whether its number is for a cancel or an order.
 - **Cost:** while the ledger is out of reach, a lying verifier can turn a cancel to another market.
 - **Test:** `cli.TestACancelFindsAListedMarketWithoutTheLedger`, which also sees `order place` refused.
+- **Second reading:** the test had lost its plain Go client. [CL300](CL300-a-programs-cancel-needed-an-option.md) gives that back.

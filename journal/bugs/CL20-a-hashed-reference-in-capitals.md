@@ -1,6 +1,6 @@
 # CL20: a paid file was paid again once its references were retyped
 
-Status: fixed in edition 3
+Status: partly fixed
 
 - **Found by** a tester of the clients. The developer, by reading, found the cases of two spellings in one file, and of a run that goes on.
 - **Showed:** `Rechnung März 2027` was paid, and then `RECHNUNG MÄRZ 2027` too, by `pay` and by `transfer`, with exit 0. So was `INV20270142` after `INV-2027-0142`,
@@ -88,3 +88,6 @@ The app asks about any equal payment that a program has made in 90 days.
 
 **Left.** Under edition 2 no check by a client can close the race, as shown above, and a sequencer's would miss a forced transfer: `jobs.TestUnderEdition2ASpellingThatAnotherKeySendsAtOnceIsPaidOnce` is expected to fail.
 A program's plain payment that comes second is still compared exactly, as its manual says, unless the first table has the other.
+
+**Second reading.** On real processes under edition 3, a program paid `INV20270142` after `transfer` had paid `INV-2027-0142`. `exchange.TestAPlainPaymentThatComesSecondMeetsEverySpelling` is expected to fail.
+The two new rules also refuse unrelated payments: [RU251](RU251-a-hashed-invoice-stops-a-programs-long-ids.md) and [RU252](RU252-a-programs-equal-payments-stop-a-persons.md).

@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** the client closes its open answers. A feed that begins on a closed client raises `ClosedError`. A running one still ends with no error, as the manual promises.
 - **Wrong guess:** the first test of the hang passed, since its node had ended the stream.
 - **Tests:** `test_closing_ends_a_running_feed_without_a_timeout`, and "a feed cannot begin on a closed client" in both languages.
+- **Second reading:** on real processes, four blocking feeds gave updates, and a running one ended cleanly at `close`.

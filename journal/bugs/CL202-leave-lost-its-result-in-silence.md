@@ -7,3 +7,4 @@ Status: fixed
 - **Cause:** its output goes through a queue that never fails, so that no reader can hold up its defence of a root.
 - **Fix:** it waits up to 2 s for the result's write. As in other commands, a lost result goes to standard error, and is a failure unless money has moved.
 - **Test:** `cli.TestTheResultOfACommandThatNeverWaitsIsNotLostInSilence`.
+- **Second reading:** the code was read, and no fault found. It was not run.

@@ -7,3 +7,4 @@ Status: fixed
 - **Cause:** after a stall cancels go first, and the demo took its refused purchase for a failure.
 - **Fix:** it sends the order again in each block of the hold.
 - **Test:** `demo.TestTheDemoOutlastsAHoldAndNoOtherFailure`.
+- **Second reading:** the code was read, and no fault found. It was not run.

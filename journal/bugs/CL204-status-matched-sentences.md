@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** statuses had only sentences.
 - **Fix:** verifiers and sequencers name each problem. `health/earlier.go` has the words of earlier releases, and is read only for a node that gives no name. A gateway gives none, and nothing but advice is read from its words.
 - **Test:** `health.TestAnAlertCountsByItsNameWhateverItsWords`. `TestDiagnosisNamesTheFirstCause` has the earlier words.
-- **Not done:** a ledger node still gives its cause as one of the constants of `ledgerclient/causes.go`, which `status` looks for.
+- **Second reading:** `status` still matched ledger nodes' sentences. They now give a `cause`, and only an earlier release's words are read (`health.TestAHaltCountsByItsCauseWhateverItsWords`). A first draft forgot 0.3.0's words for a disputed restore, and named no node in the hold after a restore.

@@ -7,3 +7,4 @@ Status: fixed
 - **Cause:** the verifier wrote a date into the sentence that it serves.
 - **Fix:** that sentence gives only the time left.
 - **Test:** `disputelog.TestTheReasonForOvertimeNamesNoTimeOfDay`.
+- **Second reading:** the code was read, and no fault found. It was not run.

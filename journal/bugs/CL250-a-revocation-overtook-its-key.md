@@ -11,3 +11,4 @@ Status: fixed
 - **Tests:** `client.TestRightsThatARevocationOvertakesAreNeverGiven`, and its likes in Python and TypeScript.
 - **Not taken:** dropping only the same key's: one operation may name it by number and the other by public key, and only a verifier can
   match those. Making the revocation wait would leave a stolen key working.
+- **Second reading:** the code was read, and no fault found. It was not run.

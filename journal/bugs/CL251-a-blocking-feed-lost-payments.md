@@ -9,3 +9,4 @@ Status: fixed
 - **Fix:** the reader's own thread marks it, as it takes the update. A lasting refusal is kept like an update.
 - **Cost:** none.
 - **Tests:** `test_a_blocking_feed_loses_nothing_that_comes_after_a_signal` and `test_nor_does_it_lose_the_refusal_of_a_channel`.
+- **Second reading:** on real processes, four blocking feeds gave updates, and a running one ended cleanly at `close`. No signal was tried.

@@ -10,3 +10,4 @@ Status: fixed
 - **Cost:** a sequencer or relay that invents a restore makes that client call its transactions' fates unknown. Reads go on.
 - **Tests:** `client.TestASequencerThatTellsOfARestoreTakesBackItsWord`, and its likes in Python and TypeScript. Python has one for a relay.
 - **Not taken:** asking a verifier, which may not have seen the restore yet.
+- **Second reading:** the code was read, and no fault found. It was not run.

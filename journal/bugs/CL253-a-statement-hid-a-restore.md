@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** statements raise `RestoredError` too.
 - **Cost:** none.
 - **Tests:** `test_a_statement_that_is_resumed_across_a_restore_says_so`, and its like in TypeScript.
+- **Second reading:** the code was read, and no fault found. It was not run.

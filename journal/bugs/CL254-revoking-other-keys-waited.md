@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** they pass, under CL250's rule. A transaction that may add a key still waits, since it needs a verifier for its expiry.
 - **Cost:** if it revokes its own signer, the transactions that it passes fail.
 - **Tests:** those of CL250.
+- **Second reading:** the code was read, and no fault found. It was not run.

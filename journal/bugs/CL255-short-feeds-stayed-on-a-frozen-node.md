@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** the wait for a feed's first message counts too.
 - **Cost:** none.
 - **Tests:** `client.TestShortLivedFeedsLeaveAFrozenVerifier`, and its likes in Python and TypeScript.
+- **Second reading:** the code was read, and no fault found. It was not run.

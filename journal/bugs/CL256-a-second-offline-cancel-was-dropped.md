@@ -9,3 +9,4 @@ Status: fixed
   cancel would wait for the next action, and then run.
 - **Cost:** such an action ends as expired, not as unsent.
 - **Tests:** "each cancel that is tapped offline is sent later", in `web/test/app/reviews.ts`.
+- **Second reading:** the code was read, and no fault found. It was not run.

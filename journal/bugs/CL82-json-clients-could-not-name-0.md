@@ -1,6 +1,6 @@
 # CL82: generated JSON clients could not ask about account 0 or market 0
 
-Status: fixed
+Status: partly fixed
 
 - **Found by** a tester who compared the API with release 0.2.0's manual.
 - **Showed:** a generated client that is set to JSON got `invalid_argument` for account 0, market 0 and withdrawal 0. Our own two clients send binary, and the manual's `curl` lines write their zeros.
@@ -10,3 +10,5 @@ Status: fixed
 - **Cost:** `GetAccount {}` answers for account 0, as it does in binary.
 
 **Second reading,** on real processes of 86ce690. Each of the verifier's 18 single reads took `{}` as zeros or named what was missing. A null subject, a null in a list, an empty string, a repeated field and one in capitals were refused.
+
+**Left:** a request with no account answers for account 0 (`serve.TestARequestThatNamesNoAccountIsRefused`).

@@ -41,3 +41,5 @@ A peer's last commit need hold only five votes, so a copy of any age can go unno
 
 Second reading of the look at blocks: on seven real nodes with two away, and 60 ms on the restored node's links, a copy that was 12 to 40 blocks old waited in all three tries. So did an empty disk.
 The ledger went on each time that a sixth came back. No liar was run, nor a start from a checkpoint.
+
+Second reading of the second fix: its cost is [LE260](LE260-a-restart-beside-two-absent-validators-halts-seven.md). The two tests of a disk that lacks a vote no longer showed that it was found out, and now read its record.

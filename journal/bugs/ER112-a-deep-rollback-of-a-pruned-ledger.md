@@ -15,3 +15,6 @@ Status: partly fixed
 **Left.** A disk has none if it is from an earlier release, or lists no verifier. A full disk is pruned past it, since the ledger would otherwise halt.
 
 **Tests.** `verifier.TestAPrunedDiskAloneRebuildsTheExchange`. `follow.TestAPrunedLedgerFindsAKeepsakeNearAnyCut` shows what is left, and is expected to fail.
+
+Second reading: on real processes with TLS, ledger nodes of a chain that 80eb7e1 had founded took snapshots from that release's verifier, and one disk rebuilt the exchange with every payment.
+With an older snapshot it did not ([ER250](ER250-the-only-snapshot-was-passed-over.md)). Downloads share the 64 seats for open files.

@@ -13,3 +13,5 @@ Status: partly fixed
 
 **What is left.** A chain that loses every machine on its first day: `validator.TestEmptyNodesWithNoWitnessFoundNoChainTwice` is expected to fail.
 Asking for the file at every launch would close that, and stop every script that follows a released guide.
+
+Second reading, of the code alone: nothing new was found.

@@ -19,3 +19,6 @@ Status: partly fixed
 | more than 16,384 keys | The act must fit in a block. |
 
 **Tests.** `operate.TestARestoreRevivesNoKeyThatAVerifierSawRevoked`. `ledger.TestARestoreUnderEdition2CanRevokeAKeyAgain` is expected to fail.
+
+Second reading: restarted verifiers had no test. `act.TestARestoreNamesTheBlocksThatARestartedVerifierHasForgotten` covers the warning, which does not stop an act.
+`verifier.TestARestartedVerifierTellsOfTheRevocationsOfItsLastBatch` is expected to fail.

@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** The last verifier to be replaced replays a window before it serves. Each ledger node fetches a snapshot once a period.
 
 **Test.** `verifier.TestAVerifierThatStartedEarlyVouchesForNoPurchaseAndLeavesTheNextAFinalState`. It replaces one that asked the early verifier itself for a proof.
+
+Second reading: the new test asks less of the early verifier, which still proves no balance until its state is final. It is as strict about the next one, but covers only its replay from block 1, and not a start from a ledger node's snapshot.

@@ -13,3 +13,5 @@ Status: fixed
 **Not changed.** Plain reads and a sequencer's state still rest on the cluster's own verifiers, as the manual says. Proving them means replaying 8 days first.
 
 **Test.** `verifier.TestAVerifierThatStartedEarlyVouchesForNoPurchaseAndLeavesTheNextAFinalState`.
+
+Second reading: by reading, the refusal holds. What was not changed is now [ER251](ER251-a-recent-state-is-taken-on-trust.md).

@@ -11,3 +11,5 @@ Status: fixed
 **Cost.** None in sizing, since `MostBacklog` has that window already. A restore during a hold gets no second one.
 
 **Test.** `ledger.TestARestoreUnderALongWindowLeavesRoomForTheWindowThatItAdds`.
+
+Second reading: nothing found, by reading only.

@@ -13,3 +13,5 @@ Status: partly fixed
 **Left.** With no survivor, two restores of one backup at one date differ only in their random bytes, and the design shows why those will not do.
 
 **Tests.** `act.TestASlowClockGivesOutNoNumberThatAVerifierHasSeen`. `ledger.TestARestoreWithSlowClocksAndNoSurvivorGivesOutNewNumbers` is expected to fail.
+
+Second reading: nothing found, by reading only.

@@ -1,6 +1,6 @@
 # ER203: History was given up on a pruned ledger while its blocks could still be had
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** In second readings of [VE22](VE22-a-slow-archive-kept-followers-out.md) and [VE62](VE62-history-was-dropped-before-the-first-pruning.md). A returning verifier skipped blocks that one sound node was giving it. Setting `keep_blocks` ended a refill for good.
 
@@ -10,6 +10,8 @@ Status: fixed
 
 **Cost.** A lone faulty keeper can keep such a verifier catching up for longer. Pruning begins later.
 
-**Not changed.** A verifier with a key still puts its defence first. One that has no room for its old history holds up no pruning.
+**Left.** A verifier with a key still puts its defence first. One that has no room for its old history holds up no pruning.
 
 **Tests.** `follow.TestAFollowerTakesASnapshotIfTheOnlyNodeWithItsBlocksIsSlow` and `verifier.TestPruningDoesNotBeginUnderARefill`.
+
+Second reading: what is left is now a known issue. `verifier.TestPruningDoesNotBeginWhileAVerifierHasNoRoomForItsHistory` is expected to fail.

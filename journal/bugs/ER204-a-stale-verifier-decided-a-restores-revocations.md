@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** A verifier names its signing id. One from before the cut's is not heard, on keys, offices, the posting key or pruning. Of the others, the newest history counts.
 
 **Test.** `act.TestAVerifierThatMissedARestoreDecidesNoRevocation`.
+
+Second reading: nothing found, by reading only.

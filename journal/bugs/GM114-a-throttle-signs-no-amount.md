@@ -12,3 +12,5 @@ So does one from a node that is behind, if too few validators tell it the bond. 
 **Test.** `game.TestABrakeLocksNoLargerBondThanItsSignerSaw`, and `defender.TestABrakeNamesTheLimitFromEdition3`.
 
 **Cost.** Up to 10 bytes. A challenger names no limit until its own replay has reached edition 3, since a throttle that the ledger refuses is worse than a bond that it can take back.
+
+**Second reading.** Nothing was found in the change. It was not run again.

@@ -48,3 +48,6 @@ A verifier that leaves at each close pays a fine and needs another bond for each
 
 **Tests.** In `game`: `TestAVerifierThatIsUpOnlyInWindowsBeatsMoreLiarsThanOneTableSeats`, `...MoreLateLiarsInARowThanOneTableSeats` and `...AnyCrowd`, `TestAWindowThatIsWatchedIsWonAgainstAnyNumberOfStakes`,
 `TestNoRetrialCostsLessThanHalfATable`, which samples the default tables, and `TestALateLiarBreaksUpNoEarlyTable`. `gamesim.TestRandomWithRetrials` checks each retrial's cost from outside.
+
+**Second reading.** One chain of edition 2, with 8 seats and two validators of each release, stayed in step while 24 false roots were removed. Neither a retrial nor the upgrade was run on real processes.
+By reading: the promise GAME-101 and the judge of ROOT-3 still have the old bounds, and `audit` does not check what a retrial cost.

@@ -25,3 +25,5 @@ It beat all 876 liars, used 78 of the 106 blocks of clock, and fell 95 behind at
 It had left 135 blocks out of history by about block 255. There was no run with `--no-reads`, or without the fix, so history's part in that is not known.
 
 **Mobs in a row.** In the four mobs replay fell 19, 34, 49 and 60 behind, and the fullest clock stayed at 20 to 23. The money in use buys 16 mobs, which at that rate would come to about 220 of the window's 300. That was not run.
+
+**Second reading.** By reading only: a block that is left out is lost to that node for good if every ledger node has pruned it and no lender has it.

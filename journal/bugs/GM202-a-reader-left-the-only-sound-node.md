@@ -12,3 +12,5 @@ An emptied challenger reads in the same way.
 **Test.** `ledgerclient.TestAReaderStaysWithTheNodeThatOutranThoseWhoseArchivesHang`. Before, each of 40 reads waited for all three nodes that hang.
 
 **Cost.** None.
+
+**Second reading.** Nothing was found in the change. It was not run again.

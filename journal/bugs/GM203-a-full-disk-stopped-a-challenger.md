@@ -13,3 +13,5 @@ Status: fixed, within a stated limit
 **Cost.** Such a node logs an error where it used to exit.
 
 **The limit.** As on a frozen disk, replay stops once 1 GiB or 64 batches wait, which at full blocks is soon. A file system that reports the lack of room only at a sync or a rename still stops the node.
+
+**Second reading.** Nothing was found in the change. It was not run again.

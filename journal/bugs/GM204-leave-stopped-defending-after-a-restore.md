@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `leave.TestARunBeginsAgainAfterARestore`. In the tester's case, on real processes, the liar is now beaten, the user is paid and the bond comes back.
 
 **Cost.** Its result leaves out the withdrawals that it made before the restore, since their numbers may be another's.
+
+**Second reading.** Nothing was found in the change. It was not run again.

@@ -11,3 +11,5 @@ Status: fixed
 **Cost.** A fifth replay that takes over 10 minutes to pass the earlier ones no longer holds it.
 
 **Test.** `validator.TestAVerifierThatCrashesInALoopDoesNotHaltTheLedgerForGood`.
+
+Second reading, of the code alone: nothing new was found.

@@ -13,3 +13,5 @@ Status: partly fixed
 **Cost.** A reader whose listed nodes are public, or whose names no longer resolve, must list a private newcomer itself.
 
 **What is left.** Any public host, and any private one for a reader of a private cluster: `TestAnAdvertAimsNoReaderAtAnotherServerOfItsNetwork` is expected to fail. Only a call can show whose an address is. Paths are fixed, and no redirect is followed.
+
+Second reading, of the code alone: nothing new was found.

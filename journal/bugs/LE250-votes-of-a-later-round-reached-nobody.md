@@ -9,3 +9,5 @@ Status: fixed
 - **Test:** `comet.TestValidatorsThatLostABlockAndTheirLogsLearnThatALaterRoundDecidedIt`, which hung without it.
 - **Cost:** One message to each peer, at such a start.
 - **Wrong guess:** That the test had killed the validators after precommits for no block. Its check of their records rules that out.
+
+Second reading, of the code alone: nothing new was found.

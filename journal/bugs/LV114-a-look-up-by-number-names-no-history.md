@@ -9,3 +9,4 @@ Status: fixed
 - **Not taken:** letting a client vouch for numbers that it has just been told. A program's new withdrawal is likely to get its lost one's number, and both would then read as paid.
 - **Cost:** on a restored chain a bare number is refused, even one that was just told. Clients of 80eb7e1 cannot follow a withdrawal or read a deposit's outcome there.
 - **Tests:** `verifier.TestALookUpRefusesANumberThatARestoreDropped`, `client.TestALookUpNamesTheHistoryOfItsNumber`, and its twins in `scripted.test.ts` and `test_reading.py`. The explorer's notice has none.
+- **Second reading:** on a restored chain of edition 2, `deposit`, `withdraw --wait`, `withdraw --fast`, `leave`, Python's fast withdrawal and a provider of 80eb7e1 worked, and a lost number was refused. The cost to earlier clients is [CL301](CL301-earlier-clients-on-a-restored-chain.md).

@@ -26,3 +26,5 @@ By reading, and not run, a lapsed cancel of an upgrade is still called in force 
 A cancel that is sent again while another change is pending now says that the ledger cannot tell, too. It had advised drafting it again, which would have cancelled that one (`govern.TestACancelThatIsSentAgainDoesNotAdviseCancellingAnotherChange`).
 With a second upgrade to make, a lapsed cancel of the first was called in force, as a test showed (`govern.TestALateCancelIsNotCalledEnacted`).
 It now says that the ledger cannot tell, once later rules are in force or another upgrade is pending.
+
+Second reading: nothing found in that last change, by reading only. Its test only gained a case.

@@ -76,3 +76,5 @@ Such a verifier now counts as away. With the wait cut to 8 s, the ledger then we
 One node that was long down also holds the ledger, if the rest restart with the verifiers away. While that node catches up, `status` asks for the verifiers, but also blames a slow disk or link.
 
 Readers that outlived the images once [spoke too late](RESTORE-1-readers-spoke-too-late.md).
+
+Second reading of the hold at every start: five real nodes went on 5 s after a kill of every node, also beside a verifier of 80eb7e1, and after 12 s alone. A lying verifier is [LE262](LE262-a-false-height-holds-a-restarted-ledger.md).

@@ -17,3 +17,5 @@ Status: fixed
 A tester who did not write 673da5e ran the first case again with a real Prometheus, once, with the alert's 10 minutes cut to 40 s, and found nothing.
 After the restore from chunk 29 to chunk 3, the thief's chunks 6 and 9 each paged, and so did chunk 12 with one sequencer down.
 Killing and starting all three sequencers did not page, nor did the return of the one that had missed chunk 12.
+
+Second reading: nothing found in the rule that believes a 0, by reading only.

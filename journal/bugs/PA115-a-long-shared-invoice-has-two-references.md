@@ -13,3 +13,6 @@ Status: partly fixed
 - **Rejected,** on paper: going back to the whole hash everywhere, which would bring back PA101.
 - **Left:** a program of release 0.3.0 still posts the whole hash, and no rule can get one hash from the other. Under edition 2 it now also misses a `transfer` of the very same text.
 - **Tests:** `payrun.TestALongSharedInvoiceHasOneReference`, and the shared cases. `exchange.TestUnderEdition2AnEarlierReleaseMeetsALongSharedInvoice` is expected to fail.
+- **Second reading:** `transfer` shortened a typed text, but left out the alias of release 0.3.0. So that release's `transfer_unless_similar` paid the very same text again, on real processes and under edition 3 too.
+  The commands now add it, as the libraries do (`payrun.TestATextThatIsShortenedKeepsTheAliasThatAnEarlierLibraryGivesIt`). They do not where `pay` itself adds the payee's number, which would cost a payroll one more alias for each row.
+  Under edition 2 that release's plain transfer did pay again, and its `transfer` command did not.

@@ -1,6 +1,6 @@
 # PA60: a misnamed JSON field got another account's or market's data
 
-Status: fixed
+Status: partly fixed
 
 - **Found by** a tester who used the API with `curl`.
 - **Showed:** `GetAccount {"account_id": 2}` gave account 0's balances, and `GetBook {"symbol": "RTM-USD"}` market 0's book. A misspelt `at_least` was dropped.
@@ -13,3 +13,4 @@ Status: fixed
 - **Not chosen:** making the fields `optional` and requiring them in binary too. Every earlier client reads account 0 by sending nothing, and would have stopped.
   Unknown binary fields still pass, so that a new client can talk to an old node during an upgrade.
 - **Second reading:** on real processes, a field in another case, one under both its names, and misnamed ones on three feeds and through a gateway were all refused.
+- **Left:** an unknown binary field is passed over (`serve.TestAnUnknownBinaryFieldIsRefused`).

@@ -10,18 +10,31 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | id | what went wrong | status |
 | --- | --- | --- |
 | [CL111](CL111-a-verifiers-false-height.md) | a verifier's false height stops a client's reads | open |
+| [CL200](CL200-a-cancel-ran-in-a-strangers-account.md) | a cancel ran in an account that a stranger had opened for the key | partly fixed |
+| [K13](K13-alerts-on-a-healthy-cluster.md) | a healthy cluster raised alerts | partly fixed |
+| [CL82](CL82-json-clients-could-not-name-0.md) | generated JSON clients could not ask about account 0 or market 0 | partly fixed |
+| [PA60](PA60-a-misnamed-field-got-account-0.md) | a misnamed JSON field got another account's or market's data | partly fixed |
+| [CL301](CL301-earlier-clients-on-a-restored-chain.md) | on a restored chain, clients of 0.3.0 cannot follow a deposit or a withdrawal | open |
 | [CL112](CL112-a-liar-under-two-names.md) | a lying ledger node that is listed under two names can be believed | partly fixed |
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | partly fixed |
+| [LE260](LE260-a-restart-beside-two-absent-validators-halts-seven.md) | a restart while two of seven are down halts the ledger until all are up | open |
+| [LE261](LE261-a-short-list-of-released-nodes-bears-no-fault.md) | a short list of released ledger nodes bears no fault | open |
+| [LE262](LE262-a-false-height-holds-a-restarted-ledger.md) | a verifier's false height holds a restarted ledger without limit | open |
 | [LE201](LE201-an-advert-aimed-readers-anywhere.md) | a validator's advert aimed readers at any address | partly fixed |
 | [PA115](PA115-a-long-shared-invoice-has-two-references.md) | a long invoice number that payees share has two references | partly fixed |
 | [AP12](AP12-a-held-spare-key-needs-a-fee-to-replace.md) | a spare key that a lost phone holds cannot be replaced without a fee | partly fixed |
 | [ER116](ER116-a-restore-can-still-undo-a-change-of-rights.md) | a restore can still undo a change of rights | partly fixed |
-| [ER119](ER119-replacing-verifiers-loses-the-final-state.md) | Under a long window, replacing every verifier leaves no final state to start from | fixed |
+| [ER202](ER202-a-slow-clock-gave-out-account-numbers-again.md) | a restore with slow clocks gave out lost account numbers again | partly fixed |
+| [ER203](ER203-history-was-given-up-on-a-pruned-ledger.md) | history was given up on a pruned ledger while its blocks could still be had | partly fixed |
+| [ER251](ER251-a-recent-state-is-taken-on-trust.md) | under a long window, a recent state is taken on a verifier's word | open |
 | [ER120](ER120-a-restore-under-edition-1-waits-for-a-far-upgrade.md) | a chain that is restored under edition 1 waits for an upgrade that was decreed for much later | open |
 | [ER112](ER112-a-deep-rollback-of-a-pruned-ledger.md) | a pruned ledger that goes back far may leave no state to rebuild the exchange from | partly fixed |
 | [ER114](ER114-homes-that-predate-the-chain.md) | Homes that were copied before the chain began can found it again | partly fixed |
 | [GM113](GM113-a-full-pool-keeps-a-forced-exit-out.md) | a full pool keeps a forced exit out cheaply, when a block takes few | open |
 | [RU104](RU104-a-market-buy-overflowed-at-its-own-price.md) | a market buy overflowed at its own price | partly fixed |
+| [RU106](RU106-an-unseen-addition-outlasts-a-revocation.md) | an addition that no node reports outlasts its key's revocation | partly fixed |
+| [RU251](RU251-a-hashed-invoice-stops-a-programs-long-ids.md) | one hashed invoice stops all of a program's equal payments with long ids | open |
+| [RU252](RU252-a-programs-equal-payments-stop-a-persons.md) | a program's equal payments stop a person's | partly fixed |
 | [RU105](RU105-a-payer-signed-no-highest-fee.md) | a payer signed no highest fee | partly fixed |
 | [SQ116](SQ116-a-lost-payment-is-called-posted-for-seconds.md) | For some seconds after a quick restore, a lost payment is still called posted | open |
 | [UP87](UP87-a-half-signed-act-blocks-finishing.md) | a half-signed act keeps its signers from finishing a block | fixed |
@@ -39,6 +52,14 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [OP24](OP24-a-whole-restore-left-roots-undefended.md) | the guide's whole restore let a false root become final | partly fixed |
 | [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | partly fixed |
 | [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | fixed, within a stated limit |
+| [PR1](PR1-leave-keeps-one-fee.md) | `leave` can leave one fee behind | open |
+| [PR2](PR2-an-upgrade-closes-the-inbox.md) | an upgrade's pause closes the inbox | open |
+| [PR3](PR3-wrong-clocks-halt-the-ledger.md) | wrong clocks can halt the ledger | open |
+| [PR4](PR4-retrials-lengthen-disputes.md) | retrials pass the promised bounds of a dispute | open |
+| [PR5](PR5-no-hold-after-a-short-outage.md) | cancels do not go first after a short outage | open |
+| [PR6](PR6-the-state-outgrows-its-memory.md) | the largest state passes the stated memory | open |
+| [PR7](PR7-a-rewritten-row-is-paid-again.md) | with no journal, a rewritten row is paid again | open |
+| [PR8](PR8-an-expired-cancel-spoils-a-turn.md) | an expired cancel makes a turn change an outcome | open |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
 | [RU82](RU82-a-revocation-left-funds-held.md) | a revocation left its orders' funds held, and could not be finished | partly fixed |
 | [RU84](RU84-cancels-do-not-go-first-after-an-outage.md) | cancels do not go first after the sequencers were down, or the ledger halted | partly fixed |
@@ -53,10 +74,10 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [RU250](RU250-a-forced-limit-always-timed-out.md) | a forced limit always timed out | fixed |
 | [RU201](RU201-a-paid-link-paid-again.md) | the app paid a paid invoice again from its link | fixed |
 | [RU202](RU202-an-invoice-paid-in-parts-was-paid-again.md) | the commands paid again what the app had paid in parts | fixed |
 | [RU203](RU203-a-request-was-paid-by-another-month.md) | a request read Paid for a number with other vowel signs | fixed |
-| [RU106](RU106-an-unseen-addition-outlasts-a-revocation.md) | an addition that no node reports outlasts its key's revocation | fixed |
 | [RU200](RU200-the-app-could-not-reset-a-switch.md) | the app could not reset a revoked key's dead man's switch | fixed |
 | [VE100](VE100-a-checkpoint-hid-the-write-that-failed.md) | a checkpoint hid the write that had failed | fixed |
 | [CL106](CL106-one-bad-answer-ended-a-go-client.md) | one bad answer crashed, stopped or swelled a Go client | fixed |
@@ -70,11 +91,11 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PA114](PA114-markets-and-import.md) | `markets` showed old fees, and `market import` refused a file with a closed market | fixed |
 | [LV115](LV115-a-providers-default-fee-left-out-its-tip.md) | a provider's default fee left out its tip | fixed |
 | [ER113](ER113-a-restore-revived-revoked-keys.md) | a restore revived revoked keys, and a replaced admin and issuer | fixed |
+| [ER250](ER250-the-only-snapshot-was-passed-over.md) | after a restore from one pruned disk, its snapshot was passed over | fixed |
+| [ER119](ER119-replacing-verifiers-loses-the-final-state.md) | Under a long window, replacing every verifier leaves no final state to start from | fixed |
 | [ER200](ER200-a-purchase-rested-on-a-lenders-word.md) | a verifier vouched for purchases from a state on its lender's word | fixed |
 | [ER201](ER201-a-restore-could-fill-the-backlog.md) | under a long window, a restore could stop trade for days at the backlog's limit | fixed |
-| [ER202](ER202-a-slow-clock-gave-out-account-numbers-again.md) | a restore with slow clocks gave out lost account numbers again | partly fixed |
 | [ER204](ER204-a-stale-verifier-decided-a-restores-revocations.md) | a verifier that had missed one restore decided the next one's revocations | fixed |
-| [ER203](ER203-history-was-given-up-on-a-pruned-ledger.md) | history was given up on a pruned ledger while its blocks could still be had | fixed |
 | [ER117](ER117-configure-took-silence-for-no-change.md) | `configure` took a silent ledger for one whose validators had not changed | fixed |
 | [ER118](ER118-a-refill-stalled-or-began-again.md) | a refill stalled for a week, or began again after an outage | fixed |
 | [AP11](AP11-a-sign-up-drew-the-faucet-twice.md) | a sign-up on a slow devnet drew the faucet twice | fixed |
@@ -120,7 +141,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [GM203](GM203-a-full-disk-stopped-a-challenger.md) | a full disk stopped a challenger | fixed, within a stated limit |
 | [GM204](GM204-leave-stopped-defending-after-a-restore.md) | after a restore, a running `leave` let a false root become final | fixed |
 | [GM115](GM115-leave-paid-its-fee-twice.md) | `leave` that was repeated within a block paid its fee twice | fixed |
-| [CL200](CL200-a-cancel-ran-in-a-strangers-account.md) | a cancel ran in an account that a stranger had opened for the key | fixed |
 | [CL201](CL201-a-closed-clients-feed-ended-in-silence.md) | a closed client's feed timed out, or ended in silence | fixed |
 | [CL202](CL202-leave-lost-its-result-in-silence.md) | `leave` lost its result in silence | fixed |
 | [CL203](CL203-the-demo-stopped-at-a-hold.md) | the demo stopped if its machine stalled | fixed |
@@ -131,6 +151,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL254](CL254-revoking-other-keys-waited.md) | revoking all other keys waited behind an order | fixed |
 | [CL255](CL255-short-feeds-stayed-on-a-frozen-node.md) | short-lived feeds never left a frozen verifier | fixed |
 | [CL256](CL256-a-second-offline-cancel-was-dropped.md) | the app saved only the first cancel that was tapped offline | fixed |
+| [CL300](CL300-a-programs-cancel-needed-an-option.md) | a Go program's cancel in a listed market needed the ledger, or an option | fixed |
 | [CL153](CL153-a-cancel-in-a-listed-market-needs-the-ledger.md) | a cancel in a listed market needs the ledger | fixed |
 | [SQ130](SQ130-a-key-shares-anothers-burst.md) | a key that shares a counter is refused for another's burst | partly fixed |
 | [SQ113](SQ113-an-order-that-expired-starved-a-cancel-all.md) | a stranger's order that expired starved a maker's cancel-all | fixed |
@@ -292,7 +313,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL53](CL53-the-example-maker-stopped-only-at-its-next-tick.md) | the example maker acted on SIGTERM only at its next tick | fixed |
 | [CL80](CL80-an-answer-outlived-its-question.md) | an answer counted for another row, and after a restore | fixed |
 | [CL81](CL81-a-month-saved-over-the-last.md) | a month that was saved over the last had a doubt for each standing amount | fixed |
-| [CL82](CL82-json-clients-could-not-name-0.md) | generated JSON clients could not ask about account 0 or market 0 | fixed |
 | [CL90](CL90-a-catalog-outlived-a-restore.md) | a client could pay in another asset than it named, after a restore | fixed, within a stated limit |
 | [CL91](CL91-a-listed-asset-crashed-released-clients.md) | a listed asset crashed the released `balance` and `pay` | fixed |
 | [CL92](CL92-anothers-withdrawal-was-called-sold.md) | `withdrawal --fast` succeeded on another's withdrawal | fixed |
@@ -376,7 +396,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [K5](K5-final-state-held-for-ever.md) | a liar could hold up a verifier's final state, proofs and payouts for ever | fixed |
 | [K10](K10-a-hole-after-a-halt.md) | validators lacked whole chunks after a halt | fixed |
 | [K12](K12-authority-trusted-for-another-chain.md) | one chain's certificate authority was trusted for another | fixed |
-| [K13](K13-alerts-on-a-healthy-cluster.md) | a healthy cluster raised alerts | fixed |
 | [L1](L1-stake-locked.md) | a stake could not be seen or released | fixed |
 | [L2](L2-challenger-locked-everything.md) | a challenger locked money that came to it | fixed |
 | [L3](L3-no-way-to-leave.md) | a carrier could not leave with the operator gone | fixed |
@@ -449,7 +468,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [OP30](OP30-a-running-sequencer-missed-a-restore.md) | a sequencer that ran through the ledger's restore still answered `posted` | fixed |
 | [OP33](OP33-commands-went-by-the-game-of-genesis.md) | three commands went by the genesis's game after a decree had changed it | fixed |
 | [OP37](OP37-foreignchunk-was-blind-after-a-restore.md) | `ForeignChunk` was blind after a whole restore | fixed |
-| [PA60](PA60-a-misnamed-field-got-account-0.md) | a misnamed JSON field got another account's or market's data | fixed |
 | [PA61](PA61-a-mistyped-address-was-paid.md) | an address in lower case with one wrong digit was paid | fixed |
 | [PA62](PA62-a-spreadsheet-rewrote-a-reference.md) | `pay` paid twice once a spreadsheet had rewritten a reference | fixed |
 | [PA63](PA63-new-invoices-were-refused.md) | `pay` refused whole files of new invoices | fixed |

@@ -15,3 +15,5 @@ Status: fixed in edition 3
 - **Left:** edition 2 cannot read a highest fee, and only the rules see the fee that is due. A signer that was made before the upgrade names none.
 - **Tests:** `exchange.TestAReferenceCostsNoMoreThanItsPayerSignedFor`, `jobs.TestNoPayerPaysMoreForAReferenceThanItHasRead`, and "a payment is signed for the fee that was last read" in TypeScript and Python.
   `exchange.TestUnderEdition2APaymentPaysNoMoreThanItsPayerRead` is expected to fail.
+- **Second reading:** the new Python client still paid on nodes of 80eb7e1. A Go signer takes a sequencer's word for the edition, so the operator can switch its default off.
+  That was not tried on real processes. `client.TestAPaymentNamesAHighestFeeThoughASequencerNamedAnOlderEdition` is expected to fail.

@@ -1,6 +1,6 @@
 # RU106: An addition that no node reports outlasts its key's revocation
 
-Status: fixed
+Status: partly fixed
 
 - **Found by** the developer, as what [RU101](RU101-a-revocation-missed-a-key-that-waited-to-be-added.md) leaves.
 - **Showed:** an `add_key` is held up on its way, or in sequencers that are down. Its owner forces a revocation, which finds no such key. The addition lands afterwards, and the key works. A grant can outlast a limit in the same way.
@@ -12,3 +12,5 @@ Status: fixed
 - **Rejected,** on paper: a mark for each revoked public key grows the state, and cannot tell a late addition from a wanted one. A line in time for the account needs a date in every addition, and a height in the state, which the leader cannot foresee.
   An order's shorter life would lose a lowered limit to a short outage.
 - **Tests:** `jobs.TestARevocationOutlastsAnAdditionThatNoNodeReports`, for both editions and for a grant, and "a new key and a grant expire" in TypeScript and Python.
+- **Second reading:** on nodes of 80eb7e1 with paused sequencers, a key that landed during the watch was revoked. One that release 0.3.0's Python client had signed was added after the command had ended.
+  `exchange.TestARevocationOutlastsAnEarlierAdditionThatHasNotExpired` is expected to fail. The watch also caused [RU250](RU250-a-forced-limit-always-timed-out.md).

@@ -9,3 +9,4 @@ Status: fixed
 - **Rejected,** on paper: ending the switch with the key that set it. It guards every key's orders, so replacing one key would silently leave another's quotes unguarded.
 - **Cost:** none.
 - **Test:** `web/test/app/lost-keys.ts`, "the app turns off a dead man's switch".
+- **Second reading:** found nothing in the code or its test. It was not tried in a browser.

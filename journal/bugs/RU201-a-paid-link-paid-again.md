@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** the link has each payer's exact payments. If the account has also paid under another spelling, the app works out no rest, and the user must tick the box.
 - **Cost:** that tick, and a longer link.
 - **Test:** `web/test/app/invoices.ts`, "a paid invoice's link pays no more".
+- **Second reading:** found nothing in the code or its test. It was not tried in a browser.

@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** `pay` adds the later parts to a first that differs from its row. Both commands also doubt a payment that equals the sum of those which share a first alias.
 - **Cost:** one more round of reads if a row's amount differs, and memory for each remembered payment to the file's payees. Neither was measured.
 - **Tests:** `payrun.TestARowIsComparedWithAllOfItsInvoicesParts` and `jobs.TestAnInvoiceThatWasPaidInPartsIsNotPaidAgain`.
+- **Second reading:** on nodes of 80eb7e1, after three parts of a hashed invoice, `pay` found their sum paid and refused another amount, and `transfer` doubted a retyped number.

@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** it is sure only if the payment's number can be read, and the request's has no marks. Otherwise it reads "May be paid".
 - **Cost:** so does a long or accented number that was only retyped.
 - **Test:** `web/test/invoice.test.ts`, "differs in a vowel sign".
+- **Second reading:** found nothing in the code or its test. It was not tried in a browser.

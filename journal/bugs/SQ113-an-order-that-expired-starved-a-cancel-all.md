@@ -20,3 +20,5 @@ fewer. Those ran in turn on three cores of a busy machine, with `-accounts 10000
 
 **Test.** `leader.TestAStrangersOrderThatExpiresStarvesNoCancelAll`, and
 `TestAStrangersOrderThatExpiresStarvesNoCancelAllOfOrdersThatAreNotPostedYet`.
+
+**Second reading.** The code was read, and no fault found. It was not run.

@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** Each key has its own counter, which fades when it is next used.
 - **Cost:** 12 bytes of the leader's memory for each key: 36 MB for 3 million. [SQ113](SQ113-an-order-that-expired-starved-a-cancel-all.md) has the time.
 - **Test:** `leader.TestAKeyIsNotRefusedForAnothersBurst`.
+- **Second reading:** the changed test is stricter, and only a key in the key table gets a counter. It was not run under load.

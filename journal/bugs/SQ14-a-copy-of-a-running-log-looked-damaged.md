@@ -10,3 +10,5 @@ Status: fixed
 - **Rejected.** Ending the log at a run of zeros would also hide a sector that the disk has lost.
 - **A missing file.** A copy that runs while old files are being deleted can lack one. If its snapshot covers that file, the log now begins after it
   (`replication.TestACopyMayLackAFileThatItsSnapshotCovers`). Otherwise entries are really missing, which is damage.
+
+Second reading: nothing found in the case of a missing file, by reading only.

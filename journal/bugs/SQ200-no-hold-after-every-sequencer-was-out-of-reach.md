@@ -25,3 +25,5 @@ In both of the tester's cases the taker now gets `reopening`, and the maker's ca
 **What remains.** A sequencer misses only gateways that it has heard since it started. So a leader that was quickly restarted during the cut
 holds nothing: `TestCancelsGoFirstIfTheSequencersRestartWhileEveryGatewayIsLost` is expected to fail. The log could carry the loss, which was
 not tried. A cut of clients alone looks just like an idle chain.
+
+**Second reading.** Nothing was found in the change. It was not run again.

@@ -17,3 +17,5 @@ In the same way, a reader with only the genesis that reaches only retired nodes 
 `client.TestAProofThatRetiredKeysForgedIsRefusedWithNoNetwork` failed before the refusal. `ledgerclient.TestANewReaderThatReachesOnlyRetiredValidatorsIsNotMisled` is expected to fail.
 
 **Cost.** A true proof whose signers have retired needs the ledger, and nodes that have kept its block. The tests and the checker asked that it pass beside `handovers.bin`, and now check it against the ledger.
+
+Second reading: a true proof passed on a real chain that was upgraded from 80eb7e1, with a node down and with no network. No validator was retired.

@@ -42,3 +42,5 @@ What is left needs ledger nodes that list nobody, or a listed verifier with a fa
 **Cost.** After a false root, or one listed verifier's false alarm, nothing more is pruned until the disk is full.
 
 **Weighed, and not built.** A certificate from a third of the validators, without which a new node calls nothing final. It trusts the same verifiers, and no chain that is pruned already could get one.
+
+Second reading: nothing found in how the evidence is kept, by reading only. An objection is held in memory, so a ledger node that restarts must hear it again.

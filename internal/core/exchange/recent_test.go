@@ -109,3 +109,33 @@ func TestUnderEdition2AnEarlierReleaseMeetsALongSharedInvoice(t *testing.T) {
 		require.EqualValues(t, funds-50, x.Balance(1, usd).Available, symptom)
 	})
 }
+
+func TestAPersonsHashedInvoiceDoesNotStopAProgramsLongIDs(t *testing.T) {
+	const symptom = "an unrelated payment is refused"
+	knownbug.Expect(t, knownbug.Bug{ID: "RU251", Symptom: symptom}, func(t *testing.T) {
+		x := open(t)
+		x.expect(exchange.OK, 1, spelt("Büromiete", 1))
+		require.Equal(t, []exchange.Outcome{exchange.OK}, x.do(1, spelt("order-6f1c2a4e-1111-4222-8333-123456789ab1", 0)), symptom)
+	})
+}
+
+func TestAProgramsOtherPaymentDoesNotStopACheckedTransfer(t *testing.T) {
+	const symptom = "an unrelated payment is refused"
+	knownbug.Expect(t, knownbug.Bug{ID: "RU252", Symptom: symptom}, func(t *testing.T) {
+		x, rent := open(t), spelt("RENT", 1)
+		rent.Aliases.Checked, rent.Aliases.After = true, x.NextReference()
+		x.expect(exchange.OK, 1, spelt("order-1", 0))
+		require.Equal(t, []exchange.Outcome{exchange.OK}, x.do(1, rent), symptom)
+	})
+}
+
+func TestAPlainPaymentThatComesSecondMeetsEverySpelling(t *testing.T) {
+	const symptom = "both spellings are paid"
+	knownbug.Expect(t, knownbug.Bug{ID: "CL20", Symptom: symptom}, func(t *testing.T) {
+		x, first := open(t), spelt("INV-2027-0142", 1)
+		first.Aliases.Checked = true
+		x.expect(exchange.OK, 1, first)
+		x.do(1, spelt("INV20270142", 0))
+		require.EqualValues(t, funds-50, x.Balance(1, usd).Available, symptom)
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/exchange/unposted"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func teamOn(v *venue) *Executor {
@@ -115,4 +116,26 @@ func TestOneCoreTakesOverWhileManyHaveNoSpareFunds(t *testing.T) {
 	}
 	_, turns := tryShared(t, teamOn(v), frames, 2, nil, new(exchange.Recorder))
 	require.Equal(t, []int{2, 1, 1, 1, 2, 2, 2, 2}, turns)
+}
+
+func TestALostCancelSpoilsNoMoveOfABid(t *testing.T) {
+	const symptom = "the turn has failed a funded bid"
+	knownbug.Expect(t, knownbug.Bug{ID: "PR8", Symptom: symptom}, func(t *testing.T) {
+		v, second := wideVenue(t, 200), bidOf(0, 100)
+		second.OrderID = 2
+		bids := [][]byte{v.tx(0, bidOf(0, 100)), v.tx(0, second)}
+		lost := v.tx(0, frame.Op{Kind: frame.Cancel, OrderID: 1})
+		move := [][]byte{v.tx(0, frame.Op{Kind: frame.Cancel, OrderID: 2}), v.tx(0, bidOf(1, 100))}
+		_, turns := tryShared(t, teamOn(v), [][][]byte{bids, {lost}, move}, 2, unposted.New(0x9e3779b97f4a7c15), &exchange.Recorder{KeepsCredits: true})
+		posted := func(turn int) exchange.Outcome {
+			w := wideVenue(t, 200)
+			// The cancel of no order stands for the one that expired.
+			w.add(sequenced(frame.MaxFrameWork, w.tx(0, bidOf(0, 100)), w.tx(0, second), w.tx(0, frame.Op{Kind: frame.Cancel, OrderID: 9})), true)
+			txs := [][]byte{w.tx(0, frame.Op{Kind: frame.Cancel, OrderID: 2}), w.tx(0, bidOf(1, 100))}
+			w.add(withTurn(t, w.Spread(), txs, frame.Turn{Txs: turn}, []uint32{20, 20}, 100), true)
+			return w.record.Outcomes[len(w.record.Outcomes)-1]
+		}
+		require.Equal(t, exchange.OK, posted(1), "after the turn")
+		require.Equal(t, exchange.OK, posted(turns[2]), "%s: %v", symptom, posted(turns[2]))
+	})
 }

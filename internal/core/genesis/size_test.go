@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func TestNamedCapsAreHalvedUnderALongWindowAsANewChainsAre(t *testing.T) {
@@ -21,4 +23,12 @@ func TestALongWindowAllowsNoMoreStakesThanOneVerifierCanDuel(t *testing.T) {
 	params.Tables.Stakes++
 	g.checkWindow(&p, params)
 	require.Len(t, p, 1)
+}
+
+func TestTheLeastMemoryHoldsTheWorstState(t *testing.T) {
+	const symptom = "the worst state does not fit"
+	knownbug.Expect(t, knownbug.Bug{ID: "PR6", Symptom: symptom}, func(t *testing.T) {
+		g := Default()
+		require.LessOrEqual(t, g.WorstMemoryGB(g.RoomUnder(g.Terms())), uint64(LeastMemoryGB), symptom)
+	})
 }

@@ -74,3 +74,16 @@ func TestARestoreUnderEdition2CanRevokeAKeyAgain(t *testing.T) {
 		require.NoError(t, w.Validate([][]byte{w.restoreEnding([]era.Revocation{{Key: 1}})}))
 	})
 }
+
+func TestAForcedTransactionIsTakenDuringAnUpgradesPause(t *testing.T) {
+	const symptom = "the inbox is closed"
+	knownbug.Expect(t, knownbug.Bug{ID: "PR2", Symptom: symptom}, func(t *testing.T) {
+		w := newWorld(t, onEdition1)
+		_, decree := w.schedule(w.successor(), 607)
+		w.block(decree)
+		w.runUntil(w.Paused)
+		err := w.Validate([][]byte{w.sign(bob, w.forced(0, 1))})
+		require.NotErrorIs(t, err, ErrPaused, symptom)
+		require.NoError(t, err)
+	})
+}

@@ -29,6 +29,7 @@ func TestProductionGame(t *testing.T) {
 	outage := func(blocks uint64) func(*Scenario) {
 		return func(sc *Scenario) { sc.Batches, sc.Verifiers[0].DownAt, sc.Verifiers[0].DownFor = 1, 12, blocks }
 	}
+	released := func(sc *Scenario) { oneBatch(sc); sc.Edition3 = false }
 	attacks := []struct {
 		name    string
 		count   int
@@ -53,6 +54,9 @@ func TestProductionGame(t *testing.T) {
 		{name: "200, stalling, in the last block", count: 200, style: cast.Stall, arrival: cast.LastBlock, within: 500},
 		{name: "200, in ambush, in the last block", count: 200, style: cast.Ambush, arrival: cast.LastBlock, within: 500},
 		{name: "2,000, stalling", count: 2000, style: cast.Stall, patch: oneBatch, within: 1200},
+		{name: "edition 2: 210, stalling", count: 210, style: cast.Stall, patch: released, within: 300},
+		{name: "edition 2: 200, in ambush, in the last block", count: 200, style: cast.Ambush, arrival: cast.LastBlock, patch: released, within: 500},
+		{name: "edition 2: 2,000, stalling", count: 2000, style: cast.Stall, patch: released, within: 1200},
 		{name: "2,000, in ambush, in the last block", count: 2000, style: cast.Ambush, arrival: cast.LastBlock, within: 1200, large: true},
 		{name: "20,000, stalling", count: 20000, style: cast.Stall, patch: oneBatch, large: true},
 		{name: "20,000, in ambush, in the last block", count: 20000, style: cast.Ambush, arrival: cast.LastBlock, patch: oneBatch, large: true},

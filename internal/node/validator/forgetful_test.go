@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/node/validator/comet"
 )
 
@@ -143,6 +144,7 @@ func TestADiskThatLacksAVoteWhichAPeerHasWaitsAsAnEmptyOneDoes(t *testing.T) {
 	restore()
 	w.Restart(0)
 	w.awaitsAllOf(5, 0)
+	w.learnsThatItForgot(0)
 	w.restart(5, 6)
 	w.eventually("the node votes", func() bool { return w.status(0).GetVoting() })
 }
@@ -171,8 +173,16 @@ func TestADiskThatLacksAVoteWhichABlockHasWaitsAsAnEmptyOneDoes(t *testing.T) {
 	restore()
 	w.Restart(0)
 	w.awaitsAllOf(5, 0)
+	w.learnsThatItForgot(0)
 	w.restart(5, 6)
 	w.eventually("the node votes", func() bool { return w.status(0).GetVoting() })
+}
+
+// A sound disk waits too, so only the record shows that an old one was found out.
+func (w *world) learnsThatItForgot(node int) {
+	w.eventually("the node knows that its disk is old", func() bool {
+		return !must(comet.ReadRecord(filepath.Join(w.Data(node), "consensus"), era.First(w.Genesis))).Kept
+	})
 }
 
 func (w *world) hasSigned(node int) func() bool {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/ledgerclient"
@@ -29,28 +30,34 @@ func (d storage) finishFile() string { return filepath.Join(d.consensus(), "fini
 
 var errOnlyOffered = errors.New("enough have signed, but some must be started to cast their votes")
 
+// pause is why a node does not sign. The zero value means that it does.
+type pause struct {
+	cause api.LedgerGetStatusResponse_Cause
+	words string
+}
+
 // pauseAt says why the key must not sign at a height of an era, if it must not. It takes no lock, since consensus calls it.
-func (n *node) pauseAt(e era.Era, height uint64) string {
+func (n *node) pauseAt(e era.Era, height uint64) pause {
 	switch f, p := n.evidence.finding.Load(), n.pending(); {
 	case p != nil && !p.Complete:
-		return fmt.Sprintf("this node has signed act %d, and %s: %v", p.Opens.Number, ledgerclient.AwaitsSigners, cmp.Or(p.lacks(), errOnlyOffered))
+		return pause{api.LedgerGetStatusResponse_AWAITS_SIGNERS, fmt.Sprintf("this node has signed act %d, and %s: %v", p.Opens.Number, ledgerclient.AwaitsSigners, cmp.Or(p.lacks(), errOnlyOffered))}
 	case f.stops(height):
-		return f.problem(height - 1)
+		return pause{api.LedgerGetStatusResponse_ROLLED_BACK, f.problem(height - 1)}
 	case n.outdated(e):
-		return fmt.Sprintf("era %d has ended, and this node has yet to reach the next", e.Number)
+		return pause{api.LedgerGetStatusResponse_OTHER, fmt.Sprintf("era %d has ended, and this node has yet to reach the next", e.Number)}
 	case e.Number == 0 && height == 1 && n.foundsLate:
-		return ledgerclient.OldGenesis + "; if it has never had a block, create data/first-start and restart this node"
+		return pause{api.LedgerGetStatusResponse_OLD_GENESIS, ledgerclient.OldGenesis + "; if it has never had a block, create data/first-start and restart this node"}
 	case n.finish.covers(e, height):
-		return ""
+		return pause{}
 	case n.finish.covers(e, height-1):
-		return fmt.Sprintf("this node has finished block %d, and %s", height-1, ledgerclient.AwaitsAct)
+		return pause{api.LedgerGetStatusResponse_AWAITS_ACT, fmt.Sprintf("this node has finished block %d, and %s", height-1, ledgerclient.AwaitsAct)}
 	case e.Number == 0 && n.app.progress.Load().mustMove:
-		return ledgerclient.AwaitsMove
+		return pause{api.LedgerGetStatusResponse_AWAITS_MOVE, ledgerclient.AwaitsMove}
 	case e.Kind == era.Restore && height == e.First+1 && n.guarded.Load() != e.Number && n.needsChallenger():
 		if n.disputed.Load() == e.Number {
-			return ledgerclient.Disputed
+			return pause{api.LedgerGetStatusResponse_DISPUTED_RESTORE, ledgerclient.Disputed}
 		}
-		return ledgerclient.AfterRestore
+		return pause{api.LedgerGetStatusResponse_AFTER_RESTORE, ledgerclient.AfterRestore}
 	}
-	return ""
+	return pause{}
 }

@@ -58,7 +58,7 @@ func (n *node) scout(ctx context.Context) error {
 
 func (n *node) adrift() bool {
 	e, next := n.engine(), n.store.Height()+1
-	return !e.TakesPart() || e.Standing(next).Heard < e.Era.Validators.Quorum() || n.pauseAt(e.Era, uint64(next)) != "" ||
+	return !e.TakesPart() || e.Standing(next).Heard < e.Era.Validators.Quorum() || n.pauseAt(e.Era, uint64(next)).words != "" ||
 		time.Since(n.app.Progress().At) > n.timing.Overdue
 }
 

@@ -15,9 +15,9 @@ func (n *node) status() *api.LedgerGetStatusResponse {
 	engine := n.engine() // first, so that it is of no later era than the progress
 	p := n.app.progress.Load()
 	standing, tip, idle := engine.Standing(p.Height+1), max(n.tip(), p.Height), time.Since(p.At)
-	members, pause := engine.Era.Validators, n.pauseAt(engine.Era, uint64(p.Height+1))
+	members, paused := engine.Era.Validators, n.pauseAt(engine.Era, uint64(p.Height+1))
 	if next := n.eraAt(max(uint64(p.Height+1), n.app.state.Era().First)); next.ID != engine.Era.ID && engine.TakesPart() { // the next era's engine is a moment away
-		pause, standing.Voting = "", standing.Rejoined
+		paused, standing.Voting = pause{}, standing.Rejoined
 	}
 	s := &api.LedgerGetStatusResponse{
 		ChainId: n.id[:], Validator: n.self[:], StateHash: p.Hash[:],
@@ -25,6 +25,7 @@ func (n *node) status() *api.LedgerGetStatusResponse {
 		IdleMillis:      uint64(idle.Milliseconds()),
 		ValidatorsHeard: uint32(standing.Heard), Quorum: uint32(members.Quorum()),
 		Voting: standing.Voting, Era: n.eras.list().Newest().Number, KeepsAll: n.store.keepsAll,
+		Cause: api.LedgerGetStatusResponse_OTHER,
 	}
 	s.Gap = n.store.keepsAll && s.OldestHeight > 1
 	if n.store.keepsAll {
@@ -38,20 +39,20 @@ func (n *node) status() *api.LedgerGetStatusResponse {
 		s.Problem = fmt.Sprintf("this node is behind: it has block %d, and the ledger has %d", p.Height, tip)
 	case n.held.Load() && n.restored && members.Has(n.self):
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
-		s.Problem = ledgerclient.FromBackup
-	case pause != "":
+		s.Cause, s.Problem = api.LedgerGetStatusResponse_FROM_BACKUP, ledgerclient.FromBackup
+	case paused.words != "":
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
-		s.Problem = pause
+		s.Cause, s.Problem = paused.cause, paused.words
 	case !members.Has(n.self):
 		s.Condition, s.ValidatorsHeard = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM, 0
-		s.Problem = ledgerclient.NotAValidator + ", so it follows the ledger and does not vote"
+		s.Cause, s.Problem = api.LedgerGetStatusResponse_NOT_A_VALIDATOR, ledgerclient.NotAValidator+", so it follows the ledger and does not vote"
 	case s.ValidatorsHeard < s.Quorum:
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
 		s.Problem = fmt.Sprintf("no quorum: this node hears %d of %d validators, itself included, and a block needs %d",
 			s.ValidatorsHeard, len(members), s.Quorum)
 	case n.held.Load():
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
-		s.Problem = "no quorum: the whole ledger has stopped, so this node " + ledgerclient.AwaitsChallenger
+		s.Cause, s.Problem = api.LedgerGetStatusResponse_AWAITS_CHALLENGER, "no quorum: the whole ledger has stopped, so this node "+ledgerclient.AwaitsChallenger
 	case standing.AwaitsAll != "":
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_NO_QUORUM
 		s.Problem = "no quorum: " + standing.AwaitsAll
@@ -59,6 +60,7 @@ func (n *node) status() *api.LedgerGetStatusResponse {
 		s.Condition = api.LedgerCondition_LEDGER_CONDITION_STALLED
 		s.Problem = fmt.Sprintf("stalled: no block for %v, though %d validators are heard", idle.Round(time.Second), s.ValidatorsHeard)
 		if standing.LostBlock {
+			s.Cause = api.LedgerGetStatusResponse_LOST_BLOCK
 			s.Problem += "; " + ledgerclient.LostBlock
 		}
 	default:

@@ -48,7 +48,7 @@ func (n *node) beginTerm(ctx context.Context, network *comet.Network, previous *
 				n.fail(err)
 			}
 		},
-		Held: n.held.Load, Paused: func(height int64) bool { return n.pauseAt(e, uint64(height)) != "" },
+		Held: n.held.Load, Paused: func(height int64) bool { return n.pauseAt(e, uint64(height)).words != "" },
 		Signed: n.hooks.Signed, Hasty: n.hooks.Hasty, Links: n.hooks.Links, WAL: n.hooks.WAL,
 	})
 	if err != nil {

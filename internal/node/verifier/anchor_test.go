@@ -12,7 +12,7 @@ import (
 	"github.com/tidewell/quayside/internal/user/network"
 )
 
-// pruneBehind makes the only ledger node prune, with these verifiers listed.
+// pruneBehind makes the first ledger node prune, with these verifiers listed.
 func (w *world) pruneBehind(verifiers ...string) {
 	w.ledger.Stop(0)
 	w.ledger.Nodes[0].Config.KeepBlocks, w.ledger.Nodes[0].Config.Verifiers = 1, verifiers
@@ -75,6 +75,27 @@ func TestAPrunedDiskAloneRebuildsTheExchange(t *testing.T) { // ER112
 	w.ledger.StartAll()
 	s := p.until("it has gone on", func(s *status) bool { return s.Position.GetHeight() > restore.Cut.Height+2 && s.NotReady == "" })
 	require.Equal(t, root, s.FinalRoot)
+}
+
+func TestTheOnlySnapshotIsTakenThoughTheOtherNodesHavePrunedPastIt(t *testing.T) { // ER250
+	t.Parallel()
+	w := newWorld(t, setup{validators: 4, genesis: shortWindow})
+	source := w.challenger().start()
+	w.prune(4, 0)
+	w.pruneBehind(source.config.Listen)
+	w.until("the first node has a snapshot", func() bool {
+		w.trade(1)
+		return second(os.Stat(filepath.Join(w.ledger.Data(0), "snapshot"))) == nil
+	})
+	w.pruneBehind(w.serveSnapshot(nil)) // so that it gets no later one
+	past := w.tip() - w.g.Game.Window
+	w.until("the others have pruned past it", func() bool {
+		w.trade(1)
+		return w.up.Pruning(t.Context(), 1).Through > past
+	})
+
+	p := w.watcher().start()
+	require.Contains(t, p.log(), `source="the ledger nodes"`)
 }
 
 func TestALedgerThatPrunesKeepsWhatShowsATheftToANewNode(t *testing.T) { // V2

@@ -151,7 +151,7 @@ func (f forger) DownloadSnapshot(_ context.Context, _ *api.DownloadSnapshotReque
 }
 
 func (w *world) serveSnapshot(snapshot []byte) string {
-	server, address := serve.New(w.ledger.Genesis.ID(), func() error { return nil }), must(serve.FreeAddress())
+	server, address := serve.New(w.g.ID(), func() error { return nil }), must(serve.FreeAddress())
 	server.Service(apiconnect.NewVerifierServiceHandler(forger{snapshot: snapshot}))
 	go func() { _ = server.Run(w.t.Context(), serve.Config{Listen: address}) }()
 	client := apiconnect.NewVerifierServiceClient(serve.NewClient(), serve.URL(address))
@@ -175,6 +175,13 @@ func forge(t *testing.T, g *genesis.Genesis, honest []byte, change func(*replay.
 	return out.Bytes()
 }
 
+func enrich(at *replay.Checkpoint, store *state.Store, _ []follow.Voucher) {
+	cell := *store.Get(state.At(2, 1))
+	cell[16]++
+	store.Set(state.At(2, 1), &cell)
+	at.Root = store.Root()
+}
+
 // Fault V2: only a snapshot that matches a final root is used.
 func TestStartFromASnapshot(t *testing.T) {
 	t.Parallel()
@@ -188,12 +195,6 @@ func TestStartFromASnapshot(t *testing.T) {
 	}
 	w.trade(8)
 
-	enrich := func(at *replay.Checkpoint, store *state.Store, _ []follow.Voucher) {
-		cell := *store.Get(state.At(2, 1))
-		cell[16]++
-		store.Set(state.At(2, 1), &cell)
-		at.Root = store.Root()
-	}
 	flipped := bytes.Clone(honest)
 	flipped[len(flipped)-300] ^= 1
 	p := w.watcher()

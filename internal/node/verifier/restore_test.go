@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
@@ -18,6 +19,7 @@ import (
 	"github.com/tidewell/quayside/internal/lab/liar"
 	"github.com/tidewell/quayside/internal/lab/liar/cast"
 	"github.com/tidewell/quayside/internal/lab/workload"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // restore has the ledger go on from its last block under a new signing id.
@@ -206,4 +208,20 @@ func TestALookUpRefusesANumberThatARestoreDropped(t *testing.T) { // LV114
 	since.SigningId = w.signingID.String()
 	must(p.GetTransaction(t.Context(), byID(must(p.GetTransaction(t.Context(), since)).Transaction.Id)))
 	requireCode(t, "not_found", second(p.GetWithdrawal(t.Context(), &api.GetWithdrawalRequest{Number: 1 << 40, SigningId: since.SigningId})))
+}
+
+func TestAnEarlierClientLooksUpItsNewDepositOnARestoredChain(t *testing.T) {
+	t.Parallel()
+	const symptom = "a deposit from after the restore is refused"
+	knownbug.Expect(t, knownbug.Bug{ID: "CL301", Symptom: symptom}, func(t *testing.T) {
+		w := newWorld(t, setup{})
+		loseAllSince := w.backUp()
+		w.trade(1)
+		loseAllSince()
+		p := w.watcher().start()
+		now := w.trade(1)
+		p.reach(now)
+		_, err := p.GetTransaction(t.Context(), &api.GetTransactionRequest{By: &api.GetTransactionRequest_Deposit{Deposit: 1}, AfterHeight: now.Height})
+		require.NotEqual(t, connect.CodeFailedPrecondition, connect.CodeOf(err), symptom)
+	})
 }

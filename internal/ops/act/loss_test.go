@@ -2,6 +2,7 @@ package act_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -76,4 +77,13 @@ func TestAVerifierThatMissedARestoreDecidesNoRevocation(t *testing.T) { // ER204
 	current := ledgerclient.Loss{SigningID: first.Chain.Restored(first.Number, first.Hash()), PostingKey: first.Operator, Revoked: []era.Revocation{{Key: 4}}}
 	o := act.Options{Lossy: true, Challengers: append(s.survivor(stale), s.survivor(current)...)}
 	require.Equal(t, current.Revoked, must(act.All(t.Context(), s.homes, o)).Revoked)
+}
+
+func TestARestoreNamesTheBlocksThatARestartedVerifierHasForgotten(t *testing.T) { // ER116
+	s := stopped(t)
+	var said string
+	o := act.Options{Lossy: true, Challengers: s.survivor(ledgerclient.Loss{PostingKey: s.Genesis.Operator, Seen: 1_000_005})}
+	o.Say = func(format string, args ...any) { said += fmt.Sprintf(format, args...) }
+	must(act.All(t.Context(), s.homes, o))
+	require.Contains(t, said, "has forgotten blocks 1000001 to 1000005")
 }

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/merkle"
-	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/sys/clock"
@@ -33,7 +33,7 @@ func (a *Answer) waiting() string {
 
 // onlyFollows reports whether a ledger node is in step, and is a newcomer or has been removed.
 func (a *Answer) onlyFollows() bool {
-	return a.Err == nil && strings.Contains(a.Ledger.GetProblem(), ledgerclient.NotAValidator)
+	return a.Err == nil && a.cause() == api.LedgerGetStatusResponse_NOT_A_VALIDATOR
 }
 
 func (a *Answer) working() bool { return a.Err == nil && a.waiting() == "" }

@@ -1,6 +1,11 @@
 package health
 
-import "strings"
+import (
+	"cmp"
+	"strings"
+
+	"github.com/tidewell/quayside/api"
+)
 
 // Releases before 0.4.0 tell their causes only in words, and so does a gateway that passes on its leader's.
 // Those words are frozen here.
@@ -35,4 +40,22 @@ func (a *Answer) onTrust() bool {
 		return *a.Verifier.OnTrust
 	}
 	return strings.Contains(a.Verifier.HistoryNote, "taken on trust")
+}
+
+var earlierCauses = []phrase[api.LedgerGetStatusResponse_Cause]{
+	{"this node is bound to a block that it signed and has lost", api.LedgerGetStatusResponse_LOST_BLOCK},
+	{"this node was restored from a backup, and waits for peers that were not, or else for `quayside act`", api.LedgerGetStatusResponse_FROM_BACKUP},
+	{"the ledger was restored, and waits until a challenger", api.LedgerGetStatusResponse_AFTER_RESTORE},
+	{"waits until a challenger under `verifiers` in its node.toml stands at the last block", api.LedgerGetStatusResponse_AWAITS_CHALLENGER},
+	{"the ledger has been rolled back, and goes on only after `quayside act --lossy`", api.LedgerGetStatusResponse_ROLLED_BACK},
+	{"a verifier knows of later validators than those who signed the restore", api.LedgerGetStatusResponse_DISPUTED_RESTORE},
+	{"this node has no block, and the genesis is over a day old", api.LedgerGetStatusResponse_OLD_GENESIS},
+	{"waits for the other signers", api.LedgerGetStatusResponse_AWAITS_SIGNERS},
+	{"waits for `quayside act`", api.LedgerGetStatusResponse_AWAITS_ACT},
+	{"this chain has rules from before 0.2.0, and makes no block until it is moved", api.LedgerGetStatusResponse_AWAITS_MOVE},
+	{"this node's key is not a validator", api.LedgerGetStatusResponse_NOT_A_VALIDATOR},
+}
+
+func (a *Answer) cause() api.LedgerGetStatusResponse_Cause {
+	return cmp.Or(a.Ledger.GetCause(), meaningOf(a.Ledger.GetProblem(), earlierCauses))
 }

@@ -40,11 +40,13 @@ func (s Survey) halted(height uint64) string {
 	up := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && !a.onlyFollows() })
 	hearing := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && int(a.Ledger.ValidatorsHeard) >= quorum })
 	begun := s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && a.Ledger.Height > 0 })
-	saying := func(problem string) []string {
-		return s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && strings.Contains(a.Ledger.Problem, problem) })
+	saying := func(causes ...api.LedgerGetStatusResponse_Cause) []string {
+		return s.names(deploy.Ledger, func(a *Answer) bool { return !down(a) && slices.Contains(causes, a.cause()) })
 	}
-	bound, held := saying(ledgerclient.LostBlock), saying(ledgerclient.AwaitsChallenger)
-	restored, rolledBack, signed, finished := saying(ledgerclient.FromBackup), saying(ledgerclient.RolledBack), saying(ledgerclient.AwaitsSigners), saying(ledgerclient.AwaitsAct)
+	bound := saying(api.LedgerGetStatusResponse_LOST_BLOCK)
+	held := saying(api.LedgerGetStatusResponse_AWAITS_CHALLENGER, api.LedgerGetStatusResponse_AFTER_RESTORE)
+	restored, rolledBack := saying(api.LedgerGetStatusResponse_FROM_BACKUP), saying(api.LedgerGetStatusResponse_ROLLED_BACK)
+	signed, finished := saying(api.LedgerGetStatusResponse_AWAITS_SIGNERS), saying(api.LedgerGetStatusResponse_AWAITS_ACT)
 	silent := s.names(deploy.Ledger, func(a *Answer) bool { return !slices.Contains(signed, a.Name) })
 	switch {
 	case len(up) == 0:
@@ -54,9 +56,9 @@ func (s Survey) halted(height uint64) string {
 	case len(signed) > 0:
 		return fmt.Sprintf(what+"%s signed an act that lacks votes. Run `quayside act` with the same file on %s, and start them.",
 			strings.Join(signed, ", "), strings.Join(silent, ", "))
-	case len(saying(ledgerclient.AwaitsMove)) > 0:
+	case len(saying(api.LedgerGetStatusResponse_AWAITS_MOVE)) > 0:
 		return what + "it has rules from before 0.2.0. Stop every node, and move it with `quayside act`: see \"Move an old chain\" in docs/operators/operating.md."
-	case len(saying(ledgerclient.Disputed)) > 0:
+	case len(saying(api.LedgerGetStatusResponse_DISPUTED_RESTORE)) > 0:
 		return what + ledgerclient.Disputed + ", so it will never follow. Stop every ledger node, move its data/ and handovers.bin elsewhere, and restore the backup again with that verifier running."
 	case len(rolledBack) > 0:
 		return fmt.Sprintf(what+"it has been rolled back: %s saw a signed block that no validator that is up has. If any validator has a later disk, start it on that, and if a backup has later blocks, restore it. "+
@@ -64,16 +66,16 @@ func (s Survey) halted(height uint64) string {
 	case len(restored) > 0:
 		return fmt.Sprintf(what+"%s started from a backup, and too few validators have disks of their own. Start those that do. "+
 			"If their disks are lost, stop every ledger node, and run `quayside act --lossy` on each.", strings.Join(restored, ", "))
-	case len(begun) == 0 && len(lost) == 0 && len(saying(ledgerclient.OldGenesis)) > 0:
+	case len(begun) == 0 && len(lost) == 0 && len(saying(api.LedgerGetStatusResponse_OLD_GENESIS)) > 0:
 		return fmt.Sprintf(what+"no validator has a block, and the genesis is over a day old. If the chain has run before, restore its backup. "+
-			"If it has never had a block, create the file data/first-start on %s, and restart them.", strings.Join(saying(ledgerclient.OldGenesis), ", "))
+			"If it has never had a block, create the file data/first-start on %s, and restart them.", strings.Join(saying(api.LedgerGetStatusResponse_OLD_GENESIS), ", "))
 	case len(finished) > 0 && len(up)-len(finished) < quorum:
 		return fmt.Sprintf(what+"%s will make no more until an act. Stop every ledger node, and run `quayside act` on each.", strings.Join(finished, ", "))
 	case len(up) < quorum && len(hearing) == 0:
 		return fmt.Sprintf(what+"%d validators are up, and a block needs %d. Start %s.", len(up), quorum, strings.Join(lost, ", "))
 	case len(hearing) < quorum:
 		return fmt.Sprintf(what+"%d validators are up, but too few hear each other. Check the network between their peer ports.", len(up))
-	case len(held) > 0 && len(lost) == 0 || len(saying(ledgerclient.AfterRestore)) > 0:
+	case len(held) > 0 && len(lost) == 0 || len(saying(api.LedgerGetStatusResponse_AFTER_RESTORE)) > 0:
 		return fmt.Sprintf(what+"its nodes have all stopped or it has been restored, so it waits until a challenger stands at its last block. That must be one that %s can reach, "+
 			"under `verifiers` in node.toml, which `quayside configure` writes. "+
 			"After a mere outage it also goes on once no verifier has got further for as long as it stood, or 10 minutes at most, or when those nodes restart with none listed.", strings.Join(held, ", "))

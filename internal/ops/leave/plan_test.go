@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func TestEmptying(t *testing.T) {
@@ -64,4 +65,13 @@ func TestWhichRootsLackABacker(t *testing.T) {
 	} {
 		require.Equal(t, tc.lacks, lacksBacker([]*api.Batch{tc.batch}, 1), name)
 	}
+}
+
+func TestABalanceOfExactlyTheFeeLeaves(t *testing.T) {
+	const symptom = "the balance stays"
+	knownbug.Expect(t, knownbug.Bug{ID: "PR1", Symptom: symptom}, func(t *testing.T) {
+		const fee = 10
+		p := emptying([]*api.Balance{{Available: fee}}, client.Address{}, fee, true)
+		require.NotEmpty(t, p.ops, symptom)
+	})
 }

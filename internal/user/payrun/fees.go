@@ -21,7 +21,7 @@ func (r *Run) fees(references, aliases uint64, rows []*Row) (total, highest uint
 		references++
 		if hasAliases(r.rules) {
 			fee = max(fee, exchange.ReferenceFee(aliases, exchange.AliasesPerReference*room))
-			aliases += uint64(len(row.aliases()))
+			aliases += uint64(len(row.carried()))
 		}
 		total, highest = total+fee, max(highest, fee)
 	}

@@ -14,6 +14,7 @@ import (
 	"unicode"
 
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/user/amount"
 	"github.com/tidewell/quayside/internal/user/outfile"
@@ -57,6 +58,7 @@ type Row struct {
 	Number    int
 	reference string  // as the file has it, or ""
 	original  string  // what it was before a spreadsheet mangled it, or ""
+	typed     string  // of a single payment, its reference with any payee's number
 	onChain   string  // the reference under which it is sent, once that is settled
 	origin    uint64  // with no reference, the alias that tells it from an equal row of another file
 	said      *Answer // what its cell has, or nil
@@ -88,12 +90,21 @@ func (r *Row) shared() bool {
 	return r.reference != "" && r.onChain == qualified(r.reference, r.Account)
 }
 
-// aliases returns what the row's transfer carries. With no reference, the first differs only between equal rows of one file.
+// aliases returns those of the row's invoice. With no reference, the first differs only between equal rows of one file.
 func (r *Row) aliases() []uint64 {
 	if r.reference == "" {
 		return []uint64{hash(fmt.Sprint("\x00", r.Repeat)), r.origin}
 	}
 	return client.AliasesOf(r.text())
+}
+
+// carried returns the aliases of the row's transfer. A text that is shortened also has the one that release 0.3.0's libraries give it.
+func (r *Row) carried() []uint64 {
+	aliases := r.aliases()
+	if typed := cmp.Or(r.typed, r.reference); client.ShortReference(typed, r.Account) != typed {
+		return append(aliases[:min(len(aliases), frame.MaxAliases-1)], client.AliasesOf(typed)[0])
+	}
+	return aliases
 }
 
 // Result is how far a row has come.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/lab/cases"
 )
@@ -62,4 +63,16 @@ func TestASharedInvoiceThatAnEarlierReleasePaidIsNotPaidAgain(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, ready)
 	require.Equal(t, "1", doubts(rowUnder(t, "inv/88"), pastOf(aliasesOnly, "INV-88 @20")))
+}
+
+func TestATextThatIsShortenedKeepsTheAliasThatAnEarlierLibraryGivesIt(t *testing.T) { // PA115
+	for _, typed := range []string{"März @20", "März 2027-01 @20/2", "2027.1000000000000000000000000000010 @20"} {
+		ready, err := plan(t, rowUnder(t, typed), nil)
+		require.NoError(t, err)
+		for _, row := range []*Row{ready[0], new(Single{Account: 20, Typed: typed}.row())} {
+			op := row.transfer(&api.FindReferencesResponse{RulesEdition: 2}, 0)
+			require.Contains(t, op.Aliases.Names, client.AliasesOf(typed)[0], typed)
+			require.Equal(t, client.PayUnlessSimilar(20, 0, 1, typed, 0).Aliases, op.Aliases, typed)
+		}
+	}
 }

@@ -100,23 +100,35 @@ func (r *Run) Pay(ctx context.Context, checkOnly bool) (err error) {
 
 func hasAliases(rules *api.FindReferencesResponse) bool { return rules.RulesEdition >= 2 }
 
+// maxOutrun is how many rounds on end may pay nothing because an equal payment came first. A program may never stop making those.
+const maxOutrun = 5
+
 // pay sends the rows in rounds, until each is paid or one has failed for a cause that sending again would not mend.
 func (r *Run) pay(ctx context.Context, due []*Row) error {
-	for len(due) > 0 {
-		r.Due.Store(r.Done.Load() + int64(len(due)))
+	for outrun := 0; len(due) > 0; {
+		done := r.Done.Load()
+		r.Due.Store(done + int64(len(due)))
 		ready := slices.DeleteFunc(slices.Clone(due), func(row *Row) bool { return row.onChain == "" })
 		err := r.send(ctx, ready)
 		if err != nil {
 			return err
 		}
 		stuck := slices.ContainsFunc(ready, func(row *Row) bool { return row.Result == Failed && !slices.Contains(passing, row.outcome) })
+		if r.Done.Load() > done {
+			outrun = 0
+		} else if slices.ContainsFunc(ready, func(row *Row) bool { return row.outcome == "similar_reference" }) {
+			outrun++
+		}
+		if outrun == maxOutrun && r.Tell != nil {
+			r.Tell("Another program keeps making equal payments from this account. Pause it while the rest are paid.")
+		}
 		due = r.File.rows((*Row).unpaid)
 		if len(due) > 0 {
 			if due, err = r.recheck(ctx); err != nil {
 				return err
 			}
 		}
-		if stuck {
+		if stuck || outrun == maxOutrun {
 			break
 		}
 	}
@@ -150,7 +162,7 @@ func (r *Run) divide(due []*Row) (parts []part) {
 func (r *Row) transfer(rules *api.FindReferencesResponse, maxFee uint64) client.Op {
 	op := client.Pay(r.Account, r.Asset, r.Amount, r.onChain)
 	if hasAliases(rules) {
-		op.Aliases.Count, op.Aliases.After = uint8(copy(op.Aliases.Names[:], r.aliases())), rules.NextNumber
+		op.Aliases.Count, op.Aliases.After = uint8(copy(op.Aliases.Names[:], r.carried())), rules.NextNumber
 	}
 	if rules.RulesEdition >= frame.CapsEdition {
 		op.Aliases.Checked = true

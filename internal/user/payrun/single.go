@@ -80,7 +80,7 @@ func (s Single) Check(ctx context.Context) (op client.Op, _ error) {
 func (s Single) row() Row {
 	typed := client.TidyReference(s.Typed)
 	return Row{
-		Payment: s.Payment, onChain: client.ShortReference(typed, s.Account), said: s.After,
+		Payment: s.Payment, typed: typed, onChain: client.ShortReference(typed, s.Account), said: s.After,
 		reference: withoutPayee(typed, s.Account), original: withoutPayee(unmangled(s.Typed), s.Account),
 	}
 }

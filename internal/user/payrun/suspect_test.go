@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 const answered = "account,amount,asset,reference,answer\n"
@@ -222,5 +223,13 @@ func FuzzRewritings(f *testing.F) {
 	f.Fuzz(func(t *testing.T, reference string) {
 		require.Less(t, len(rewritings(reference)), 1000)
 		require.Equal(t, reference, strings.Join(slices.Collect(partsOf(reference)), ""))
+	})
+}
+
+func TestAReplacedReferenceIsADoubtWithNoJournal(t *testing.T) {
+	const symptom = "it passes for a new invoice"
+	knownbug.Expect(t, knownbug.Bug{ID: "PR7", Symptom: symptom}, func(t *testing.T) {
+		answer := doubts(rowUnder(t, "rent"), pastOf(shown{aliases: true, line: true}, "INV-7"))
+		require.NotEqual(t, "-", answer, symptom)
 	})
 }

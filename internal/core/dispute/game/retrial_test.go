@@ -144,3 +144,14 @@ func TestTheBoundsWithRetrials(t *testing.T) { // GAME-5
 	defended, anyway := g.Bounds()
 	require.Equal(t, []uint64{409_302, 29_535_690}, []uint64{defended, anyway})
 }
+
+func TestRetrialsKeepTheBoundsOfEdition2(t *testing.T) {
+	const symptom = "the bound has grown"
+	knownbug.Expect(t, knownbug.Bug{ID: "PR4", Symptom: symptom}, func(t *testing.T) {
+		g := newTable(t, game.DefaultParams(), 1)
+		g.edition3 = true
+		defended, anyway := g.Bounds()
+		require.LessOrEqual(t, defended, uint64(60_748), symptom)
+		require.LessOrEqual(t, anyway, uint64(6_408_914), symptom)
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func TestAHoldLastsUntilCancelsHaveHadTheirChance(t *testing.T) { // SQ108
@@ -84,4 +85,14 @@ func TestAKeyThatStartsAgainAfterAGapGetsItsWait(t *testing.T) { // SQ110
 	p.miss(slot{1, 0}, now.Add(abandonedAfter/2))
 	require.False(t, p.mayCome(early, 0, now.Add(abandonedAfter)), "it has gone on without the number")
 	require.True(t, p.mayCome(early, 0, now.Add(2*abandonedAfter)))
+}
+
+func TestAShortOutageIsHeldToo(t *testing.T) {
+	const symptom = "no hold follows"
+	knownbug.Expect(t, knownbug.Bug{ID: "PR5", Symptom: symptom}, func(t *testing.T) {
+		start := time.Unix(1e9, 0)
+		back := start.Add(9 * time.Second)
+		o := outage{patience: 10 * time.Second, grace: 10 * time.Second, blockTime: 2 * time.Second, lastOpen: start}
+		require.True(t, o.holds(moment{now: back, seen: back, reached: true, quoted: true, height: 4}), symptom)
+	})
 }

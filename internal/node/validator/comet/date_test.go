@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func TestAMinorityCannotSetTheDate(t *testing.T) {
@@ -50,4 +51,26 @@ func TestWrongDatesCannotSpeedUpTheSchedule(t *testing.T) {
 		now = now.Add(max(own.pause(now), 0))
 	}
 	require.InDelta(t, 0.98, now.Sub(zero).Seconds()/(blocks*pace.Block.Seconds()), 0.02)
+}
+
+func TestABlockIsTakenThoughHalfOfTheClocksAreAhead(t *testing.T) {
+	const symptom = "no quorum takes the block"
+	knownbug.Expect(t, knownbug.Bug{ID: "PR3", Symptom: symptom}, func(t *testing.T) {
+		g, _ := testGenesis(4)
+		voters, now := signed.NewValidators(g).Set(), time.Unix(1e9, 0).UTC()
+		clocks := []time.Time{now, now, now.Add(time.Hour), now.Add(time.Hour)}
+		block := &types.Block{Height: 2, LastCommit: new(types.Commit)}
+		for i, clock := range clocks {
+			block.LastCommit.Signatures = append(block.LastCommit.Signatures,
+				types.CommitSig{BlockIDFlag: types.BlockIDFlagCommit, ValidatorAddress: voters.Validators[i].Address, Timestamp: clock})
+		}
+		block.Time = must(sm.MedianTime(block.LastCommit, voters))
+		takers := 0
+		for _, clock := range clocks {
+			if checkDate(block, voters, clock) == nil {
+				takers++
+			}
+		}
+		require.GreaterOrEqual(t, takers, 3, symptom)
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ledgerclient/storytest"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // beforeAStep returns t as it would have been read before the wall clock stepped an hour forward.
@@ -91,4 +92,14 @@ func TestAStartDoesNotWaitForATipThatARestoreHasDropped(t *testing.T) {
 	require.True(t, c.renew(t.Context(), time.Minute))
 	require.NotEmpty(t, c.NotReached(cut+1))
 	require.Empty(t, c.NotReached(cut+3))
+}
+
+func TestAMachineThatWakesCutOffCountsTheBlocksThatItSleptThrough(t *testing.T) {
+	const symptom = "an hour asleep hides no block"
+	knownbug.Expect(t, knownbug.Bug{ID: "K13", Symptom: symptom}, func(t *testing.T) {
+		c := newContact(&genesis.Genesis{BlockMillis: 1000}, nil)
+		c.silence = 10 * time.Minute
+		c.assured.Store(new(beforeAStep(time.Now()))) // a sleep leaves the two clocks as a step does
+		require.NotZero(t, c.Unseen(), symptom)
+	})
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
@@ -84,4 +85,19 @@ func TestAGeneratedJSONClientCanAskAboutNumber0(t *testing.T) {
 	for _, err := range []error{account, book, withdrawal} {
 		require.Equal(t, connect.CodeUnimplemented, connect.CodeOf(err), err)
 	}
+}
+
+func TestARequestThatNamesNoAccountIsRefused(t *testing.T) {
+	const symptom = "it is taken for account 0"
+	knownbug.Expect(t, knownbug.Bug{ID: "CL82", Symptom: symptom}, func(t *testing.T) {
+		require.Contains(t, askJSON(http.MethodPost, "VerifierService/GetAccount", "application/json", "{}"), "invalid_argument", symptom)
+	})
+}
+
+func TestAnUnknownBinaryFieldIsRefused(t *testing.T) {
+	const symptom = "the field is passed over"
+	knownbug.Expect(t, knownbug.Bug{ID: "PA60", Symptom: symptom}, func(t *testing.T) {
+		const field1000 = "\xc0\x3e\x01"
+		require.Contains(t, askJSON(http.MethodPost, "VerifierService/GetAccount", "application/proto", field1000), "invalid_argument", symptom)
+	})
 }

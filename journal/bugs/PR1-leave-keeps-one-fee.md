@@ -1,0 +1,10 @@
+# PR1: `leave` can leave one fee behind
+
+Status: open
+
+**How it shows.** `leave` does not withdraw a balance of asset 0 that equals the withdrawal fee.
+A model found it by reading: item 20 of [the contradictions](../one-list.md#the-contradictions).
+
+**Cause.** The fee is waived only for an account that cannot pay it, so here it would take everything, and `emptying` plans nothing. By the manual, a smaller balance also stays once its waiver is used, which the test does not show.
+
+**Test.** `leave.TestABalanceOfExactlyTheFeeLeaves` is expected to fail. It was not staged on real processes, and no fix was tried.
