@@ -4863,7 +4863,9 @@ type CheckPurchaseResponse struct {
 	// This and `funds` are of one block, which may be after `height`.
 	NextSequence uint64 `protobuf:"varint,6,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
 	// For each asset asked for, in order.
-	Funds         []*ProviderFunds `protobuf:"bytes,7,rep,name=funds,proto3" json:"funds,omitempty"`
+	Funds []*ProviderFunds `protobuf:"bytes,7,rep,name=funds,proto3" json:"funds,omitempty"`
+	// What each sale locks of asset 0 until its payout. It is 0 unless the ledger's room for deeds is full.
+	Pledge        uint64 `protobuf:"varint,8,opt,name=pledge,proto3" json:"pledge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4945,6 +4947,13 @@ func (x *CheckPurchaseResponse) GetFunds() []*ProviderFunds {
 		return x.Funds
 	}
 	return nil
+}
+
+func (x *CheckPurchaseResponse) GetPledge() uint64 {
+	if x != nil {
+		return x.Pledge
+	}
+	return 0
 }
 
 type ProviderFunds struct {
@@ -11480,7 +11489,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x14CheckPurchaseRequest\x12\x14\n" +
 	"\x05buyer\x18\x01 \x01(\fR\x05buyer\x12\x16\n" +
 	"\x06assets\x18\x02 \x03(\rR\x06assets\x12\x18\n" +
-	"\anumbers\x18\x03 \x03(\x04R\anumbers\"\x91\x02\n" +
+	"\anumbers\x18\x03 \x03(\x04R\anumbers\"\xa9\x02\n" +
 	"\x15CheckPurchaseResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05basis\x18\x02 \x01(\fR\x05basis\x12\x1d\n" +
@@ -11490,7 +11499,8 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"ledger_fee\x18\x04 \x01(\x04R\tledgerFee\x125\n" +
 	"\vwithdrawals\x18\x05 \x03(\v2\x13.quayside.v1.PayoutR\vwithdrawals\x12#\n" +
 	"\rnext_sequence\x18\x06 \x01(\x04R\fnextSequence\x120\n" +
-	"\x05funds\x18\a \x03(\v2\x1a.quayside.v1.ProviderFundsR\x05funds\"E\n" +
+	"\x05funds\x18\a \x03(\v2\x1a.quayside.v1.ProviderFundsR\x05funds\x12\x16\n" +
+	"\x06pledge\x18\b \x01(\x04R\x06pledge\"E\n" +
 	"\rProviderFunds\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\x04R\abalance\x12\x1a\n" +
 	"\badvanced\x18\x02 \x01(\x04R\badvanced\"w\n" +

@@ -7,6 +7,15 @@ They pay only for those that land: 32 a block under a long window, and one while
 
 **Cause.** A full pool admits by price alone.
 
-**Left to try.** A ledger fee that rises as the intake shrinks, so that each landed item pays for its share. Clients would have to learn it.
+**Weighed on paper, and none built.** Only what lands pays, and a bounded pool must turn somebody away. An attacker with funded keys can copy any rule that admits the user:
+
+| option | why not |
+| --- | --- |
+| a fee that rises as the intake shrinks | The user pays it too, so the attacker still pays only one bid for each item that lands. |
+| a newcomer evicts the newest, or one at random | The attacker's next newcomer evicts the user, for nothing. |
+| a larger pool | It costs the attacker one send for each key, once, and lengthens the user's wait by as much. |
+| a block burns the bids of 52 that it does not take | It keeps the ratio, but honest users pay for nothing whenever they crowd each other. |
+
+A tip of one unit over the attacker's gets the transaction in, and the attacker must then pay that for every item.
 
 **Test.** `ledger.TestAFullPoolKeepsNoForcedTransactionOutCheaply`.

@@ -106,11 +106,11 @@ func (b *bank) sequence(owner Address) uint64 { return b.field(bond(owner), sequ
 func bond(owner Address) holding { return holding{owner, genesis.BondAsset} }
 
 // CheckMoney returns an error unless every outstanding unit is in an account, in
-// escrow, staked, reserved or burned, and no more was paid out than deposited. It reads
+// escrow, staked, pledged, reserved or burned, and no more was paid out than deposited. It reads
 // every account, so it is for tests, audits and states from a file.
 func (s *State) CheckMoney() error {
 	issued, found := s.listed.outstanding, make([]uint64, len(s.escrow))
-	found[genesis.BondAsset] = addCapped(addCapped(s.game.Held(), s.burned), s.reserved)
+	found[genesis.BondAsset] = addCapped(addCapped(s.game.Held(), s.burned), addCapped(s.reserved, s.sold.pledged))
 	var reserved uint64
 	for h := range s.bank.index {
 		if h.asset == reservedAsset {

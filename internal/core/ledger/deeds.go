@@ -23,7 +23,7 @@ type Bought struct {
 }
 
 const (
-	// MaxDeeds bounds their share of the state to 470 MB, whatever the window.
+	// MaxDeeds need no pledge. With the spare ones they take 530 MB of the state, whatever the window.
 	MaxDeeds = 1 << 23
 	// sweptPerBlock deeds are looked at in each block, which is more than it can add.
 	sweptPerBlock = 2 * BlockSales
@@ -37,10 +37,13 @@ type deeds struct {
 	settled uint64
 	unswept uint64 // the sweep goes on below this cell
 	room    int
+	lot     int // of spare deeds
 
 	// These follow from the cells.
 	index    map[merkle.Hash]state.Index
 	advanced map[holding]uint64
+	pledged  uint64
+	before   int // how many there were when the last block ended
 }
 
 // The layout of a deed's cell, after its key. The buyer is named by a holding's place in the bank, which never changes.
@@ -49,11 +52,12 @@ const (
 	deedHeightAt = deedPriceAt + 8
 	deedBuyerAt  = deedHeightAt + 8
 	deedAssetAt  = deedBuyerAt + 4
-	deedSize     = deedAssetAt + 4
+	deedPledgeAt = deedAssetAt + 2 // as a power of two
+	deedSize     = deedPledgeAt + 2
 )
 
 func newDeeds() deeds {
-	return deeds{cells: state.New(), room: MaxDeeds, index: map[merkle.Hash]state.Index{}, advanced: map[holding]uint64{}}
+	return deeds{cells: state.New(), room: MaxDeeds, lot: lotDeeds, index: map[merkle.Hash]state.Index{}, advanced: map[holding]uint64{}}
 }
 
 // deedKey covers the whole withdrawal. So a stranger who sells another's number, or a payee who
@@ -75,7 +79,7 @@ func (s *State) DeedOf(number uint64, w frame.Withdrawal) *Deed {
 
 // ForSale reports whether a purchase could buy a withdrawal.
 func (s *State) ForSale(number uint64, w frame.Withdrawal) bool {
-	return number >= s.paid && len(s.sold.index) < s.sold.room && s.DeedOf(number, w) == nil
+	return number >= s.paid && len(s.sold.index) < s.deedRoom() && s.DeedOf(number, w) == nil
 }
 
 // Advanced returns what a buyer has paid for withdrawals of an asset that have yet to pay it back.
@@ -85,7 +89,7 @@ func (s *State) Advanced(buyer Address, asset uint16) uint64 {
 
 func (s *State) readDeed(cell *state.Cell) (_ Deed, asset uint16) {
 	buyer := Address(s.bank.cells.Get(state.Index(le.Uint32(cell[deedBuyerAt:])))[:])
-	return Deed{buyer, le.Uint64(cell[deedPriceAt:]), le.Uint64(cell[deedHeightAt:])}, uint16(le.Uint32(cell[deedAssetAt:]))
+	return Deed{buyer, le.Uint64(cell[deedPriceAt:]), le.Uint64(cell[deedHeightAt:])}, le.Uint16(cell[deedAssetAt:])
 }
 
 func (s *State) recordDeed(b Bought) {
@@ -95,7 +99,8 @@ func (s *State) recordDeed(b Bought) {
 	le.PutUint64(cell[deedPriceAt:], b.Price)
 	le.PutUint64(cell[deedHeightAt:], b.Height)
 	le.PutUint32(cell[deedBuyerAt:], uint32(s.bank.index[bond(b.Buyer)]))
-	le.PutUint32(cell[deedAssetAt:], uint32(b.Asset))
+	le.PutUint16(cell[deedAssetAt:], b.Asset)
+	cell[deedPledgeAt] = s.pledgePower()
 	s.addDeed(&cell)
 }
 
@@ -106,12 +111,15 @@ func (s *State) addDeed(cell *state.Cell) {
 	d.cells.Set(i, cell)
 	deed, asset := s.readDeed(cell)
 	d.advanced[holding{deed.Buyer, asset}] += deed.Price
+	d.pledged += pledgeIn(cell)
 }
 
-// redeem removes and returns a withdrawal's deed, if it has one.
+// redeem removes and returns a withdrawal's deed, if it has one, and gives back its pledge.
 func (s *State) redeem(number uint64, w frame.Withdrawal) *Deed {
 	if i, ok := s.sold.index[deedKey(number, w)]; ok {
-		return s.removeDeed(i)
+		deed, pledge := s.removeDeed(i)
+		s.bank.credit(bond(deed.Buyer), pledge)
+		return &deed
 	}
 	return nil
 }
@@ -125,16 +133,19 @@ func (s *State) sweepDeeds() {
 	for range min(d.unswept, sweptPerBlock) {
 		d.unswept--
 		if i := state.Index(d.unswept); le.Uint64(d.cells.Get(i)[deedHeightAt:]) <= d.settled {
-			s.removeDeed(i)
+			_, pledge := s.removeDeed(i)
+			s.burned += pledge
 		}
 	}
+	d.before = len(d.index)
 }
 
 // removeDeed puts the last cell in its place.
-func (s *State) removeDeed(i state.Index) *Deed {
+func (s *State) removeDeed(i state.Index) (_ Deed, pledge uint64) {
 	d := &s.sold
 	key := merkle.Hash(d.cells.Get(i)[:])
 	deed, asset := s.readDeed(d.cells.Get(i))
+	pledge = pledgeIn(d.cells.Get(i))
 	end := state.Index(len(d.index) - 1)
 	last := *d.cells.Get(end)
 	d.cells.Set(i, &last)
@@ -142,7 +153,8 @@ func (s *State) removeDeed(i state.Index) *Deed {
 	d.index[merkle.Hash(last[:])] = i
 	delete(d.index, key)
 	d.advanced[holding{deed.Buyer, asset}] -= deed.Price
-	return &deed
+	d.pledged -= pledge
+	return deed, pledge
 }
 
 // digest returns what the state's hash covers of the deeds. That is nothing before sales open.
@@ -190,5 +202,6 @@ func (s *State) readDeeds(r *reader) (sound bool) {
 		}
 		s.addDeed(&cell)
 	}
+	s.sold.before = len(s.sold.index)
 	return len(s.sold.bases) > 0
 }

@@ -117,12 +117,13 @@ func (p *plan) addPurchase(tx *Tx, b *Purchase) error {
 	return nil
 }
 
-// buy follows the collection of every price, and gives back those of the sales that it passes over.
+// buy follows the collection of every price and pledge, and gives back those of the sales that it passes over.
 func (s *State) buy(buyer Address, b *Purchase, e *Effects) {
 	based := b.Basis == s.Hash() || slices.Contains(s.sold.bases, b.Basis)
 	for _, sale := range b.Sales {
 		if !based || sale.LastBlock < e.Height || !s.ForSale(sale.Number, sale.Withdrawal) {
 			s.bank.credit(holding{buyer, sale.Asset}, sale.Price)
+			s.bank.credit(bond(buyer), s.Pledge())
 			continue
 		}
 		bought := Bought{sale.Number, sale.Withdrawal, Deed{Buyer: buyer, Price: sale.Price, Height: e.Height}}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/genesis"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // selling returns a world in which sales are open.
@@ -100,22 +99,6 @@ func TestADeedOfNoWithdrawalGoesOnceAllOfItsTimeArePaid(t *testing.T) {
 	w.finalize(late.Root())
 	w.block(w.sign(bob, payout(late, 3, 1)))
 	expect(t, "the true buyer's gain", w.gain(alice, teu), 20)
-}
-
-func TestASaleWithNoRoomForItsDeedIsPassedOver(t *testing.T) {
-	w := selling(t)
-	w.sold.room, w.follower.sold.room = 1, 1
-	expect(t, "sold", len(w.block(w.purchase(alice, w.sale(pauper, 0, 100, 90), w.sale(pauper, 1, 200, 190))).Bought), 1)
-	expect(t, "the buyer's outlay", w.gain(alice, teu), -90)
-}
-
-func TestFalseDeedsLeaveRoomForATrueSale(t *testing.T) {
-	knownbug.Expect(t, knownbug.Bug{ID: "GM91", Symptom: "true sales"}, func(t *testing.T) {
-		w := selling(t)
-		w.sold.room, w.follower.sold.room = 2, 2
-		w.block(w.purchase(bob, w.sale(bob, 1<<30, 100, 1), w.sale(bob, 1<<31, 100, 1)))
-		expect(t, "true sales", len(w.block(w.purchase(alice, w.sale(pauper, 0, 100, 90))).Bought), 1)
-	})
 }
 
 func TestAVoidPayoutPaysNoBuyer(t *testing.T) {

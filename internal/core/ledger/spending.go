@@ -53,6 +53,7 @@ func (s *State) charge(body Body) (sequence, fee uint64, total bill) {
 		sequence = b.Sequence
 		for i := range b.Sales {
 			total.add(b.Sales[i].Asset, b.Sales[i].Price)
+			total.add(genesis.BondAsset, s.Pledge())
 		}
 	case *Reserve:
 		sequence = b.Sequence

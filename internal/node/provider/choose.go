@@ -31,8 +31,13 @@ type outlook struct {
 	unsold    map[uint64]frame.Withdrawal // of those that it was asked about
 
 	// These are of one block.
-	sequence          uint64
+	sequence, pledge  uint64
 	balance, advanced map[uint16]uint64
+}
+
+// overhead returns what a purchase of so many sales takes of the bond asset, besides prices and the tip.
+func (o *outlook) overhead(sales int) uint64 {
+	return ledger.PurchaseFee(o.ledgerFee, sales) + o.pledge*uint64(sales)
 }
 
 // room returns how much more of an asset the limit allows.
@@ -44,7 +49,7 @@ func (p Policy) room(o *outlook, asset uint16) uint64 {
 func (p Policy) spendable(o *outlook, asset uint16, sales int) uint64 {
 	balance := o.balance[asset]
 	if asset == genesis.BondAsset {
-		balance -= min(balance, ledger.PurchaseFee(o.ledgerFee, sales))
+		balance -= min(balance, o.overhead(sales))
 	}
 	return min(balance, p.room(o, asset))
 }
@@ -88,7 +93,7 @@ func (p Policy) choose(o *outlook, offers []ledger.Sale) *ledger.Purchase {
 		w, unsold := o.unsold[sale.Number]
 		repeated := count > 0 && purchase.Sales[count-1].Number == sale.Number
 		funded := spent[sale.Asset]+sale.Price <= p.spendable(o, sale.Asset, count+1) &&
-			spent[genesis.BondAsset]+ledger.PurchaseFee(o.ledgerFee, count+1) <= o.balance[genesis.BondAsset]
+			spent[genesis.BondAsset]+o.overhead(count+1) <= o.balance[genesis.BondAsset]
 		if unsold && w == sale.Withdrawal && !repeated && sale.LastBlock >= o.height+leadBlocks &&
 			terms.Takes(&sale) && funded && sale.SignedUnder(o.signingID) {
 			purchase.Sales = append(purchase.Sales, sale)

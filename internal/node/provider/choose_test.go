@@ -61,6 +61,7 @@ func TestItKeepsToItsLimitsAndFunds(t *testing.T) {
 		"the largest":              {lax, func(p *Policy, _ *outlook) { p.Largest = map[uint16]uint64{lax: 899} }, 0},
 		"funds":                    {lax, func(_ *Policy, o *outlook) { o.balance[lax] = 2699 }, 2},
 		"funds for fees":           {lax, func(_ *Policy, o *outlook) { o.balance[usd] = 39 }, 2},
+		"funds for pledges":        {lax, func(_ *Policy, o *outlook) { o.balance[usd], o.pledge = 339, 100 }, 2},
 		"funds for both":           {usd, func(_ *Policy, o *outlook) { o.balance[usd] = 1829 }, 1},
 	} {
 		p, o := plenty()

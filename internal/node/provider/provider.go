@@ -199,7 +199,7 @@ func (p *provider) restate(ctx context.Context) (*outlook, error) {
 	}
 	p.metrics.show(p.Policy, now)
 	p.height.Store(now.height)
-	if need, have := ledger.PurchaseFee(now.ledgerFee, 1), now.balance[genesis.BondAsset]; have < need {
+	if need, have := now.overhead(1), now.balance[genesis.BondAsset]; have < need {
 		return nil, fmt.Errorf("a purchase costs %d units of %s, and the key has %d on the ledger, less any tip",
 			need, p.Genesis.Assets[genesis.BondAsset].Symbol, have)
 	}
@@ -222,7 +222,7 @@ func (p *provider) look(ctx context.Context, numbers []uint64) (*outlook, error)
 		return nil, fmt.Errorf("its own verifier, %s: %w", p.Verifier, err)
 	}
 	o := &outlook{
-		height: told.Height, ledgerFee: told.LedgerFee, tip: p.Tip, sequence: told.NextSequence,
+		height: told.Height, ledgerFee: told.LedgerFee, tip: p.Tip, sequence: told.NextSequence, pledge: told.Pledge,
 		maxSales: min(ledger.MaxSales, (p.Genesis.Limits.TxBytes-purchaseOverhead)/wallet.SaleSize),
 		unsold:   map[uint64]frame.Withdrawal{}, balance: map[uint16]uint64{}, advanced: map[uint16]uint64{},
 	}

@@ -245,7 +245,7 @@ func (s *Service) CheckPurchase(ctx context.Context, r *api.CheckPurchaseRequest
 				}
 			}
 			buyer := ledger.Address(r.Buyer)
-			out.NextSequence = base.Sequence(buyer)
+			out.NextSequence, out.Pledge = base.Sequence(buyer), base.Pledge()
 			for _, asset := range r.Assets {
 				if int(asset) >= len(h.Escrows) {
 					return refuse(connect.CodeInvalidArgument, "there is no asset %d", asset)

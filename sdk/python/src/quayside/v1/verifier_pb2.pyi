@@ -882,7 +882,7 @@ class CheckPurchaseRequest(_message.Message):
     def __init__(self, buyer: _Optional[bytes] = ..., assets: _Optional[_Iterable[int]] = ..., numbers: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class CheckPurchaseResponse(_message.Message):
-    __slots__ = ("height", "basis", "signing_id", "ledger_fee", "withdrawals", "next_sequence", "funds")
+    __slots__ = ("height", "basis", "signing_id", "ledger_fee", "withdrawals", "next_sequence", "funds", "pledge")
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     BASIS_FIELD_NUMBER: _ClassVar[int]
     SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
@@ -890,6 +890,7 @@ class CheckPurchaseResponse(_message.Message):
     WITHDRAWALS_FIELD_NUMBER: _ClassVar[int]
     NEXT_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     FUNDS_FIELD_NUMBER: _ClassVar[int]
+    PLEDGE_FIELD_NUMBER: _ClassVar[int]
     height: int
     basis: bytes
     signing_id: bytes
@@ -897,7 +898,8 @@ class CheckPurchaseResponse(_message.Message):
     withdrawals: _containers.RepeatedCompositeFieldContainer[Payout]
     next_sequence: int
     funds: _containers.RepeatedCompositeFieldContainer[ProviderFunds]
-    def __init__(self, height: _Optional[int] = ..., basis: _Optional[bytes] = ..., signing_id: _Optional[bytes] = ..., ledger_fee: _Optional[int] = ..., withdrawals: _Optional[_Iterable[_Union[Payout, _Mapping]]] = ..., next_sequence: _Optional[int] = ..., funds: _Optional[_Iterable[_Union[ProviderFunds, _Mapping]]] = ...) -> None: ...
+    pledge: int
+    def __init__(self, height: _Optional[int] = ..., basis: _Optional[bytes] = ..., signing_id: _Optional[bytes] = ..., ledger_fee: _Optional[int] = ..., withdrawals: _Optional[_Iterable[_Union[Payout, _Mapping]]] = ..., next_sequence: _Optional[int] = ..., funds: _Optional[_Iterable[_Union[ProviderFunds, _Mapping]]] = ..., pledge: _Optional[int] = ...) -> None: ...
 
 class ProviderFunds(_message.Message):
     __slots__ = ("balance", "advanced")
