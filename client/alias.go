@@ -6,6 +6,7 @@ import (
 	"errors"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -31,6 +32,7 @@ func PayUnlessSimilar(to uint64, asset uint16, amount uint64, reference string, 
 		op.Aliases.Count = unknownAliases
 	} else if op.HasReference() && op.Aliases.Count != untidyReference {
 		op.Aliases.Count, op.Aliases.After = uint8(copy(op.Aliases.Names[:], aliases)), after
+		op.Hint = HintOf(reference, to, true)
 	}
 	return op
 }
@@ -97,6 +99,23 @@ func AliasesOf(reference string) []uint64 {
 		}
 	}
 	return aliases
+}
+
+// HintOf returns the hint of a payment with aliases or without, or 0 if it needs none. The rules can compare spellings
+// only where they can read them, and a hint stands in for a text that is hashed: see docs/programmers/signing.md.
+func HintOf(reference string, payee uint64, withAliases bool) uint64 {
+	invoice := InvoiceOf(reference, payee)
+	if digest := frame.NewReference(invoice); len(invoice) > frame.MaxReferenceText && digest.String() == invoice {
+		return digest.DigestStart()
+	}
+	if withAliases { // release 0.3.0 hashed it whole
+		if whole := frame.NewReference(invoice + " @" + strconv.FormatUint(payee, 10)); whole.Text() == nil {
+			return whole.DigestStart()
+		}
+	} else if ReferenceOf(reference) != reference && CheckLetters(invoice) == nil {
+		return AliasesOf(invoice)[0]
+	}
+	return 0
 }
 
 // capitals goes by way of small letters, since ẞ is its own capital and ß has "SS".

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/lab/cases"
 )
 
@@ -49,6 +51,15 @@ func TestInvoicesAreThoseOfTheSharedCases(t *testing.T) {
 		}
 		require.Equal(t, want.Shared, ShortReference(fmt.Sprint(want.Invoice, " @", want.Payee), want.Payee))
 		require.Equal(t, fmt.Sprint(append(want.Aliases, want.Whole...)), fmt.Sprint(op.Aliases.Names[:op.Aliases.Count]), want.Typed)
+	}
+}
+
+func TestHintsAreThoseOfTheSharedCases(t *testing.T) { // RU251
+	encoded := func(op Op) string { return hex.EncodeToString(frame.AppendBody(nil, 0, 0, []Op{op})[2:]) }
+	for _, want := range cases.Load().Hints {
+		plain, aliased := Pay(want.Payee, 0, 1, want.Reference), PayUnlessSimilar(want.Payee, 0, 1, want.Reference, 0)
+		require.Equal(t, want.Plain+encoded(plain), encoded(CapFee(plain, 5)), want.Reference)
+		require.Equal(t, want.Aliased+encoded(aliased), encoded(CapFee(aliased, 5)), want.Reference)
 	}
 }
 

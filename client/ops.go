@@ -52,7 +52,7 @@ func Transfer(to uint64, asset uint16, amount uint64) Op {
 // both parties' statements show them. An empty one is none. It must be as from [TidyReference] and [ShortReference].
 func Pay(to uint64, asset uint16, amount uint64, reference string) Op {
 	op := Transfer(to, asset, amount)
-	op.Reference = frame.NewReference(reference)
+	op.Reference, op.Hint = frame.NewReference(reference), HintOf(reference, to, false)
 	if reference != TidyReference(reference) {
 		op.Aliases.Count = untidyReference
 	} else if reference != ShortReference(reference, to) { // shortening it here would pay twice for a retry that spans an upgrade

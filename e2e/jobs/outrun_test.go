@@ -29,14 +29,16 @@ func (l *outrunLink) Submit(ctx context.Context, r *api.SubmitRequest) (*api.Sub
 	return l.slowLink.Submit(ctx, r)
 }
 
-func TestPayEndsIfAProgramKeepsMakingAnEqualPayment(t *testing.T) { // RU252
+func TestPayGetsPastAProgramsEqualPaymentsOrEnds(t *testing.T) { // RU252
 	t.Parallel()
 	w := chainWith(t, exchange.Edition, 30, func(*devnet.Options) {})
 	second := w.withSecondKey(t)
 	link, _ := w.detour(t)
 	close(link.open)
 	network := w.through(t, &outrunLink{slowLink: link, program: w.signer(t, house)})
-	w.write(t, "rent.csv", heading+"20,1,USD,RENT\n")
+	w.write(t, "readable.csv", heading+"20,1,USD,RENT\n")
+	w.run(t, 0, "pay readable.csv"+second+network, "1 of 1 rows are paid.")
+	w.write(t, "rent.csv", heading+"20,1,USD,Büromiete\n") // the rules cannot read its hash
 	w.run(t, 5, "pay rent.csv"+second+network, "keeps making equal payments")
 	require.Contains(t, w.read(t, "rent.results.csv"), "failed,similar_reference")
 	w.run(t, 0, "pay rent.csv"+second, "1 of 1 rows are paid.")

@@ -165,6 +165,18 @@ func TestASpellingWithNoAliasesThatAnotherKeySendsAtOnceIsPaidOnce(t *testing.T)
 	}
 }
 
+func TestAProgramIsStoppedOnlyByACommandsPaymentOfItsOwnHashedInvoice(t *testing.T) { // RU251
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	w.run(t, 0, "transfer --to 20 1 USD --reference Büromiete"+w.withSecondKey(t))
+	program := w.signer(t, house)
+	must(program.Do(w.ctx, client.Pay(20, usd, 100, "order-6f1c2a4e-1111-4222-8333-123456789ab1")))(t)
+	for _, reference := range []string{"BÜROMIETE", client.ReferenceOf("Büromiete @20")} {
+		_, err := program.Do(w.ctx, client.Pay(20, usd, 100, reference))
+		require.ErrorIs(t, err, client.ErrSimilar, reference)
+	}
+}
+
 func TestAnInvoiceThatWasPaidInPartsIsNotPaidAgain(t *testing.T) { // RU202
 	t.Parallel()
 	w := smallChain(t, len(machine.Editions())-1)

@@ -63,7 +63,7 @@ func (m madeUp) standIn(waiting []client.Waiting, ops []client.Op) int {
 func (m madeUp) same(a, b client.Op) bool {
 	a.Aliases.After = b.Aliases.After
 	if a.Kind == frame.Transfer {
-		a.Capped, a.MaxFee = b.Capped, b.MaxFee
+		a.Capped, a.MaxFee, a.Hint = b.Capped, b.MaxFee, b.Hint
 	}
 	if a.Kind == frame.PlaceOrder && a.LastBlock != 0 && b.LastBlock != 0 {
 		a.LastBlock = b.LastBlock

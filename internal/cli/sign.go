@@ -180,7 +180,7 @@ var remedies = map[string]string{
 	"would_cross":        "a post-only or forced order may not trade at once",
 	"unfilled":           "no other account had enough on offer at that price",
 	"switch_tripped":     "the account's dead man's switch has tripped; set it again, or to never, with `quayside order cancel-after`",
-	"not_allowed":        "this key can only trade",
+	"not_allowed":        "this key can only trade, or the key to add was revoked with --force before it had been added",
 	"reopening":          "after a pause or an outage, no order may trade until everyone has had time to cancel",
 	"bad_address":        "nobody can own that address",
 	"no_grant":           "this key has no limit for that market, so it may not trade there; its owner can give it one with `quayside key limit`",

@@ -91,3 +91,4 @@ A program's plain payment that comes second is still compared exactly, as its ma
 
 **Second reading.** On real processes under edition 3, a program paid `INV20270142` after `transfer` had paid `INV-2027-0142`. `exchange.TestAPlainPaymentThatComesSecondMeetsEverySpelling` is expected to fail.
 The two new rules also refuse unrelated payments: [RU251](RU251-a-hashed-invoice-stops-a-programs-long-ids.md) and [RU252](RU252-a-programs-equal-payments-stop-a-persons.md).
+Their files say how both rules were narrowed: hashes now meet only by a hint, and a checked transfer passes a payment that is plainly another.

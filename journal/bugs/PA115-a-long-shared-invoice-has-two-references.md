@@ -8,7 +8,7 @@ Status: partly fixed
 - **Failed attempt:** `transfer` shortened what was typed. It and a program then paid the very same text twice, so that was undone.
 - **Fix:** nothing in this release posts the whole hash for a new payment. `ShortReference`, in each library, makes the short form, and the commands and the app use it.
   A plain transfer refuses the long text, since shortening it would pay twice for a retry across an upgrade. One with aliases shortens it, and adds the alias that release 0.3.0 gave it.
-  Edition 3 also takes [a hash and a short form for alike](CL20-a-hashed-reference-in-capitals.md).
+  Edition 3 also joins the whole hash to the short form, by [a hint](RU251-a-hashed-invoice-stops-a-programs-long-ids.md).
 - **Cost:** a program that sends such a text in a plain transfer must change.
 - **Rejected,** on paper: going back to the whole hash everywhere, which would bring back PA101.
 - **Left:** a program of release 0.3.0 still posts the whole hash, and no rule can get one hash from the other. Under edition 2 it now also misses a `transfer` of the very same text.

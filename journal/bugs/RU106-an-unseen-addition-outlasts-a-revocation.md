@@ -13,4 +13,10 @@ Status: partly fixed
   An order's shorter life would lose a lowered limit to a short outage.
 - **Tests:** `jobs.TestARevocationOutlastsAnAdditionThatNoNodeReports`, for both editions and for a grant, and "a new key and a grant expire" in TypeScript and Python.
 - **Second reading:** on nodes of 80eb7e1 with paused sequencers, a key that landed during the watch was revoked. One that release 0.3.0's Python client had signed was added after the command had ended.
-  `exchange.TestARevocationOutlastsAnEarlierAdditionThatHasNotExpired` is expected to fail. The watch also caused [RU250](RU250-a-forced-limit-always-timed-out.md).
+  The watch also caused [RU250](RU250-a-forced-limit-always-timed-out.md).
+- **Second fix,** in edition 3: a forced `revoke_public_key` that finds no working entry bars the key's addition through the sequencers, whoever signed that and whenever. The mark is a fingerprint in spare bytes of the account's keyring, so the state does not grow.
+  After a forced `revoke_grants`, a grant to that key needs a last block, so the watch outlasts it. Both answer `not_allowed`. `expired` would have told a client that nothing of the transaction took effect.
+- **Its cost:** a barred key can be added only by force. A program of an earlier release can no longer grant to a key whose limits were forced.
+- **Its tests:** `exchange.TestARevocationOutlastsAnEarlierAdditionThatHasNotExpired`, `TestAForcedLimitOutlastsAGrantThatNeverExpires` and `machine.TestGuestNativeAndModelAgreeOnWhatForcedRevocationsBar`.
+- **Left:** edition 2, which is released. A grant with a far last block looks just like one that was signed later: `exchange.TestAForcedLimitOutlastsAGrantWithAFarLastBlock` is expected to fail.
+  An account bars only two keys, and not one that worked when it was revoked, so a third key, or a second addition of a working one, has only the watch.

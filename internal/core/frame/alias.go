@@ -19,7 +19,7 @@ type Aliases struct {
 	After uint64
 	Count uint8
 	// Checked has the rules also refuse the transfer for any equal payment from After on that has no aliases,
-	// however it is spelt. It is for a payer that has just looked at the earlier ones. It needs edition 3.
+	// unless they can read both references and those plainly differ. It is for a payer that has just looked at the earlier ones. It needs edition 3.
 	Checked bool
 }
 

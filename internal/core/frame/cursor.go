@@ -23,6 +23,7 @@ const (
 	flawBlock
 	flawWide
 	flawCap
+	flawHint
 )
 
 // cursor decodes from the front of data. After a flaw it yields junk but never

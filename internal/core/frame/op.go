@@ -85,6 +85,7 @@ type Op struct {
 	Price       uint64    // in ticks
 	Lots        uint64
 	LastBlock   uint64 // the last in which the order, or the account's orders, may trade; below 2^32, and 0 for none
+	Hint        uint64 // another name for the transfer's invoice, where a hash hides its text, or 0; only if it is Capped
 	PublicKey   [32]byte
 	Aliases     Aliases // only with a Reference
 }
@@ -110,6 +111,9 @@ const (
 	saltSize = 8
 	// tagCapped may come before a transfer with a reference, and its high byte, with a varint.
 	tagCapped = tagLastBlock | 1<<tagFlagsShift
+	// tagHinted may come in its place, with hintSize bytes before the varint.
+	tagHinted = tagLastBlock | 2<<tagFlagsShift
+	hintSize  = 8
 )
 
 // openOnce is the flag of an OpenAccount.
@@ -157,7 +161,9 @@ func (op *Op) tag(more bool) byte {
 }
 
 func appendOp(dst []byte, op *Op, more bool) []byte {
-	if op.Capped {
+	if op.Capped && op.Hint != 0 {
+		dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(append(dst, tagHinted), op.Hint), op.MaxFee)
+	} else if op.Capped {
 		dst = binary.AppendUvarint(append(dst, tagCapped), op.MaxFee)
 	}
 	dst = append(appendWide(dst, op), op.tag(more))
@@ -206,7 +212,12 @@ func appendOp(dst []byte, op *Op, more bool) []byte {
 // op decodes one operation and reports whether another follows it. It sets only the fields that the operation has.
 func (c *cursor) op(op *Op) (more bool) {
 	tag, high := c.byte(), byte(0)
-	if op.Capped = tag == tagCapped; op.Capped {
+	if op.Capped, op.Hint = tag == tagCapped || tag == tagHinted, 0; op.Capped {
+		if tag == tagHinted && c.skip(hintSize) {
+			if op.Hint = binary.LittleEndian.Uint64(c.data[c.at-hintSize:]); op.Hint == 0 {
+				c.fail(flawHint)
+			}
+		}
 		op.MaxFee, tag, c.edition = c.uvarint(), c.byte(), max(c.edition, CapsEdition)
 	}
 	wide := tag == tagWide

@@ -2,6 +2,7 @@ package frame
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"strings"
 )
@@ -74,6 +75,9 @@ func (r *Reference) Text() []byte {
 	}
 	return r.bytes[:r.size]
 }
+
+// DigestStart returns the first 8 bytes of a digest, little-endian.
+func (r *Reference) DigestStart() uint64 { return binary.LittleEndian.Uint64(r.bytes[:]) }
 
 // Spell writes bytes that no other reference shares, and returns how many: its form, and its text or digest.
 func (r *Reference) Spell(dst *[1 + MaxReferenceText]byte) int {

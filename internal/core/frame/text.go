@@ -44,7 +44,8 @@ func (f flaw) String() string {
 		fmt.Sprintf("an order's options are not valid: only one that may rest has a last block, and only one that may not has a slippage, of up to %d", SlippageScale),
 		"the last block of an order or of a dead man's switch passes 32 bits",
 		"an operation has a high byte that it does not need",
-		"only a transfer with a reference can name a highest fee for it")
+		"only a transfer with a reference can name a highest fee for it",
+		"a transfer's hint is 0")
 }
 
 func (c ChainID) String() string { return hex.EncodeToString(c[:]) }

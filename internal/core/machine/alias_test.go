@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -55,6 +56,7 @@ func TestGuestNativeAndModelAgreeOnSpellingsAndHighestFees(t *testing.T) {
 		op := frame.Op{Kind: frame.Transfer, Account: 2, Asset: 1, Amount: 1, Reference: frame.NewReference(text), Capped: g.rng.IntN(3) == 0, MaxFee: g.rng.Uint64N(3)}
 		op.Aliases = frame.Aliases{Count: uint8(g.rng.IntN(2)), Names: [frame.MaxAliases]uint64{n}, After: g.rng.Uint64N(2) * exchange.NewView(g.host.State).NextReference()}
 		op.Aliases.After, op.Aliases.Checked = op.Aliases.After-min(op.Aliases.After, g.rng.Uint64N(3)), g.rng.IntN(3) == 0
+		op.Aliases.Names[0], op.Hint = cmp.Or(g.rng.Uint64N(2)*g.rng.Uint64N(3), n), []uint64{0, 0, 1, 2, new(frame.NewReference("ä")).DigestStart()}[g.rng.IntN(5)]
 		op.Amount += g.rng.Uint64N(2) * uint64(op.Aliases.Count) * g.rng.Uint64N(50) // some share only a row
 		height, sorts = height+g.rng.Uint64N(17), append(sorts, fmt.Sprint(op.Aliases.Count, op.Capped))
 		g.add(frame.Placed{Kind: frame.Forced, First: true, Height: height, Bytes: frame.Sign(seeded.PrivateKey(1, 0), testChain, frame.DomainForced, 0, n, []frame.Op{op})}, true)

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -290,7 +291,12 @@ func (x *venue) longestPath(region state.Index, name [16]byte, first, end uint32
 
 // Each transfer forgets two references that lie at the bottom of their trees, and puts its own at the bottom of a third.
 func TestHeaviestReferencesFitTheStepLimit(t *testing.T) {
-	op := frame.Op{Kind: frame.Transfer, Asset: 7, Account: 9, Amount: 1, Reference: frame.NewReference(fmt.Sprintf("%036d", 0))}
+	for _, text := range []string{fmt.Sprintf("%036d", 0), strings.Repeat("1", 36), strings.Repeat("1-", 18)} {
+		weighReference(t, frame.Op{Kind: frame.Transfer, Asset: 7, Account: 9, Amount: 1, Reference: frame.NewReference(text), Capped: true, Hint: 1})
+	}
+}
+
+func weighReference(t *testing.T, op frame.Op) {
 	txs := fill(1, always(op))
 	x, old := withOneKey(heavyAccounts), uint32(2*len(txs))
 	plant := func(account uint32, name [16]byte, end uint32) {

@@ -36,6 +36,32 @@ func changeOfKeys(random *rand.Rand, keys []exchange.Key) frame.Op {
 	return op
 }
 
+func TestGuestNativeAndModelAgreeOnWhatForcedRevocationsBar(t *testing.T) { // RU106
+	setup, seen := testSetup(exchange.Room{NewKeys: 400, Orders: 90, CrowdFee: 5, Outbox: 1}), map[string]bool{}
+	x, random := newExchangeWith(setup, [][32]byte{publicKey(0)}), rand.New(rand.NewPCG(1, 2))
+	view := exchange.NewView(x.host.State)
+	var sent []frame.OpKind
+	for n := range uint64(400) {
+		op := frame.Op{Kind: []frame.OpKind{frame.AddKey, frame.KeepKey, frame.RevokePublicKey, frame.RevokePublicKey, frame.RevokeGrants, frame.Grant}[random.IntN(6)]}
+		op.PublicKey, op.Key, op.TradeOnly, op.OrAdd, op.Price = publicKey(1+random.Uint64N(4)), view.KeyCount()-1, true, true, 1
+		key, _ := view.Key(0)
+		if sent = append(sent, op.Kind); random.IntN(3) == 0 {
+			x.add(frame.Placed{Kind: frame.Forced, First: true, Height: n + 1, Bytes: frame.Sign(seeded.PrivateKey(1, 0), testChain, frame.DomainForced, 0, key.NextForced, []frame.Op{op})}, true)
+			continue
+		}
+		tx := frame.SignExpiring(seeded.PrivateKey(1, 0), testChain, frame.DomainSequenced, 0, key.NextSequence, random.Uint64N(2)*1000, []frame.Op{op})
+		x.add(frame.Placed{First: true, Height: n + 1, Bytes: aggregate([][]byte{tx}, [][32]byte{key.PublicKey}, frame.TxWork)}, true)
+	}
+	_, did := x.replay(t)
+	requireModelAgrees(t, setup, x)
+	for i, kind := range sent {
+		seen[kind.String()+" "+did.Outcomes[i].String()] = true
+	}
+	for _, want := range []string{"add_key ok", "add_key not_allowed", "keep_key not_allowed", "grant ok", "grant not_allowed"} {
+		assert.True(t, seen[want], want)
+	}
+}
+
 func TestGuestNativeAndModelAgreeOnChangesOfKeys(t *testing.T) {
 	seen := map[string]bool{}
 	for seed := range uint64(3) {

@@ -17,6 +17,7 @@ type Table struct {
 	Amounts   []Amount
 	Addresses []Address
 	Invoices  []Invoice
+	Hints     []Hint
 	// DevelopmentKeys must be refused as owners of money on any chain but a devnet.
 	DevelopmentKeys []string `json:"development_keys"`
 	Stories         []Story
@@ -43,6 +44,12 @@ type Invoice struct {
 	Typed, Invoice, Shared, Shown, Tidy, Refused string
 	Payee                                        uint64
 	Aliases, Whole                               []string
+}
+
+// Hint has in hex what comes before a payment with a highest fee of 5: a Plain one, and one with aliases.
+type Hint struct {
+	Reference, Plain, Aliased string
+	Payee                     uint64
 }
 
 // Story is what one new client does for a new payer, who has 100 USD, and a new payee.

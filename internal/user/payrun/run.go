@@ -165,7 +165,7 @@ func (r *Row) transfer(rules *api.FindReferencesResponse, maxFee uint64) client.
 		op.Aliases.Count, op.Aliases.After = uint8(copy(op.Aliases.Names[:], r.carried())), rules.NextNumber
 	}
 	if rules.RulesEdition >= frame.CapsEdition {
-		op.Aliases.Checked = true
+		op.Aliases.Checked, op.Hint = true, client.HintOf(r.text(), r.Account, true)
 		return client.CapFee(op, maxFee)
 	}
 	return op

@@ -63,6 +63,13 @@ def test_invoice(case):
     assert payment.fields.endswith(bytes([len(aliases), *b"".join(aliases), 0]))
 
 
+@pytest.mark.parametrize("case", TABLE["hints"], ids=lambda case: case["reference"])
+def test_hint(case):
+    for sort, pay in (("plain", q.transfer), ("aliased", q.transfer_unless_similar)):
+        payment = pay(case["payee"], q.Amount(0, 1), reference=case["reference"])
+        assert q.cap_fee(payment, 5).encode(last=True) == bytes.fromhex(case[sort]) + payment.encode(last=True)
+
+
 @pytest.mark.parametrize("key", TABLE["development_keys"])
 async def test_a_development_key_can_own_nothing_on_a_real_chain(stage, key):
     signer = await stage.signer(await stage.node())

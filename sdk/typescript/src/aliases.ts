@@ -1,10 +1,12 @@
 /** The aliases of docs/programmers/signing.md. */
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { referenceOf } from "./encoding.js";
 import { InputError } from "./errors.js";
 
 const PLAIN_NUMBER = /^\d[\d.,' ]*$/;
+const DIGEST = /^sha256:[0-9a-f]{32}$/;
+const UNKNOWN = /\p{Cn}/u;
 const QUALIFIED = /^(?:#([\w-]{21}[AQgw])|(.+) )@(\d+)(?:\/\d)?$/s;
 /** Old letters that got their capitals only in Unicode 16 and 17. */
 const LATE_CAPITALS: Record<string, string> = { ƛ: "\ua7dc", ɤ: "\ua7cb", "\ua7d3": "\ua7d2", "\ua7d5": "\ua7d4" };
@@ -40,7 +42,7 @@ export function shortReference(reference: string, payee: bigint | number): strin
  * accents, punctuation and leading zeros. It refuses a character that only a later Unicode could know.
  */
 export function aliasesOf(reference: string): bigint[] {
-  if (/\p{Cn}/u.test(reference)) {
+  if (UNKNOWN.test(reference)) {
     throw new InputError("the reference has a character that this system's Unicode lacks; leave that out");
   }
   const capitals = reference.normalize("NFKD").toLowerCase().toUpperCase();
@@ -53,6 +55,21 @@ export function aliasesOf(reference: string): bigint[] {
     spellings.push(short.replace(/\D/g, "").replace(/^0+/, ""));
   }
   return [...new Set(spellings)].map((text) => new DataView(sha256(utf8ToBytes(text)).buffer).getBigUint64(0, true));
+}
+
+/** Returns what stands in for a text that a hash hides from the rules, or 0 if the payment needs no such hint. */
+export function hintOf(reference: string, payee: bigint | number, withAliases: boolean): bigint {
+  const invoice = invoiceOf(reference, payee);
+  const isHashed = (text: string) => DIGEST.test(referenceOf(text));
+  const startOf = (text: string) => new DataView(hexToBytes(referenceOf(text).slice(-32)).buffer).getBigUint64(0, true);
+  if (DIGEST.test(invoice)) {
+    return startOf(invoice);
+  }
+  if (withAliases) {
+    const whole = `${invoice} @${payee}`; // as release 0.3.0 hashed it
+    return isHashed(whole) ? startOf(whole) : 0n;
+  }
+  return isHashed(reference) && !UNKNOWN.test(invoice) ? aliasesOf(invoice)[0]! : 0n;
 }
 
 /**

@@ -32,6 +32,7 @@ const CHAIN_ID_BYTES = 20;
 const LAST_BLOCK_TAG = 0x89;
 const WIDE_TAG = 0x80;
 const CAPPED_TAG = 0x99;
+const HINTED_TAG = 0xa9;
 const SALT_TAG = 0x8a;
 const SALT_BYTES = 8;
 const MAX_FEE = 0x20;
@@ -117,6 +118,12 @@ function encodeReference(text = ""): { flags: number; bytes: number[] } {
     : { flags: TEXT_REFERENCE, bytes: [shown.length, ...utf8ToBytes(shown)] };
 }
 
+function littleEndian(numbers: bigint[]): Uint8Array {
+  const view = new DataView(new ArrayBuffer(8 * numbers.length));
+  numbers.forEach((number, i) => view.setBigUint64(8 * i, number, true));
+  return new Uint8Array(view.buffer);
+}
+
 function encodeAliases({ reference, aliases, after, checked }: Operation & { kind: "transfer" }): number[] {
   if (aliases === undefined && after === undefined && !checked) {
     return [];
@@ -124,9 +131,8 @@ function encodeAliases({ reference, aliases, after, checked }: Operation & { kin
   if (!reference || !aliases?.length || aliases.length > MAX_ALIASES) {
     throw new InputError(`aliases and after need a reference, and 1 to ${MAX_ALIASES} aliases`);
   }
-  const names = new DataView(new ArrayBuffer(8 * aliases.length));
-  aliases.forEach((alias, i) => names.setBigUint64(8 * i, whole("an alias", alias), true));
-  return [aliases.length | (checked ? CHECKED : 0), ...new Uint8Array(names.buffer), ...varint("after", after ?? 0)];
+  const names = littleEndian(aliases.map((alias) => whole("an alias", alias)));
+  return [aliases.length | (checked ? CHECKED : 0), ...names, ...varint("after", after ?? 0)];
 }
 
 /** The low byte of an asset or a market. */
@@ -142,7 +148,8 @@ function feeCap(op: Operation): number[] {
   if (!op.reference) {
     throw new InputError("maxFee needs a reference");
   }
-  return [CAPPED_TAG, ...varint("maxFee", op.maxFee)];
+  const hint = whole("hint", op.hint ?? 0);
+  return [...(hint ? [HINTED_TAG, ...littleEndian([hint])] : [CAPPED_TAG]), ...varint("maxFee", op.maxFee)];
 }
 
 /** What comes before an operation whose asset or market does not fit its byte. */
@@ -194,7 +201,7 @@ function encodeTerms(order: Order, timesInForce: Map<string, number>): { flags: 
 const ORDER_FIELDS = ["kind", "market", "orderId", "side", "price", "lots", "timeInForce", "lastBlock"];
 /** The operations with a field that may be left out, where a misspelling would go unnoticed. */
 const FIELDS: Partial<Record<Operation["kind"], string[]>> = {
-  transfer: ["kind", "account", "asset", "amount", "reference", "aliases", "after", "checked", "maxFee"],
+  transfer: ["kind", "account", "asset", "amount", "reference", "aliases", "after", "checked", "hint", "maxFee"],
   place_order: [...ORDER_FIELDS, "slippageBps"],
   replace: ORDER_FIELDS,
   open_account: ["kind", "publicKey", "once"],

@@ -1,4 +1,4 @@
-import { aliasesOf, invoiceOf, shortReference, tidyReference } from "./aliases.js";
+import { aliasesOf, hintOf, invoiceOf, shortReference, tidyReference } from "./aliases.js";
 import type { Amount } from "./catalog.js";
 import { InputError } from "./errors.js";
 import { checkNames } from "./names.js";
@@ -67,8 +67,10 @@ export type Operation =
       reference?: string;
       aliases?: readonly Whole[];
       after?: Whole;
-      /** Any equal payment from `after` on that has no aliases stops it too. It needs edition 3 of the rules. */
+      /** An equal payment from `after` on that has no aliases stops it too, unless its reference plainly differs. It needs edition 3. */
       checked?: boolean;
+      /** Another name for the invoice, where a hash hides its text. It is sent only with `maxFee`. */
+      hint?: Whole;
       maxFee?: Whole;
     }
   | ({ kind: "place_order" } & Order)
@@ -113,7 +115,9 @@ export function transfer(account: Whole, { asset, units }: Amount, options: { re
   if (typeof reference === "string" && reference !== shortReference(reference, account)) {
     throw new InputError("the reference would be hashed together with its payee's number; use shortReference");
   }
-  return { kind: "transfer", account, asset, amount: units, ...(reference === undefined ? {} : { reference }) };
+  const hint = typeof reference === "string" ? hintOf(reference, account, false) : 0n;
+  const named = { ...(reference !== undefined && { reference }), ...(hint !== 0n && { hint }) };
+  return { kind: "transfer", account, asset, amount: units, ...named };
 }
 
 /**
@@ -136,7 +140,8 @@ export function transferUnlessSimilar(
   const own = aliasesOf(invoiceOf(reference, account));
   // Release 0.3.0 hashed a long one whole, with this alias.
   const aliases = short === reference ? own : [...own.slice(0, 2), aliasesOf(reference)[0]];
-  return { ...plain, aliases, after } as Operation;
+  const hint = hintOf(reference, account, true);
+  return { ...plain, aliases, after, ...(hint !== 0n && { hint }) } as Operation;
 }
 
 /**

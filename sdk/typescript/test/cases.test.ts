@@ -7,6 +7,7 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, test, type TestContext } from "node:test";
 import { stringify } from "smol-toml";
+import { encodeOperations } from "../src/encoding.js";
 import * as quayside from "../src/index.js";
 import { openCanceller, openNetwork, readKeyFile } from "../src/node.js";
 import { type Step, type Story, table } from "./cases.js";
@@ -55,6 +56,19 @@ test("invoices", () => {
     if (whole.length > 0) {
       assert.deepEqual(pay(), { ...pay(), reference: shared });
       assert.throws(() => quayside.transfer(payee, amount("1 USD"), { reference: typed }), /hashed together/);
+    }
+  }
+});
+
+test("hints", () => {
+  const encoded = (op: quayside.Operation) => Buffer.from(encodeOperations([op])).toString("hex");
+  for (const { reference, payee, plain, aliased } of table.hints) {
+    for (const [want, pay] of [
+      [plain, quayside.transfer],
+      [aliased, quayside.transferUnlessSimilar],
+    ] as const) {
+      const payment = pay(payee, amount("1 USD"), { reference });
+      assert.equal(encoded(quayside.capFee(payment, 5)), want + encoded(payment), reference);
     }
   }
 });

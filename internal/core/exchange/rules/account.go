@@ -61,6 +61,8 @@ func (x *exchange) addKey(op *frame.Op) Outcome {
 		return StateFull
 	case !x.host.UsableKey(&op.PublicKey):
 		return BadKey
+	case x.isBarred(&op.PublicKey):
+		return NotAllowed
 	case !x.burn(fee) && (op.Kind != frame.KeepKey || !x.waiveKeyFee(fee)):
 		return InsufficientFee
 	}
@@ -68,11 +70,18 @@ func (x *exchange) addKey(op *frame.Op) Outcome {
 	return OK
 }
 
+// isBarred reports whether this addition may be one that a forced revocation has overtaken. The inbox keeps its order, so a forced one is not.
+func (x *exchange) isBarred(public *[32]byte) bool {
+	barred := !x.forced && x.host.keyring(x.account).bars(public)
+	x.host.Commit()
+	return barred
+}
+
 // waiveKeyFee lets an account that cannot pay the usual fee replace a lost key, once.
 func (x *exchange) waiveKeyFee(fee uint64) bool {
-	waives := fee == x.params.fees.AddKey && !x.host.keyring(x.account).waived
+	waives := fee == x.params.fees.AddKey && x.host.keyring(x.account).marks&waivedMark == 0
 	if waives {
-		x.host.editKeyring(x.account).waived = true
+		x.host.editKeyring(x.account).marks |= waivedMark
 	}
 	x.host.Commit()
 	return waives

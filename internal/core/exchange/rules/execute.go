@@ -23,6 +23,7 @@ type exchange struct {
 	rights           rights
 	revoked, limited bool // its key's
 	forced           bool
+	timeless         bool // it names no last block
 	work             meter
 	draw             *draw // nil outside a turn
 	// mayPassOutbox lets a forced transaction make one withdrawal, however full the outbox is.
@@ -97,6 +98,7 @@ func (x *exchange) transaction(tx *frame.Entry, status Status, ops *opReader, sp
 	}
 	x.work.start(tx, spare)
 	x.host.kept.reset()
+	x.timeless = tx.LastBlock == 0
 	if x.expired(tx) {
 		for range tx.Ops {
 			x.host.recordOutcome(Expired)

@@ -200,6 +200,8 @@ func (x *exchange) setGrant(m *market, op *frame.Op) Outcome {
 		return Overflow
 	case !x.loadLiveKey(op.Key, &key) || !key.tradeOnly:
 		return NoSuchKey
+	case x.mayBeHeldOver(op.Key):
+		return NotAllowed
 	}
 	at := m.findGrant(op.Key)
 	m.host.Commit()
@@ -226,6 +228,13 @@ func (x *exchange) setGrant(m *market, op *frame.Op) Outcome {
 	key.flags |= limitedKey
 	x.host.Store(keyRegion|op.Key, raw(&key))
 	return OK
+}
+
+// mayBeHeldOver reports whether a grant could have been signed before the key's limits were forced, and have outwaited whoever watched for it.
+func (x *exchange) mayBeHeldOver(key uint64) bool {
+	held := !x.forced && x.timeless && x.host.keyNote(key).forced
+	x.host.Commit()
+	return held
 }
 
 // addGrant makes an empty grant, which takes the room of an order. The caller stores the key.

@@ -1,5 +1,7 @@
 package rules
 
+import "encoding/binary"
+
 // An account can have any number of keys, and a key any number of grants, while an operation's work is bounded. So to end them all,
 // the rules only draw a line. Say an account has keys 7, 20 and 31, and keeps 20 when the table has 40. Its keyring then says
 // "round 1, below 40", and key 20's note "kept in round 1". Keys 7 and 31 are revoked, though their cells have not changed.
@@ -9,10 +11,31 @@ type keyring struct {
 	round    uint64 // counts them
 	keysFrom uint32 // a key below this works only if it was kept in this round
 	day      uint32 // of this round
-	waived   bool   // it has had a key without the fee
-	Unused   [7]byte
+	// Fingerprints of the last two public keys that were barred, newest first, and a top bit if it has had a key without the fee.
+	marks uint64
 
 	plainNext uint64 // 1 + the number of its last reference that had no aliases; the annex has no room for it
+}
+
+const (
+	waivedMark = 1 << 63
+	barBits    = 31
+	barMask    = 1<<barBits - 1
+)
+
+// fingerprint is never 0.
+func fingerprint(public *[32]byte) uint64 {
+	return uint64(binary.LittleEndian.Uint32(public[:]))%barMask + 1
+}
+
+func (r *keyring) bars(public *[32]byte) bool {
+	return r.marks&barMask == fingerprint(public) || r.marks>>barBits&barMask == fingerprint(public)
+}
+
+func (r *keyring) bar(public *[32]byte) {
+	if !r.bars(public) {
+		r.marks = r.marks&waivedMark | r.marks&barMask<<barBits | fingerprint(public)
+	}
 }
 
 // keyNote is more of a key.
@@ -22,7 +45,8 @@ type keyNote struct {
 	lastSerial uint32 // the highest of its noted grants
 	grantsFrom uint32 // unless this is 0, a grant counts only if it is noted, with at least this serial
 	limitedOn  uint32 // 1 + the day on which its grants last changed, under edition 3 or later
-	Unused     [2]uint32
+	forced     bool   // a revoke_grants for it has come through the inbox
+	Unused     [7]byte
 }
 
 const notesPerCell = 2

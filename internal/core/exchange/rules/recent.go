@@ -9,9 +9,10 @@ import (
 // Aliases guard only against payments that carry some. A person's payment does and a program's may not, so if the two spell one
 // invoice differently, neither sees the other. The rules therefore fold each reference themselves, and keep the latest
 // in a small table. A payment is refused only for one of the other sort, so programs' ids are still compared exactly.
+// A hash cannot be folded, so there they go by what its payer says: a first alias, or [frame.Op.Hint].
 //
-// Folding cannot match every spelling, and the table forgets. So a second table has the payments without aliases by their money
-// alone, for a payer that has compared all up to some number itself: see [frame.Aliases.Checked]. That one never misses a payment.
+// Folding cannot match every spelling, and the table forgets. So a second table has the payments without aliases under looser
+// names, for a payer that has compared all up to some number itself: see [frame.Aliases.Checked]. That one never forgets unnoticed.
 
 const (
 	recentRows = 1 << 17
@@ -21,6 +22,7 @@ const (
 	moneySize = 8 + 4 + 4 + 2 // amount, payer, payee, asset
 	// shortHashSize is that of "#" and a digest in base64.
 	shortHashSize = 1 + 22
+	smallLetter   = 'a' - 'A'
 )
 
 // recentCell has the last payments whose names lead to it, newest first.
@@ -34,44 +36,80 @@ type recentPayment struct {
 // recentPlace is where a transfer goes in a table.
 type recentPlace struct{ index, mark uint64 }
 
-type recentClaim struct{ byText, byMoney recentPlace }
+// recentClaim is a transfer on its way into the tables.
+type recentClaim struct {
+	// spelling is its money, and then the rest of the name that is being made.
+	spelling [moneySize + 1 + frame.MaxReferenceText]byte
+	aliased  uint64 // 1 or 0
+	rows     uint64
+	places   [4]recentPlace
+	count    int
+}
+
+// What follows the money in a name starts with one of these.
+const (
+	foldedText = 'F'
+	hashStart  = 'H'
+	looseText  = 'L'
+	anyHash    = '#'
+	anyText    = '*'
+)
 
 func (t *terms) recentRows() uint64 { return min(uint64(t.referenceRoom), recentRows) }
 
-// find lays the two tables' rows in turn.
-func (p *recentPlace) find(t *terms, table uint64, spelling []byte, op *frame.Op) {
-	name := digestOf(spelling)
-	p.index, p.mark = recentRegion+name.low%t.recentRows()*2+table, name.high&^1|uint64(min(op.Aliases.Count, 1))
+func (c *recentClaim) rest() []byte { return c.spelling[moneySize+1:] }
+
+// name adds a place, from so many bytes of rest. The two tables' rows lie in turn.
+func (c *recentClaim) name(table uint64, form byte, size int) *recentPlace {
+	c.spelling[moneySize] = form
+	name, p := digestOf(c.spelling[:moneySize+1+size]), &c.places[c.count]
+	p.index, p.mark = recentRegion+name.low%c.rows*2+table, name.high&^1|c.aliased
+	c.count++
+	return p
+}
+
+func (c *recentClaim) nameHash(start uint64) {
+	binary.LittleEndian.PutUint64(c.rest(), start)
+	c.name(0, hashStart, 8)
 }
 
 // hasRecentTwin names a transfer, and reports whether there is one of the other sort that its payer has not ruled out.
 func (x *exchange) hasRecentTwin(c *recentClaim, t *terms, op *frame.Op) bool {
-	var spelling [moneySize + frame.MaxReferenceText]byte
-	binary.LittleEndian.PutUint64(spelling[:], op.Amount)
-	binary.LittleEndian.PutUint32(spelling[8:], x.account)
-	binary.LittleEndian.PutUint32(spelling[12:], uint32(op.Account))
-	binary.LittleEndian.PutUint16(spelling[16:], op.Asset)
-	size := 1
-	if text := op.Reference.Text(); isHashed(text) {
-		spelling[moneySize] = '#' // any two may be one invoice
+	binary.LittleEndian.PutUint64(c.spelling[:], op.Amount)
+	binary.LittleEndian.PutUint32(c.spelling[8:], x.account)
+	binary.LittleEndian.PutUint32(c.spelling[12:], uint32(op.Account))
+	binary.LittleEndian.PutUint16(c.spelling[16:], op.Asset)
+	c.aliased, c.rows = uint64(min(op.Aliases.Count, 1)), t.recentRows()
+	text, from := op.Reference.Text(), t.forgotten
+	if len(text) == 0 {
+		c.nameHash(op.Reference.DigestStart())
 	} else {
-		size = fold(spelling[moneySize:], withoutPayee(text))
+		c.name(0, foldedText, fold(c.rest(), withoutPayee(text)))
 	}
-	c.byText.find(t, 0, spelling[:moneySize+size], op)
-
-	from := t.forgotten
+	if op.Hint != 0 {
+		c.nameHash(op.Hint)
+	}
 	if op.Aliases.Count > 0 {
-		from = max(from, op.Aliases.After)
+		if from = max(from, op.Aliases.After); isHashed(text) {
+			c.nameHash(op.Aliases.Names[0])
+		}
 	}
-	twin, _ := x.searchRecent(&c.byText, from)
-	if twin || op.Aliases.Count > 0 && (!op.Aliases.Checked || !x.hasPaidPlainly(from)) {
-		return twin
+	for i := range c.count {
+		if twin, _ := x.searchRecent(&c.places[i], from); twin {
+			return true
+		}
 	}
-	if c.byMoney.find(t, 1, spelling[:moneySize], op); op.Aliases.Count == 0 {
-		return false
+	return op.Aliases.Count > 0 && op.Aliases.Checked && x.hasPaidPlainly(from) && x.mayBeOvertaken(c, text, from)
+}
+
+// mayBeOvertaken reports whether an equal payment without aliases, from a number on, could be for a checked transfer's invoice.
+func (x *exchange) mayBeOvertaken(c *recentClaim, text []byte, from uint64) bool {
+	mayHave := func(form byte, size int) bool {
+		found, unknown := x.searchRecent(c.name(1, form, size), from)
+		c.count-- // it does not enter that table
+		return found || unknown
 	}
-	twin, unknown := x.searchRecent(&c.byMoney, from)
-	return twin || unknown
+	return mayHave(anyText, 0) && (isHashed(text) || mayHave(anyHash, 0) || mayHave(looseText, loosen(c.rest(), text)))
 }
 
 // searchRecent looks for a payment of the other sort, from a number on. If all of the row is as new, one may have been pushed out.
@@ -92,10 +130,17 @@ func (x *exchange) hasPaidPlainly(from uint64) bool {
 
 // noteRecent enters the payment whose reference is the next.
 func (x *exchange) noteRecent(c *recentClaim, t *terms, op *frame.Op) {
-	x.pushRecent(&c.byText, t)
 	if op.Aliases.Count == 0 {
 		x.host.editKeyring(x.account).plainNext = t.references + 1
-		x.pushRecent(&c.byMoney, t)
+		c.name(1, anyText, 0)
+		if text := op.Reference.Text(); isHashed(text) {
+			c.name(1, anyHash, 0)
+		} else {
+			c.name(1, looseText, loosen(c.rest(), text))
+		}
+	}
+	for i := range c.count {
+		x.pushRecent(&c.places[i], t)
 	}
 }
 
@@ -130,7 +175,6 @@ func withoutPayee(text []byte) []byte {
 // fold writes a text's letters as capitals, and its numbers without leading zeros and with a dash between two. So "Inv 2027/07"
 // gives "INV2027-7". It returns the length, which is at most the text's.
 func fold(dst, text []byte) (n int) {
-	const smallLetter = 'a' - 'A'
 	inNumber, afterNumber, leading := false, false, false
 	for _, b := range text {
 		digit, capital := isDigit(b), b&^smallLetter
@@ -145,6 +189,21 @@ func fold(dst, text []byte) (n int) {
 			afterNumber = true
 		case digit:
 			dst[n], n, afterNumber = b, n+1, true
+		}
+	}
+	return n
+}
+
+// loosen writes the letters, as capitals, and the digits but 0 that come before any "@". Texts that share an alias agree in those.
+func loosen(dst, text []byte) (n int) {
+	for _, b := range text {
+		switch capital := b &^ smallLetter; {
+		case b == '@':
+			return n
+		case capital-'A' <= 'Z'-'A':
+			dst[n], n = capital, n+1
+		case b-'1' <= '9'-'1':
+			dst[n], n = b, n+1
 		}
 	}
 	return n

@@ -72,12 +72,13 @@ func (x *exchange) newestKey() uint32 {
 }
 
 // revokePublicKey looks through the account's keys, newest first. Those of this block count too.
+// If it is forced and finds none that works, silent sequencers may hold the key's addition, so it bars that.
 func (x *exchange) revokePublicKey(public *[32]byte) Outcome {
 	var key keyCell
 	if x.host.Load(keyRegion|x.signer, raw(&key)); key.public == *public {
 		return OwnKey
 	}
-	granted := x.signer // or else one that has grants to free
+	granted, worked := x.signer, false // or else one that has grants to free
 	for n, next := 0, x.newestKey(); next != 0; n, next = n+1, key.older {
 		if n >= newestKeys && n%keysPerFill == 0 && !x.work.fill() {
 			return CutShort
@@ -88,10 +89,15 @@ func (x *exchange) revokePublicKey(public *[32]byte) Outcome {
 		}
 		if x.isLive(index, &key) {
 			x.endKey(index, &key)
+			worked = true
 		}
 		if key.hasGrants() {
 			granted = index
 		}
+	}
+	if x.forced && !worked {
+		x.host.editKeyring(x.account).bar(public)
+		x.host.Commit()
 	}
 	x.host.Load(keyRegion|granted, raw(&key))
 	return x.sweepFor(granted, &key)
@@ -168,6 +174,10 @@ func (x *exchange) revokeGrants(index uint64) Outcome {
 	var key keyCell
 	if outcome := x.endGrants(index, &key); outcome != OK {
 		return outcome
+	}
+	if x.forced {
+		x.host.editKeyNote(index).forced = true
+		x.host.Commit()
 	}
 	return x.sweepFor(index, &key)
 }

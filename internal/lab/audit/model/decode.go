@@ -46,10 +46,12 @@ const (
 	wideTag       = 0x80
 	lastBlockTag  = 0x89
 	cappedTag     = 0x99
+	hintedTag     = 0xa9
 	saltTag       = 0x8a
 
 	maxText     = 36
 	digestBytes = 16
+	hintBytes   = 8
 	saltBytes   = 8
 
 	maxOps          = 256
@@ -62,20 +64,20 @@ const (
 )
 
 type op struct {
-	kind, flags   byte
-	asset, market uint16
-	wide, orAdd   bool
-	target        uint64 // an account, a key or an order's id
-	amount        uint64 // of an asset, or of lots, or the most that a key may cost
-	price         uint64
-	owner         uint64 // of an ended order
-	loss, fees    uint64 // of a grant; fees also if it is capped
-	capped        bool
-	key           [32]byte
-	reference     string
-	aliases       []string
-	after         uint64
-	checked       bool
+	kind, flags     byte
+	asset, market   uint16
+	wide, orAdd     bool
+	target          uint64 // an account, a key or an order's id
+	amount          uint64 // of an asset, or of lots, or the most that a key may cost
+	price           uint64
+	owner           uint64 // of an ended order
+	loss, fees      uint64 // of a grant; fees also if it is capped
+	capped          bool
+	key             [32]byte
+	reference, hint string
+	aliases         []string
+	after           uint64
+	checked         bool
 	orderOptions
 }
 
@@ -140,7 +142,11 @@ func (r *reader) number(o *op) uint16 {
 // tag reads an operation's, after its prefixes.
 func (r *reader) tag(o *op) byte {
 	tag := r.take(1)[0]
-	if o.capped = tag == cappedTag; o.capped {
+	if o.capped = tag == cappedTag || tag == hintedTag; o.capped {
+		if tag == hintedTag {
+			o.hint = string(r.take(hintBytes))
+			r.bad = r.bad || o.hint == string(make([]byte, hintBytes))
+		}
 		o.fees, tag = r.varint(), r.take(1)[0]
 	}
 	if tag == wideTag {

@@ -113,6 +113,8 @@ func (x *Exchange) grant(account uint64, o *op) string {
 		return "overflow"
 	case !x.ownsKey(account, o.target) || x.Keys[o.target].Revoked || !x.Keys[o.target].TradeOnly:
 		return "no_such_key"
+	case x.Keys[o.target].cleared && x.timeless && !x.forced:
+		return "not_allowed"
 	}
 	key := &x.Keys[o.target]
 	g := &Grant{Market: o.market, Price: o.price, Lots: o.amount, MaxLoss: o.loss, Fees: min(o.fees, math.MaxUint32)}

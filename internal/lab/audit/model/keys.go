@@ -1,11 +1,16 @@
 package model
 
-import "slices"
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+)
 
 // What edition 3 adds.
 const (
 	newestKeys     = 16
 	keysPerMeeting = 4
+	barredKeys     = 2
 )
 
 // naming is what came of a keep_key.
@@ -48,7 +53,7 @@ func (x *Exchange) revokePublic(signer uint64, public [32]byte) string {
 	if x.Keys[signer].Public == public {
 		return "own_key"
 	}
-	account, toFree := x.Keys[signer].Account, signer
+	account, toFree, revoked := x.Keys[signer].Account, signer, len(x.Revoked)
 	for n, index := range x.keysOf(account) {
 		if n >= newestKeys && (n-newestKeys)%keysPerMeeting == 0 && !x.payForMeeting() {
 			return "cut_short"
@@ -62,7 +67,19 @@ func (x *Exchange) revokePublic(signer uint64, public [32]byte) string {
 			toFree = index
 		}
 	}
+	if x.forced && len(x.Revoked) == revoked && !slices.Contains(x.unwanted[account], fingerprint(public)) {
+		all := append(x.unwanted[account], fingerprint(public))
+		x.unwanted[account] = all[max(0, len(all)-barredKeys):]
+	}
 	return x.sweep(account, toFree)
+}
+
+func fingerprint(public [32]byte) uint32 {
+	return binary.LittleEndian.Uint32(public[:]) % math.MaxInt32
+}
+
+func (x *Exchange) isBarred(account uint64, public [32]byte) bool {
+	return !x.forced && slices.Contains(x.unwanted[account], fingerprint(public))
 }
 
 func (x *Exchange) keep(signer uint64, o *op) string {
@@ -127,6 +144,7 @@ func (x *Exchange) revokeGrants(account, index uint64) string {
 	if !x.ownsKey(account, index) || !x.endGrants(index) {
 		return "no_such_key"
 	}
+	x.Keys[index].cleared = x.Keys[index].cleared || x.forced
 	return x.sweep(account, index)
 }
 

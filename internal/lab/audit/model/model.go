@@ -69,8 +69,9 @@ type Key struct {
 	Limited            bool
 	Grants             []*Grant // oldest first
 
-	named bool   // no order that names no key can be its own
-	date  uint64 // of its last dated number
+	named   bool   // no order that names no key can be its own
+	date    uint64 // of its last dated number
+	cleared bool   // of its grants, by force
 }
 
 // Withdrawal is money that the ledger owes.
@@ -111,6 +112,7 @@ type Exchange struct {
 	skips        []skip
 	mortal       bool // some order may have ended, ever
 	fees         map[uint16]MarketFees
+	timeless     bool // the running transaction names no last block
 	held, forced bool // trading, by the operator; the running transaction
 
 	height, tradesFrom uint64
@@ -121,6 +123,7 @@ type Exchange struct {
 	lastPlain          map[uint64]uint64             // by payer, the number of its last payment with no aliases
 	openers            map[[32]byte]uint64           // key numbers
 	waived             map[exit]bool
+	unwanted           map[uint64][]uint32 // by account, the fingerprints of public keys, oldest first
 
 	work   budget
 	named  []naming // by the running transaction's keep_keys
@@ -133,7 +136,7 @@ func New(terms Terms) *Exchange {
 	x := &Exchange{
 		terms: terms, books: make([][2]side, len(terms.Markets)), totals: make([]uint64, terms.Assets),
 		references: map[referenceName]payment{}, openers: map[[32]byte]uint64{}, waived: map[exit]bool{}, fees: map[uint16]MarketFees{},
-		recent: map[recentRow][]recentPayment{}, lastPlain: map[uint64]uint64{},
+		recent: map[recentRow][]recentPayment{}, lastPlain: map[uint64]uint64{}, unwanted: map[uint64][]uint32{},
 	}
 	x.catalog = catalog{terms.Assets, len(terms.Markets), map[uint16]string{}, map[exit]bool{}, map[exit]bool{}}
 	if terms.Edition >= 1 {
@@ -250,7 +253,7 @@ func (x *Exchange) runSerially(txs []Tx, left uint64, forced bool, yield func(*T
 			continue
 		}
 		x.work, x.trades, x.used.mayPassOutbox, x.forced = budget, nil, forced, forced
-		x.named = nil
+		x.named, x.timeless = nil, tx.lastBlock == 0
 		outcomes := make([]string, len(tx.ops))
 		for n := range tx.ops {
 			x.work.later = tx.ops[n+1:]
@@ -411,6 +414,8 @@ func (x *Exchange) register(payer uint64, o *op) string {
 		return outcomeFull
 	case !x.terms.UsableKey(&o.key):
 		return "bad_key"
+	case o.kind != openAccount && x.isBarred(payer, o.key):
+		return "not_allowed"
 	case !x.payForRoom(payer, fee) && !x.waiveKeyFee(payer, o, fee):
 		return x.lacksFee()
 	case o.kind == openAccount:

@@ -7,7 +7,7 @@ from typing import Literal
 from ._addresses import parse_owner
 from ._catalog import Amount
 from ._numbers import varint, whole
-from ._references import aliases_of, invoice_of, reference_of, short_reference, tidy_reference
+from ._references import aliases_of, hint_of, invoice_of, reference_of, short_reference, tidy_reference
 from .errors import InputError
 
 ALL_MARKETS = 65_535
@@ -42,6 +42,8 @@ class Operation:
     """A withdrawal's address as it was given. Only the signer's own may lack a checksum."""
     cap: bytes = b""
     """What comes before a transfer that names a highest fee."""
+    hint: bytes = b""
+    """Another name for a transfer's invoice, where a hash hides its text. It is sent only in `cap`."""
 
     @property
     def has_reference(self) -> bool:
@@ -67,9 +69,10 @@ def transfer(account: int, amount: Amount, *, reference: str | None = None) -> O
     shown = _tidy(reference)
     if short_reference(reference, account) != reference:  # shortening it would pay twice for a retry across an upgrade
         raise InputError("the reference would be hashed together with its payee's number; use short_reference")
+    hint = hint_of(reference, account, with_aliases=False)
     if len(shown) > _LONGEST_REFERENCE:
-        return Operation("transfer", 0x21, fields + bytes.fromhex(shown.removeprefix("sha256:")), asset)
-    return Operation("transfer", 0x11, fields + bytes((len(shown),)) + shown.encode(), asset)
+        return Operation("transfer", 0x21, fields + bytes.fromhex(shown.removeprefix("sha256:")), asset, hint=hint)
+    return Operation("transfer", 0x11, fields + bytes((len(shown),)) + shown.encode(), asset, hint=hint)
 
 
 def transfer_unless_similar(account: int, amount: Amount, *, reference: str, after: int = 0) -> Operation:
@@ -85,14 +88,16 @@ def transfer_unless_similar(account: int, amount: Amount, *, reference: str, aft
         names = [*names[:2], aliases_of(reference)[0]]
     aliases = [alias.to_bytes(8, "little") for alias in names]
     fields = b"".join([plain.fields, bytes((len(aliases),)), *aliases, varint("after", after)])
-    return replace(plain, tag=plain.tag | 0x40, fields=fields, edition=2)
+    hint = hint_of(reference, account, with_aliases=True)
+    return replace(plain, tag=plain.tag | 0x40, fields=fields, edition=2, hint=hint)
 
 
 def cap_fee(payment: Operation, max_fee: int) -> Operation:
     """Makes a payment answer `state_full` if its reference would cost more than `max_fee` units of asset 0."""
     if not payment.has_reference:
         raise InputError("only a transfer with a reference has a fee to cap")
-    return replace(payment, cap=b"\x99" + varint("max_fee", max_fee), edition=CAPS_EDITION)
+    prefix = b"\xa9" + payment.hint if payment.hint else b"\x99"
+    return replace(payment, cap=prefix + varint("max_fee", max_fee), edition=CAPS_EDITION)
 
 
 def _tidy(reference: str) -> str:

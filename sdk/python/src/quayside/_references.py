@@ -3,11 +3,13 @@
 import re
 import unicodedata
 from base64 import urlsafe_b64decode, urlsafe_b64encode
+from contextlib import suppress
 from hashlib import sha256
 
 from .errors import InputError
 
 _QUALIFIED = re.compile(r"(?:#([\w-]{21}[AQgw])|(.+) )@(\d+)(?:/\d)?", re.ASCII | re.DOTALL)
+_DIGEST = re.compile("sha256:([0-9a-f]{32})")
 _LATE_CAPITALS = str.maketrans("\u019b\u0264\ua7d3\ua7d5", "\ua7dc\ua7cb\ua7d2\ua7d4")  # of Unicode 16 and 17
 
 
@@ -68,3 +70,17 @@ def aliases_of(reference: str) -> list[int]:
         short = capitals.rstrip("0") if re.search(r"[.,]\d*\Z", capitals) else capitals
         spellings.append(re.sub(r"\D", "", short).lstrip("0"))
     return [int.from_bytes(sha256(text.encode()).digest()[:8], "little") for text in dict.fromkeys(spellings)]
+
+
+def hint_of(reference: str, payee: int, *, with_aliases: bool) -> bytes:
+    """Returns what stands in for a text that a hash hides from the rules, or nothing if the payment needs no hint."""
+    invoice = invoice_of(reference, payee)
+    digest = _DIGEST.fullmatch(invoice)
+    if with_aliases:  # release 0.3.0 hashed it whole
+        digest = digest or _DIGEST.fullmatch(reference_of(f"{invoice} @{payee}"))
+    if digest:
+        return bytes.fromhex(digest[1])[:8]
+    if reference_of(reference) != reference:
+        with suppress(InputError):  # a character that this Python lacks must not stop a plain transfer
+            return aliases_of(invoice)[0].to_bytes(8, "little")
+    return b""
