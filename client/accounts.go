@@ -39,7 +39,7 @@ func (c *Client) Openers(ctx context.Context, keys []Address) (map[Address]*api.
 				found[public] = key
 			}
 			return false
-		})
+		}, nil)
 		if err != nil {
 			return nil, err
 		}

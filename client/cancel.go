@@ -86,7 +86,7 @@ func steps(op Op, edition uint32) (first, more []Op, _ error) {
 // Canceller returns a signer that needs no verifier, and sends only cancels and revocations. With a nil account, it is
 // for the key's own: see [Client.OwnKey]. Its Account may be a sequencer's word, so never send money there.
 func (c *Client) Canceller(ctx context.Context, key ed25519.PrivateKey, account *uint64) (*Signer, error) {
-	entry, err := c.FindKeyToCancel(ctx, AddressOf(key), Signs(account))
+	entry, err := EntryToCancel(ctx, AddressOf(key), account, c.FindKeyToCancel)
 	if err != nil {
 		return nil, err
 	} else if entry == nil {
@@ -97,6 +97,30 @@ func (c *Client) Canceller(ctx context.Context, key ed25519.PrivateKey, account 
 		s.onlyCancels = true
 	}
 	return s, err
+}
+
+// EntryToCancel returns the entry that [Signs] picks, or nil. Find is [Client.FindKey] or [Client.FindKeyToCancel]. With a nil account,
+// it fails if the key has signed nothing in its own and works in another. Its own can then have no orders, and may be a stranger's trap.
+func EntryToCancel(ctx context.Context, public Address, account *uint64, find func(context.Context, Address, func(*api.Key) bool) (*api.Key, error)) (*api.Key, error) {
+	var unused atomic.Pointer[api.Key]
+	signs := Signs(account)
+	found, err := find(ctx, public, func(key *api.Key) bool {
+		own := signs(key)
+		if own && account == nil && !hasSigned(key) {
+			unused.Store(key)
+			return false
+		}
+		return own || !key.Revoked && unused.Load() != nil
+	})
+	switch opener := unused.Load(); {
+	case err != nil:
+		return nil, err
+	case found == nil:
+		return opener, nil
+	case opener != nil && found.Index != opener.Index:
+		return nil, unusedOwner(public, opener, found)
+	}
+	return found, nil
 }
 
 // Signs picks the entries that work in an account or, if that is nil, in the key's own: see [Client.OwnKey].

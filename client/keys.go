@@ -18,13 +18,15 @@ var (
 
 // OwnKey returns the key-table entry of the first account that was opened with this public key.
 // Anyone can add your public key to their own account, or open an account for it. So this fails
-// if the key was added to another account before, or was revoked in that one: name the account then.
+// if the key was added to another account before, or was revoked in that one, or has signed only in others: name the account then.
 func (c *Client) OwnKey(ctx context.Context, public Address) (*api.Key, error) {
-	var oldest *api.Key
-	opener, err := c.FindKey(ctx, public, func(key *api.Key) bool {
-		oldest = cmp.Or(oldest, key)
-		return key.OpenedAccount
-	})
+	var oldest, opener *api.Key
+	last, err := c.findKey(ctx, &api.FindKeysRequest{PublicKey: public.String()}, "key "+public.Short()+" works", func(key *api.Key) bool {
+		if oldest = cmp.Or(oldest, key); opener == nil && key.OpenedAccount {
+			opener = key
+		}
+		return opener != nil && (opener != oldest || opener.Revoked || !key.Revoked && hasSigned(key))
+	}, func() bool { return opener != nil })
 	switch {
 	case err != nil:
 		return nil, err
@@ -35,8 +37,18 @@ func (c *Client) OwnKey(ctx context.Context, public Address) (*api.Key, error) {
 	case opener != oldest:
 		return nil, fmt.Errorf("%w is known to be key %s's: it was added to account %s, and account %s was then opened for it. Anyone can do either, so name the account",
 			ErrNoAccount, public.Short(), FormatAccount(oldest.Account), FormatAccount(opener.Account))
+	case last != nil && last != opener:
+		return nil, unusedOwner(public, opener, last)
 	}
 	return opener, nil
+}
+
+// hasSigned is all that an entry shows of its key's consent, since anybody can make one.
+func hasSigned(entry *api.Key) bool { return entry.NextSequence > 0 || entry.NextForcedSequence > 0 }
+
+func unusedOwner(public Address, opener, other *api.Key) error {
+	return fmt.Errorf("%w is known to be key %s's: it has signed nothing in account %s, which anyone could have opened for it, and it works in account %s too; name the account",
+		ErrNoAccount, public.Short(), FormatAccount(opener.Account), FormatAccount(other.Account))
 }
 
 func revokedOwner(public Address, entry *api.Key) error {
@@ -55,10 +67,11 @@ func (c *Client) KeyIn(ctx context.Context, public Address, account uint64) (*ap
 // FindKey returns the oldest of a public key's entries that is wanted, revoked or not, or nil if there is none.
 // Only a verifier that is current can say that, so it waits for one.
 func (c *Client) FindKey(ctx context.Context, public Address, wanted func(*api.Key) bool) (*api.Key, error) {
-	return c.findKey(ctx, &api.FindKeysRequest{PublicKey: public.String()}, "key "+public.Short()+" works", wanted)
+	return c.findKey(ctx, &api.FindKeysRequest{PublicKey: public.String()}, "key "+public.Short()+" works", wanted, nil)
 }
 
-func (c *Client) findKey(ctx context.Context, which *api.FindKeysRequest, where string, wanted func(*api.Key) bool) (*api.Key, error) {
+// findKey believes that no entry is wanted only from a verifier that is current, unless enough says that a stale one will do.
+func (c *Client) findKey(ctx context.Context, which *api.FindKeysRequest, where string, wanted func(*api.Key) bool, enough func() bool) (*api.Key, error) {
 	var doubt error
 	for from, wait := uint64(0), (backoff{}); ; {
 		page, err := read(ctx, c, verifier.FindKeys, &api.FindKeysRequest{PublicKey: which.PublicKey, PublicKeys: which.PublicKeys, FromIndex: from, AtLeast: c.atLeast()})
@@ -73,7 +86,7 @@ func (c *Client) findKey(ctx context.Context, which *api.FindKeysRequest, where 
 		}
 		if page.More {
 			continue
-		} else if !page.Freshness.GetStale() {
+		} else if !page.Freshness.GetStale() || enough != nil && enough() {
 			return nil, nil
 		}
 		doubt = fmt.Errorf("no verifier can tell where %s, since those that answer are out of date: %s", where, page.Freshness.Reason)

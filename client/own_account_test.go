@@ -3,12 +3,14 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/lab/cases"
 	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
@@ -55,13 +57,23 @@ func TestNothingIsSignedForAnAccountThatAStrangerOpenedLater(t *testing.T) { // 
 	}
 }
 
-func TestNoCancelGoesToAnAccountThatAStrangerOpenedFirst(t *testing.T) {
+func TestNoCancelGoesToAnAccountThatAStrangerOpenedFirst(t *testing.T) { // CL200
+	for _, want := range cases.Load().Owners {
+		keys := []*api.Key{{Index: 2, Account: 7, OpenedAccount: true, NextSequence: want.Own}, {Index: 9, Account: 2, NextSequence: want.Other, Revoked: want.Revoked}}
+		c := among(t, handler(apiconnect.NewVerifierServiceHandler(sameKeys{keys: keys})))
+		entry, err := EntryToCancel(t.Context(), Address{1}, nil, c.FindKey)
+		require.Equal(t, []bool{want.Cancels, !want.Cancels}, []bool{entry.GetAccount() == 7, errors.Is(err, ErrNoAccount)}, want.Name)
+		entry, err = c.OwnKey(t.Context(), Address{1})
+		require.Equal(t, []bool{want.Signs, !want.Signs}, []bool{entry.GetAccount() == 7, errors.Is(err, ErrNoAccount)}, want.Name)
+	}
+}
+
+func TestNoCancelGoesToAStrangersAccountWhereTheKeyOnceSignedByMistake(t *testing.T) {
 	const symptom = "the cancel is for the stranger's account"
 	knownbug.Expect(t, knownbug.Bug{ID: "CL200", Symptom: symptom}, func(t *testing.T) {
-		keys := []*api.Key{{Index: 2, Account: 7, OpenedAccount: true}, {Index: 9, Account: 2, TradeOnly: true}}
+		keys := []*api.Key{{Index: 2, Account: 7, OpenedAccount: true, NextSequence: 1}, {Index: 9, Account: 2, TradeOnly: true, NextSequence: 50}}
 		c := among(t, handler(apiconnect.NewVerifierServiceHandler(sameKeys{keys: keys})))
-		entry, err := c.FindKeyToCancel(t.Context(), Address{1}, Signs(nil))
-		require.NoError(t, err)
+		entry, _ := EntryToCancel(t.Context(), Address{1}, nil, c.FindKeyToCancel)
 		require.NotEqual(t, keys[0].Account, entry.GetAccount(), symptom)
 	})
 }

@@ -97,16 +97,18 @@ func numberedEntry(ctx context.Context, c *client.Client, public client.Address,
 func (f cancelFlags) findToCancel(ctx context.Context, c *client.Client, public client.Address, account *uint64, noted *api.Key) (entry *api.Key, err error) {
 	if noted != nil && f.Force {
 		err = c.Briefly(ctx, func(ctx context.Context) (err error) {
-			entry, err = c.FindKey(ctx, public, client.Signs(account))
+			entry, err = client.EntryToCancel(ctx, public, account, c.FindKey)
 			return err
 		})
-		if err != nil {
+		if err != nil && !errors.Is(err, client.ErrNoAccount) {
 			return noted, nil
 		}
 	} else {
-		entry, err = c.FindKeyToCancel(ctx, public, client.Signs(account))
+		entry, err = client.EntryToCancel(ctx, public, account, c.FindKeyToCancel)
 	}
 	switch {
+	case errors.Is(err, client.ErrNoAccount):
+		return nil, err
 	case err != nil && f.Force:
 		return nil, fmt.Errorf("%w: nobody can say what number key %s has; give the number, if you know it: %w", client.ErrNotTaken, public.Short(), err)
 	case err != nil:

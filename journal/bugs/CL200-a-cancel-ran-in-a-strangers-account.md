@@ -9,4 +9,9 @@ Status: partly fixed
 - **Cost:** a stranger who adds your public key before you open your account makes you name that account for good.
 - **What no client can tell:** an account that was opened for a key before it was added anywhere is its own, whoever paid for that.
 - **Tests:** `client.TestNothingIsSignedForAnAccountThatAStrangerOpenedLater`, and its twins in `scripted.test.ts` and `test_reading.py`.
-- **Left:** if the stranger's account is the older, a cancel that names no account still runs there (`client.TestNoCancelGoesToAnAccountThatAStrangerOpenedFirst`). Refusing every key with two accounts would let any stranger stop an owner's cancels.
+- **Second fix,** for a stranger's account that is the older. Refusing every key with two accounts would let any stranger stop an owner's cancels. But only a key's holder can use its nonces.
+  So while a key has signed nothing in its own account, a cancel must name the account if the key works in another. That refuses no cancel that could have done anything, since such an account has no orders.
+  Other signers must name it if the key has signed in another, which no stranger can bring about.
+- **Its cost:** a key that has traded only for others names its own account once. A stranger can make a new owner name it for a cancel, until the owner's first transaction is posted.
+- **Its tests:** `client.TestNoCancelGoesToAnAccountThatAStrangerOpenedFirst`, and the same shared cases in TypeScript and Python.
+- **Left:** once the key has signed in the stranger's account, by mistake, it looks just like an owner who also trades for another. `client.TestNoCancelGoesToAStrangersAccountWhereTheKeyOnceSignedByMistake` is expected to fail.

@@ -17,6 +17,7 @@ type Table struct {
 	Amounts   []Amount
 	Addresses []Address
 	Invoices  []Invoice
+	Owners    []Owner
 	Hints     []Hint
 	// DevelopmentKeys must be refused as owners of money on any chain but a devnet.
 	DevelopmentKeys []string `json:"development_keys"`
@@ -50,6 +51,14 @@ type Invoice struct {
 type Hint struct {
 	Reference, Plain, Aliased string
 	Payee                     uint64
+}
+
+// Owner is a key that has signed so often in its Own account, and in an Other to which it was added later, and where it may be Revoked.
+// Signs and Cancels say whether a signer and a canceller take the first unnamed.
+type Owner struct {
+	Name                    string
+	Own, Other              uint64
+	Revoked, Signs, Cancels bool
 }
 
 // Story is what one new client does for a new payer, who has 100 USD, and a new payee.

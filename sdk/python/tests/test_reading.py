@@ -9,11 +9,12 @@ from functools import partial
 
 import pytest
 from aiohttp import web
-from devnet import run
-from scripted import KEY, RESTORED, failure, in_turn, silence
+from devnet import load, run
+from scripted import CHAIN, KEY, RESTORED, failure, in_turn, silence
 
 import quayside as q
 from quayside import _parts
+from quayside.v1 import sequencer_pb2 as s
 from quayside.v1 import verifier_pb2 as v
 
 
@@ -57,6 +58,27 @@ async def test_nor_is_one_that_a_stranger_opened_for_a_trading_key(stage):
     both = v.FindKeysResponse(keys=[{"index": 2, "account": 2}, {"index": 9, "account": 7, "opened_account": True}])
     with pytest.raises(q.NoAccountError, match="name the account"):
         await stage.signer(await stage.node(FindKeys=lambda _: both))
+
+
+@pytest.mark.parametrize("case", load("internal/lab/cases/cases.json")["owners"], ids=lambda case: case["name"])
+@pytest.mark.parametrize("use", ["signs", "cancels"])
+async def test_nor_one_where_the_key_has_signed_nothing_while_it_works_in_another(stage, case, use):
+    keys = [
+        {"index": 2, "account": 7, "opened_account": True, "next_sequence": case["own"]},
+        {"index": 9, "account": 3, "next_sequence": case["other"], "revoked": case["revoked"]},
+    ]
+    node = await stage.node(
+        FindKeys=lambda _: v.FindKeysResponse(keys=keys),
+        FindSigner=lambda _: s.FindSignerResponse(keys=keys),
+        Status=lambda _: s.SequencerStatus(chain_id=bytes.fromhex(CHAIN)),
+    )
+    network = q.Network(verifiers=[node.url], sequencers=[node.url])
+    async with await q.Client.open(network, only_cancels=use == "cancels") as client:
+        if case[use]:
+            assert (await client.signer(KEY)).account == 7
+        else:
+            with pytest.raises(q.NoAccountError, match="name the account"):
+                await client.signer(KEY)
 
 
 @pytest.mark.parametrize(("stale", "told"), [(False, q.NoAccountError), (True, q.NodeError)])

@@ -69,7 +69,7 @@ export function hintOf(reference: string, payee: bigint | number, withAliases: b
     const whole = `${invoice} @${payee}`; // as release 0.3.0 hashed it
     return isHashed(whole) ? startOf(whole) : 0n;
   }
-  return isHashed(reference) && !UNKNOWN.test(invoice) ? aliasesOf(invoice)[0]! : 0n;
+  return isHashed(reference) && !UNKNOWN.test(invoice) ? (aliasesOf(invoice)[0] ?? 0n) : 0n;
 }
 
 /**

@@ -63,7 +63,7 @@ export class Client extends Reader {
       session.link.pin.chainId ??= chain.chainId;
       const client = new Client({ ...session, chain }, options);
       const find = (from: bigint) => nodes.findSigner(key.publicKey, from, signal);
-      const entry = await entryOf(key.publicKey, options.account, find);
+      const entry = await entryOf(key.publicKey, options.account, find, true);
       return client.#signerFor(key, entry, signal, { forbidden: new Set(), onlyCancels: true });
     });
   }
@@ -129,14 +129,26 @@ export class Client extends Reader {
 
 type FindKeys = (from: bigint) => Promise<{ keys: Key[]; more: boolean; freshness?: Freshness }>;
 
-async function entryOf(publicKey: string, account: Whole | undefined, find: FindKeys): Promise<Key> {
+async function entryOf(publicKey: string, account: Whole | undefined, find: FindKeys, toCancel = false): Promise<Key> {
   plainHex(publicKey, "publicKey");
   const wanted = (key: Key) => (account === undefined ? key.openedAccount : key.account === whole("account", account));
+  const hasSigned = (key: Key) => key.nextSequence > 0n || key.nextForcedSequence > 0n;
   let oldest: Key | undefined;
+  let unused: Key | undefined; // its own, which anyone could have opened for it, and which can have no orders
   for (let from = 0n, more = true; more;) {
     const page = await find(from);
     for (const key of page.keys) {
       oldest ??= key;
+      from = key.index + 1n;
+      if (unused && !key.revoked && (toCancel || hasSigned(key))) {
+        throw new NoAccountError(
+          `key ${publicKey} has signed nothing in account ${unused.account}, which anyone could have opened for it, ` +
+            `and it works in account ${key.account} too; name the account`,
+        );
+      }
+      if (unused) {
+        continue;
+      }
       if (account === undefined && key.openedAccount && key !== oldest) {
         throw new NoAccountError(
           `key ${publicKey} was added to account ${oldest.account}, and account ${key.account} was then opened for it. ` +
@@ -144,15 +156,19 @@ async function entryOf(publicKey: string, account: Whole | undefined, find: Find
         );
       }
       if (!key.revoked && wanted(key)) {
-        return key;
-      }
-      if (account === undefined && key.openedAccount) {
+        if (account !== undefined || hasSigned(key)) {
+          return key;
+        }
+        unused = key;
+      } else if (account === undefined && key.openedAccount) {
         // A later account may be its thief's.
         throw new NoAccountError(`key ${publicKey} opened account ${key.account}, and was revoked; name the account`);
       }
-      from = key.index + 1n;
     }
     more = page.more;
+    if (!more && unused) {
+      return unused;
+    }
     if (!more && page.freshness?.stale) {
       const why = `those that answer are out of date: ${page.freshness.reason}`;
       throw new ConnectError(`no verifier can tell where key ${publicKey} works, since ${why}`, Code.Unavailable);

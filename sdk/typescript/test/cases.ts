@@ -35,6 +35,7 @@ export interface Story {
 interface Table {
   amounts: { text: string; units?: number; refused?: string }[];
   addresses: { name: string; text: string; refused?: string; bare?: boolean }[];
+  owners: { name: string; own: number; other: number; revoked: boolean; signs: boolean; cancels: boolean }[];
   hints: { reference: string; payee: number; plain: string; aliased: string }[];
   invoices: {
     typed: string;

@@ -34,6 +34,8 @@ interface Script {
   receipt?: (tx: Buffer, request: number) => Receipt;
   verifier?: Partial<ServiceImpl<typeof verifier.VerifierService>>;
   key?: SigningKey;
+  /** What a sequencer finds for any public key. */
+  keys?: MessageInitShape<typeof verifier.KeySchema>[];
   gateways?: string[];
   /** The request, from 1, whose answer says to try another node. */
   passesOn?: number;
@@ -72,6 +74,8 @@ async function scripted(t: TestContext, script: Script) {
       ...script.verifier,
     })
     .service(sequencer.SequencerService, {
+      status: () => ({ chainId: Buffer.from(vectors.chain, "hex") }),
+      findSigner: () => ({ keys: script.keys ?? [] }),
       nextSequence: (_, { url }) => ({ sequences: [0n], signingId: Buffer.from(script.signingId?.(url) ?? "", "hex") }),
       submit({ chainId, transactions }, { requestHeader }) {
         passes.push(requestHeader.get("Quayside-Pass") ?? "");
@@ -110,6 +114,7 @@ async function scripted(t: TestContext, script: Script) {
   t.after(() => client.close());
   return {
     client,
+    fetch,
     signer: await client.signer(script.key ?? key, { account: 3 }),
     requests,
     submittedTo,
@@ -300,6 +305,24 @@ test("nor is one that a stranger opened for a trading key", async (t) => {
   ];
   const { client } = await scripted(t, { verifier: { findKeys: () => ({ keys }) } });
   await assert.rejects(client.signer(key), { name: "NoAccountError" });
+});
+
+test("nor one where the key has signed nothing, while it works in another", async (t) => {
+  for (const { name, own, other, revoked, signs, cancels } of table.owners) {
+    const keys = [
+      { index: 2n, account: 7n, openedAccount: true, nextSequence: BigInt(own) },
+      { index: 9n, account: 3n, nextSequence: BigInt(other), revoked },
+    ];
+    const { client, fetch } = await scripted(t, { keys, verifier: { findKeys: () => ({ keys }) } });
+    const taken = (made: Promise<{ account: bigint }>) =>
+      made.then(
+        ({ account }) => account,
+        (error: unknown) => (error as Error).name,
+      );
+    assert.equal(await taken(client.signer(key)), signs ? 7n : "NoAccountError", name);
+    const canceller = Client.canceller(key, { sequencers: ["s0:1"], verifiers: ["v0:1"], fetch });
+    assert.equal(await taken(canceller), cancels ? 7n : "NoAccountError", name);
+  }
 });
 
 test("a feed cannot begin on a closed client", async (t) => {

@@ -166,22 +166,33 @@ class Client(Reader):
     async def _entry_of(self, public_key: str, account: int | None, deadline: float) -> v.Key:
         start = 0
         oldest: v.Key | None = None
+        unused: v.Key | None = None  # its own, which anyone could have opened for it, and which can have no orders
         while True:
             page = await self._entries(public_key, start, deadline)
             for entry in page.keys:
-                oldest = oldest or entry
-                if account is None and entry.opened_account and entry.index != oldest.index:
+                oldest, start = oldest or entry, entry.index + 1
+                has_signed = entry.next_sequence > 0 or entry.next_forced_sequence > 0
+                if unused is not None:
+                    if not entry.revoked and (self._only_cancels or has_signed):
+                        raise NoAccountError(
+                            f"key {public_key} has signed nothing in account {unused.account}, which anyone could have "
+                            f"opened for it, and it works in account {entry.account} too; name the account"
+                        )
+                elif account is None and entry.opened_account and entry.index != oldest.index:
                     raise NoAccountError(
                         f"key {public_key} was added to account {oldest.account}, and account {entry.account} was then "
                         "opened for it. Anyone can do either, so name the account"
                     )
-                if not entry.revoked and (entry.opened_account if account is None else entry.account == account):
-                    return entry
-                if account is None and entry.opened_account:  # a later account may be its thief's
+                elif not entry.revoked and (entry.opened_account if account is None else entry.account == account):
+                    if account is not None or has_signed:
+                        return entry
+                    unused = entry
+                elif account is None and entry.opened_account:  # a later account may be its thief's
                     raise NoAccountError(f"key {public_key} was revoked in account {entry.account}; name the account")
-                start = entry.index + 1
             if not page.more:
                 break
+        if unused is not None:
+            return unused
         if page.freshness.stale:
             why = f"those that answer are out of date: {page.freshness.reason}"
             raise NodeError(f"no verifier can tell where key {public_key} works, since {why}", stale=True)
