@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -103,6 +104,23 @@ func TestARevocationOutlastsAnAdditionThatNoNodeReports(t *testing.T) { // RU106
 			require.EqualValues(t, 100_00, must(w.Key(w.ctx, must(w.KeyIn(w.ctx, bot, house))(t).Index))(t).Grants[0].MaxLoss)
 		})
 	}
+}
+
+func TestAForcedRevocationReachesAKeyBehindThousandsOfNewerOnes(t *testing.T) { // RU401
+	t.Parallel()
+	w := chainWith(t, exchange.Edition, 10, func(o *devnet.Options) { o.Genesis.Fees.AddKey = 1 })
+	stolen := client.AddressOf(keyOf(50))
+	w.run(t, 0, "send --key .quayside/faucet.key 100 USD --to "+client.AddressOf(keyOf(house)).Checksummed())
+	w.run(t, 0, "key add --key 3.key --full-rights "+stolen.Checksummed())
+	owner := w.signer(t, house)
+	var last *client.Sent
+	for range 21 {
+		last = must(owner.Send(w.ctx, slices.Repeat([]client.Op{client.AddKey(client.AddressOf(keyOf(51)), true)}, 100)...))(t)
+	}
+	check(t, client.Failure(must(last.Outcome(w.ctx))(t)))
+	w.run(t, 0, "key revoke --force --timeout 1m --key 3.key "+stolen.Checksummed(), "is revoked")
+	w.sync(t)
+	require.Nil(t, must(w.FindKey(w.ctx, stolen, client.Signs(new(uint64(house)))))(t), keyStillWorks)
 }
 
 func TestAnEarlierLimitDoesNotUndoALaterOne(t *testing.T) { // RU100

@@ -185,6 +185,9 @@ func TestAnInvoiceThatWasPaidInPartsIsNotPaidAgain(t *testing.T) { // RU202
 	w.payFile(t, 2, "retyped.csv", heading+"20,1,USD,INV 15\n")
 	w.run(t, 2, "transfer --key 3.key --to 20 1 USD --reference inv-15", "in parts")
 	w.wantBalance(t, 20, riches+100)
+
+	must(w.signer(t, house).Do(w.ctx, client.Pay(21, usd, 40, "INV-16"), client.Pay(21, usd, 60, "INV-16 @21/2")))(t) // RU400
+	w.run(t, 2, "transfer --key 3.key --to 21 1 USD --reference inv-16", "in parts")
 }
 
 const bothPaid = "both spellings are paid"

@@ -58,7 +58,7 @@ func (k keyRevokeCmd) Run(ctx context.Context, out *Output) error {
 		}
 		if errors.Is(err, client.ErrNoAccount) || isNoSuchKey(err) {
 			if entry := revokedEntry(ctx, c, key.entry.Account, public, number); entry != nil {
-				already = true
+				already = already || byNumber
 				done, err = k.seeThrough(ctx, out, c, key, client.Sweep(entry.Index))
 			}
 		}
@@ -73,10 +73,12 @@ func (k keyRevokeCmd) Run(ctx context.Context, out *Output) error {
 	})
 }
 
-func isNoSuchKey(err error) bool {
+func hasOutcome(err error, outcome string) bool {
 	failed, ok := errors.AsType[*client.OutcomeError](err)
-	return ok && failed.Outcome == "no_such_key"
+	return ok && failed.Outcome == outcome
 }
+
+func isNoSuchKey(err error) bool { return hasOutcome(err, "no_such_key") }
 
 // revokedEntry finds one that the rules can sweep for, since an earlier revocation may have left orders that hold funds.
 // It goes by number if there is no public key. A failed read gives nil, which leaves the revocation's own error.
@@ -111,7 +113,7 @@ func addsKey(public client.Address) func(client.Op) bool {
 func (k keyRevokeCmd) revokePublic(ctx context.Context, out *Output, c *client.Client, key *heldKey, public client.Address) (client.Cancelled, error) {
 	account, outlast := key.entry.Account, outlastRights(ctx, out, c, k.Force)
 	all, err := k.seeThrough(ctx, out, c, key, client.RevokePublicKey(public))
-	if errors.Is(err, client.ErrOldRules) {
+	if errors.Is(err, client.ErrOldRules) || hasOutcome(err, "cut_short") { // the rules look through only so many of an account's keys
 		all, err = k.revokeEach(ctx, out, c, key, public)
 	}
 	if err != nil && !errors.Is(err, client.ErrNoAccount) {

@@ -193,7 +193,7 @@ var remedies = map[string]string{
 // failure explains the first operation that did nothing. An order that was cut short may have traded, so it is no failure, unless it is fill-or-kill.
 func failure(ctx context.Context, c *client.Client, tx *api.Transaction) error {
 	failed, ok := errors.AsType[*client.OutcomeError](client.Failure(tx))
-	if !ok || failed.Outcome == "cut_short" && tx.Operations[0].TimeInForce != client.FillOrKill.String() {
+	if !ok || failed.Outcome == "cut_short" && failed.Kind != "revoke_public_key" && tx.Operations[0].TimeInForce != client.FillOrKill.String() {
 		return nil
 	}
 	remedy := remedies[failed.Outcome]

@@ -33,7 +33,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [GM113](GM113-a-full-pool-keeps-a-forced-exit-out.md) | a full pool keeps a forced exit out cheaply, when a block takes few | open |
 | [RU104](RU104-a-market-buy-overflowed-at-its-own-price.md) | a market buy overflowed at its own price | partly fixed |
 | [RU106](RU106-an-unseen-addition-outlasts-a-revocation.md) | an addition that no node reports outlasts its key's revocation | partly fixed |
-| [RU251](RU251-a-hashed-invoice-stops-a-programs-long-ids.md) | one hashed invoice stops all of a program's equal payments with long ids | fixed |
 | [RU252](RU252-a-programs-equal-payments-stop-a-persons.md) | a program's equal payments stop a person's | partly fixed |
 | [RU105](RU105-a-payer-signed-no-highest-fee.md) | a payer signed no highest fee | partly fixed |
 | [SQ116](SQ116-a-lost-payment-is-called-posted-for-seconds.md) | For some seconds after a quick restore, a lost payment is still called posted | open |
@@ -75,6 +74,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | id | what went wrong | status |
 | --- | --- | --- |
 | [RU250](RU250-a-forced-limit-always-timed-out.md) | a forced limit always timed out | fixed |
+| [RU401](RU401-a-forced-revocation-never-reached-an-old-key.md) | a forced revocation never reached a key behind 2,048 newer ones | fixed |
+| [RU400](RU400-a-programs-part-was-not-summed.md) | an invoice was paid again if one of its parts came from a program | fixed |
+| [RU251](RU251-a-hashed-invoice-stops-a-programs-long-ids.md) | one hashed invoice stops all of a program's equal payments with long ids | fixed |
 | [RU201](RU201-a-paid-link-paid-again.md) | the app paid a paid invoice again from its link | fixed |
 | [RU202](RU202-an-invoice-paid-in-parts-was-paid-again.md) | the commands paid again what the app had paid in parts | fixed |
 | [RU203](RU203-a-request-was-paid-by-another-month.md) | a request read Paid for a number with other vowel signs | fixed |

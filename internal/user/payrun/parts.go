@@ -45,36 +45,74 @@ func (r *Row) withLaterParts(first Payment, used uses) Payment {
 	return first
 }
 
-// partSums has the payments of each payee and asset by their first alias, which an invoice's parts share.
-type partSums map[lookalike]earlier
-
-// add returns the invoice's sum so far, unless the payment is its first.
-func (s partSums) add(e earlier) *earlier {
-	if len(e.aliases) == 0 {
-		return nil
-	}
-	invoice := lookalike{money: Payment{Account: e.Account, Asset: e.Asset}, alias: e.aliases[0]}
-	before, further := s[invoice]
-	e.Amount, e.number = e.Amount+before.Amount, max(e.number, before.number)
-	if s[invoice] = e; !further {
-		return nil
-	}
-	return new(e)
+// parts sums a payer's payments by payee, asset and first alias, which an invoice's parts share.
+type parts struct {
+	// By payee and asset, the largest row.
+	largest map[Payment]uint64
+	sums    map[lookalike]earlier
+	several []*earlier // each sum of more than one, as it grew
+	// unnamed could be parts, and have no aliases, as a program's may not.
+	unnamed []*earlier
 }
 
-// suspectParts asks about a row whose amount has been paid in parts, under a reference like its own.
-func (p *past) suspectParts(due []*Row) {
-	if len(p.inParts) == 0 {
+func partsFor(due []*Row) parts {
+	s := parts{largest: map[Payment]uint64{}, sums: map[lookalike]earlier{}}
+	for _, row := range due {
+		to := Payment{Account: row.Account, Asset: row.Asset}
+		s.largest[to] = max(s.largest[to], row.Amount)
+	}
+	return s
+}
+
+func (s *parts) add(e earlier) {
+	to := Payment{Account: e.Account, Asset: e.Asset}
+	if e.Amount >= s.largest[to] {
+		return
+	} else if len(e.aliases) == 0 {
+		s.unnamed = append(s.unnamed, new(e))
+		return
+	}
+	invoice := lookalike{money: to, alias: e.aliases[0]}
+	before, further := s.sums[invoice]
+	e.Amount, e.number = e.Amount+before.Amount, max(e.number, before.number)
+	if s.sums[invoice] = e; further {
+		s.several = append(s.several, new(e))
+	}
+}
+
+// suspect asks about a row whose amount has been paid in parts, under a reference like its own.
+// It comes after the statement, from which a part with no aliases gets them.
+func (s *parts) suspect(due []*Row) {
+	unread := map[Payment]uint64{} // the number of the last
+	for _, e := range s.unnamed {
+		if e.text() == "" {
+			unread[e.Payment] = max(unread[e.Payment], e.number)
+		} else {
+			e.aliases = looksOf(e.text(), e.Account).aliases
+			s.add(*e)
+		}
+	}
+	if len(s.several) == 0 && len(unread) == 0 {
 		return
 	}
 	alike := lookalikes[*earlier]{}
-	for _, e := range p.inParts {
+	for _, e := range s.several {
 		alike.add(e.Payment, looks{aliases: e.aliases}, e)
 	}
 	for _, row := range due {
-		if found := alike.find(row.money(), row.looks()); row.reference != "" && len(found) > 0 {
+		if row.reference == "" {
+			continue
+		}
+		looks := row.looks()
+		if found := alike.find(row.money(), looks); len(found) > 0 {
 			last := slices.MaxFunc(found, func(a, b *earlier) int { return cmp.Compare(a.number, b.number) })
 			row.suspect(last.place(), "the same was paid in parts, with a reference like this one")
+		}
+		rest := Payment{Account: row.Account, Asset: row.Asset}
+		known, some := s.sums[lookalike{money: rest, alias: looks.aliases[0]}]
+		rest.Amount = row.Amount - min(known.Amount, row.Amount)
+		if number, paid := unread[rest]; some && paid {
+			row.suspect(After{References: max(number, known.number) + 1}, "a part was paid with a reference like this one, and the rest with one that cannot be compared")
 		}
 	}
 }

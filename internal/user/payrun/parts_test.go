@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
 )
 
@@ -16,12 +17,31 @@ func TestARowIsComparedWithAllOfItsInvoicesParts(t *testing.T) { // RU202
 	ready, err := plan(t, rowUnder(t, "INV-15"), used)
 	require.NoError(t, err)
 	require.Empty(t, ready)
+}
 
-	p, sums := &past{now: After{2, 9}}, partSums{}
-	for n, amount := range []uint64{40, 60} {
-		if sum := sums.add(earlier{Account: 20, Amount: amount, number: uint64(n), aliases: client.AliasesOf("INV-15")}); sum != nil {
-			p.inParts = append(p.inParts, sum)
-		}
+func TestAnInvoicesPartsAreSummedWithAliasesOrWithout(t *testing.T) { // RU202, RU400
+	named := func(amount uint64) earlier {
+		return earlier{Account: 20, Amount: amount, aliases: client.AliasesOf("INV-15")}
 	}
-	require.Equal(t, "2 -", doubts(read(t, heading+"20,1,USD,INV 15\n20,1,USD,INV 16"), p))
+	plain := func(amount uint64, reference string) earlier {
+		return earlier{Account: 20, Amount: amount, line: &api.StatementLine{Reference: reference}}
+	}
+	for name, test := range map[string]struct {
+		first, second earlier
+		want          string
+	}{
+		"both have aliases":      {named(40), named(60), "2 -"},
+		"one has none":           {plain(40, "INV-15"), named(60), "2 -"},
+		"neither has any":        {plain(40, "INV-15"), plain(60, "INV-15 @20/2"), "2 -"},
+		"one cannot be read":     {plain(40, ""), named(60), "2 -"},
+		"one is another invoice": {plain(40, "INV-14"), named(60), "- -"},
+		"they come to less":      {plain(30, ""), named(60), "- -"},
+	} {
+		f := read(t, heading+"20,1,USD,INV 15\n20,1,USD,INV 16")
+		p := &past{now: After{2, 9}, parts: partsFor(f.rows((*Row).unpaid))}
+		test.second.number = 1
+		p.parts.add(test.first)
+		p.parts.add(test.second)
+		require.Equal(t, test.want, doubts(f, p), name)
+	}
 }

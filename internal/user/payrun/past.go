@@ -21,7 +21,7 @@ type past struct {
 
 	// The state has every payment with a reference, however short history is. These are oldest first.
 	referenced []*earlier
-	inParts    []*earlier // sums of several
+	parts      parts
 	// Only a statement has those with none. This is the latest of each, from transaction plainFrom on.
 	plain     map[Payment]*api.StatementLine
 	plainFrom uint64
@@ -89,7 +89,7 @@ func (r reading) read(ctx context.Context) (*past, error) {
 			from = min(from, first)
 		}
 	}
-	if len(wanted) == 0 && len(p.referenced) == 0 {
+	if len(wanted) == 0 && len(p.referenced) == 0 && len(p.parts.unnamed) == 0 {
 		return p, nil
 	}
 	latest, err := r.client.LatestStatement(ctx, r.payer)
@@ -137,7 +137,7 @@ func (r reading) readReferenced(ctx context.Context, p *past) error {
 	if len(toAnybody) > 0 {
 		payees = nil
 	}
-	sums := partSums{}
+	p.parts = partsFor(r.due)
 	for used, err := range r.client.Remembered(ctx, r.payer, payees) {
 		if err != nil {
 			return err
@@ -146,23 +146,23 @@ func (r reading) readReferenced(ctx context.Context, p *past) error {
 		if equal[e.Payment] || toAnybody[e.sum()] {
 			p.referenced = append(p.referenced, new(e))
 		}
-		if sum := sums.add(e); sum != nil && equal[sum.Payment] {
-			p.inParts = append(p.inParts, sum)
-		}
+		p.parts.add(e)
 	}
 	slices.SortFunc(p.referenced, func(a, b *earlier) int { return cmp.Compare(a.number, b.number) })
 	return nil
 }
 
 func (p *past) readTexts(lines []*api.StatementLine) {
-	byName := make(map[string]*earlier, len(p.referenced))
-	for _, e := range p.referenced {
-		byName[e.name] = e
+	byName := make(map[string][]*earlier, len(p.referenced))
+	for _, e := range slices.Concat(p.referenced, p.parts.unnamed) {
+		byName[e.name] = append(byName[e.name], e)
 	}
 	for _, line := range lines {
 		if payment, ok := paymentIn(line); ok && line.Reference != "" && len(byName) > 0 {
-			if e := byName[nameOf(line.Reference)]; e != nil && e.Payment == payment {
-				e.line = line
+			for _, e := range byName[nameOf(line.Reference)] {
+				if e.Payment == payment {
+					e.line = line
+				}
 			}
 		}
 	}

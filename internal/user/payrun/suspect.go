@@ -101,7 +101,7 @@ func (f *File) suspectTwins(due []*Row) {
 func (f *File) suspectPast(due []*Row, p *past, begun *uint64) {
 	p.dropOwn(f)
 	p.suspectEqual(due)
-	p.suspectParts(due)
+	p.parts.suspect(due)
 	f.suspectOtherPayees(due, p)
 	for _, row := range due {
 		p.suspectPlain(row, begun)

@@ -68,8 +68,8 @@ func (x *Exchange) revokePublic(signer uint64, public [32]byte) string {
 		}
 	}
 	if x.forced && len(x.Revoked) == revoked && !slices.Contains(x.unwanted[account], fingerprint(public)) {
-		all := append(x.unwanted[account], fingerprint(public))
-		x.unwanted[account] = all[max(0, len(all)-barredKeys):]
+		kept := x.unwanted[account]
+		x.unwanted[account] = append(kept[max(0, len(kept)+1-barredKeys):], fingerprint(public))
 	}
 	return x.sweep(account, toFree)
 }
