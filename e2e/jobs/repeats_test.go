@@ -60,10 +60,10 @@ func TestEqualCommandsThatAreForcedWithinABlockRunOnce(t *testing.T) {
 func TestTwoMonthsWhoseReferencesAreSpoiltAlikeRaiseDoubts(t *testing.T) {
 	t.Parallel()
 	w := smallChain(t, len(machine.Editions())-1)
-	const rows = heading + "20,5,USD,#N/A\n21,7,USD,4000123412341230\n"
-	w.payFile(t, 0, "march.csv", rows, "2 of 2 rows are paid.")
-	w.run(t, 0, "pay --key 3.key march.csv", "2 of them before")
-	w.payFile(t, 2, "april.csv", rows, "may have spoilt its reference", "All 2 are in")
+	const rows = heading + "20,5,USD,#N/A\n21,7,USD,4000123412341230\n22,9,USD,N/A\n"
+	w.payFile(t, 0, "march.csv", rows, "3 of 3 rows are paid.")
+	w.run(t, 0, "pay --key 3.key march.csv", "3 of them before")
+	w.payFile(t, 2, "april.csv", rows, "may have spoilt its reference", "All 3 are in")
 	w.answer(t, "april.csv")
 	w.run(t, 2, "pay --key 3.key april.csv", "it needs its own reference")
 }

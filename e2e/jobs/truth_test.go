@@ -18,6 +18,7 @@ func TestCommandsDoWhatTheyReport(t *testing.T) {
 	w := found(t)
 	t.Run("outputs spare keys", w.outputsSpareKeys)
 	t.Run("a key added again", w.keyAddedAgain)
+	t.Run("a key with two numbers", w.keyAddedTwice)
 	t.Run("deposits for other keys", w.depositsForOtherKeys)
 	t.Run("additions to a proof", w.additionsToAProof)
 	t.Run("files named alike", w.filesNamedAlike)
@@ -56,6 +57,14 @@ func (w *world) keyAddedAgain(t *testing.T) {
 	w.changeKeys(t, "key revoke --key 1.key "+bot)
 	w.changeKeys(t, "key add --no-limit --key 1.key "+bot, "and no other")
 	w.run(t, 5, "transfer --key bot.key --account 1 --to 10 1 USD", "not_allowed")
+}
+
+func (w *world) keyAddedTwice(t *testing.T) { // RU500
+	add := "key add --key 1.key --full-rights " + w.run(t, 0, "key new twice.key")
+	w.changeKeys(t, add)
+	w.changeKeys(t, add)
+	w.changeKeys(t, fmt.Sprint("key revoke --key 1.key ", w.addedSigner(t, "twice.key", 1).Key), "is revoked")
+	w.run(t, 8, "transfer --key twice.key --account 1 --to 10 1 USD", "revoked")
 }
 
 func (w *world) depositsForOtherKeys(t *testing.T) {

@@ -62,6 +62,9 @@ func (k keyRevokeCmd) Run(ctx context.Context, out *Output) error {
 				done, err = k.seeThrough(ctx, out, c, key, client.Sweep(entry.Index))
 			}
 		}
+		if err == nil && byNumber {
+			done, err = k.revokeTwins(ctx, out, c, key, number, done)
+		}
 		if err != nil {
 			return k.unconfirmed(err, "key list")
 		}
@@ -102,6 +105,27 @@ func (k keyRevokeCmd) revoke(ctx context.Context, out *Output, c *client.Client,
 		return client.Cancelled{}, exitError{errors.New("own_key: a key cannot revoke itself"), exitOutcome}
 	}
 	return k.seeThrough(ctx, out, c, key, client.RevokeKey(number))
+}
+
+// revokeTwins follows the revocation of a number, whose public key may have been added twice. It spares the signer's own.
+func (k keyRevokeCmd) revokeTwins(ctx context.Context, out *Output, c *client.Client, key *heldKey, number uint64, done client.Cancelled) (client.Cancelled, error) {
+	var twins []*api.Key
+	var public client.Address
+	found, err := c.Key(ctx, number)
+	if err == nil {
+		public, err = client.AddressFromAPI(found.GetKey().GetPublicKey())
+	}
+	if err == nil {
+		twins, err = workingEntries(ctx, c, public, key.entry.Account)
+	}
+	if err != nil {
+		return done, fmt.Errorf("%w: number %d is revoked, but its key may have another: %s; give the command again", client.ErrUnknown, number, err.Error())
+	} else if len(twins) == 0 || public == client.AddressOf(key.private) {
+		return done, nil
+	}
+	rest, err := k.revokePublic(ctx, out, c, key, public)
+	rest.Events = append(done.Events, rest.Events...)
+	return rest, err
 }
 
 // addsKey picks the operations that can give a public key an entry.

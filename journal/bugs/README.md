@@ -585,6 +585,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [Flake m](flake-m-the-wrong-file-took-the-fault.md) | the wrong file took a test's failed sync | fixed |
 | [Flake n](flake-n-a-slow-round-passed-for-the-stall.md) | a slow round passed for the stall that a test had arranged | fixed |
 | [Flake o](flake-o-elections-in-tests-that-assumed-none.md) | a pause cost a leader in tests that assumed one throughout | fixed |
+| [PA500](PA500-a-subtotal-with-an-account-was-paid.md) | a subtotal that repeated its account was paid | fixed |
+| [PA501](PA501-a-placeholder-passed-for-an-invoice.md) | a placeholder passed for an invoice's number | fixed |
+| [RU500](RU500-a-key-outlived-one-of-its-numbers.md) | a key that was added twice outlived its revocation by number | fixed |
 
 ## Reported, and not in this code
 

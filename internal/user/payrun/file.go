@@ -77,9 +77,9 @@ func (r *Row) text() string { return client.InvoiceOf(cmp.Or(r.original, r.refer
 
 func (r *Row) looks() looks { return looksOf(r.text(), r.Account) }
 
-// spoilt reports whether a spreadsheet may have made the same reference of another invoice's.
+// spoilt reports whether a spreadsheet or a person may have put the same reference in place of another invoice's.
 func (r *Row) spoilt() bool {
-	return spreadsheetError.MatchString(r.reference) || mayHaveLostDigits(r.reference)
+	return r.reference != "" && (spreadsheetError.MatchString(r.reference) || placeholder.MatchString(r.reference) || mayHaveLostDigits(r.reference))
 }
 
 // nameless reports whether next month's row could be just the same.
@@ -202,6 +202,9 @@ func (r *reader) take(cells sheet.Row) (err error) {
 	if cells.Total != sheet.NoTotal {
 		r.TotalRows = append(r.TotalRows, cells.Number)
 		return r.tally.Check(cells.Total, r.notation, sum, asset)
+	}
+	if cells.Label != "" && account != "" {
+		return fmt.Errorf("it has an account, and also %.40q; if it is a total, leave its account empty, and otherwise give it a reference of its own", cells.Label)
 	}
 	reference = sheet.Restore(reference)
 	row := Row{Number: cells.Number, reference: client.TidyReference(reference), original: unmangled(reference)}

@@ -98,6 +98,23 @@ func TestAPayeeCalledTotalIsNotTakenForOne(t *testing.T) {
 	}
 }
 
+func TestARowWithAnAccountAndATotalsLabelIsNotPaid(t *testing.T) {
+	const above = "name," + heading + "Acme,3,5,USD,INV-1\n"
+	for _, row := range []string{"Subtotal,3,5,USD,", "Sub-total Acme,3,5,USD,", "Total due,3,5,USD,", "Acme,3,5,USD,Total:", "Acme,3,5,USD,Grand total 2027"} {
+		_, err := tryRead(t, above+row)
+		require.ErrorContains(t, err, "row 3: it has an account, and also", row)
+	}
+	for _, row := range []string{"Total,4,5,USD,INV-2", "Total Logistics,4,5,USD,", "Acme,4,5,USD,Total for March"} {
+		require.Equal(t, 2, read(t, above+row).Count(NotSent), row)
+	}
+}
+
+func TestAPlaceholderNamesNoInvoice(t *testing.T) {
+	for reference, want := range map[string]bool{"-": true, "N/A": true, "n.a.": true, "(none)": true, "TBD": true, "0": true, "NA-1": false, "10": false, "Nantes": false} {
+		require.Equal(t, want, rowUnder(t, reference).Rows[0].nameless(), reference)
+	}
+}
+
 func TestAccountingZerosAndPostalAddressesAreRead(t *testing.T) {
 	f := read(t, "account,address,amount,asset\n2,\"Quay House, 12 Quay Street, Unit 4\nExampleport, CA 90000\", $80.00 ,USD\n3,, $-   ,USD\n")
 	require.Equal(t, []int{1, 1}, []int{f.Count(NotSent), f.Count(Zero)})

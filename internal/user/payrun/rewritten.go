@@ -33,6 +33,9 @@ func rewritings(reference string) (aliases []uint64) {
 // spreadsheetError is what is left of a reference such as -A-1, which was taken for a formula. Its words depend on the language.
 var spreadsheetError = regexp.MustCompile(`^(#[¿¡]?[\pL/0]+[?!]|#N/?[ADV]|#{3,}|(Err|Fehler):\d{3})$`)
 
+// placeholder is what people and programs write where there is no reference.
+var placeholder = regexp.MustCompile(`(?i)^[^\pL\pN]*(0+|x+|n[./]?a|k\.? ?a|nan|nil|null|none|undefined|unknown|blank|tb[acd]|no ?(invoice|ref|reference))?[^\pL\pN]*$`)
+
 // keptDigits is how many digits of a number a spreadsheet keeps.
 const keptDigits = 15
 

@@ -20,7 +20,7 @@ func (f *File) reopenBare() {
 
 func (r *Row) reopen(from string) {
 	if r.spoilt() {
-		r.ask(After{}, "a spreadsheet may have spoilt its reference, and such a row has been sent from %s. If it is new, it needs its own reference", from)
+		r.ask(After{}, "a spreadsheet may have spoilt its reference, or that is a placeholder, and such a row has been sent from %s. If it is new, it needs its own reference", from)
 	} else {
 		r.ask(After{}, "it has no reference, and such a row has been sent from %s", from)
 	}

@@ -52,6 +52,7 @@ type Row struct {
 	Number int      // its line in the file, from 1
 	Cells  []string // trimmed, in the order of the columns asked for; the slice is reused
 	Total  Total
+	Label  string // a total's, if the row has one and yet is not laid out as a total
 }
 
 // Read passes each row of the file at path to take, and returns the headings of the columns that
@@ -149,7 +150,10 @@ func (h *header) rows(text io.Reader, take func(Row) error, problems *RowsError)
 				row.Cells[i] = cells[at]
 			}
 		}
-		row.Total = h.totalOf(cells, row.Cells)
+		row.Total, row.Label = h.totalOf(cells, row.Cells), ""
+		if row.Total == NoTotal {
+			row.Label = h.strayLabel(cells, row.Cells)
+		}
 		if err := take(row); err != nil {
 			problems.Add(row.Number, withAdvice(err, cells, row))
 		}

@@ -32,18 +32,36 @@ func (h *header) totalOf(cells, wanted []string) Total {
 		if wanted[0] != "" && at != h.places[0] {
 			continue
 		}
-		kind := labelOf(cell, wanted)
-		if kind == NoTotal {
-			continue
+		if kind := labelOf(cell, wanted); kind != NoTotal && !h.particularBeside(at, wanted) {
+			return kind
 		}
-		for i, column := range h.columns {
-			if column.Particular && wanted[i] != "" && h.places[i] != at {
-				return NoTotal
-			}
-		}
-		return kind
 	}
 	return NoTotal
+}
+
+func (h *header) particularBeside(at int, wanted []string) bool {
+	for i, column := range h.columns {
+		if column.Particular && wanted[i] != "" && h.places[i] != at {
+			return true
+		}
+	}
+	return false
+}
+
+// strayLabel returns a cell that makes an ordinary row look like a total, as when a report repeats the account in its subtotal.
+// In a particular column that must be the bare word, since "Total for March" can name an invoice.
+func (h *header) strayLabel(cells, wanted []string) string {
+	for at, cell := range cells {
+		match := totalLabel.FindStringSubmatch(cell)
+		if match == nil || h.particularBeside(at, wanted) {
+			continue
+		}
+		noName, bare := match[1] != "" || match[2] != "", strings.Trim(cell[len(match[0]):], " :") == ""
+		if noName || bare || labelOf(cell, wanted) != NoTotal && !h.particularBeside(-1, wanted) {
+			return cell
+		}
+	}
+	return ""
 }
 
 // labelOf lets a label repeat another cell of its row, such as the asset.
