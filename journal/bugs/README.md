@@ -588,6 +588,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PA500](PA500-a-subtotal-with-an-account-was-paid.md) | a subtotal that repeated its account was paid | fixed |
 | [PA501](PA501-a-placeholder-passed-for-an-invoice.md) | a placeholder passed for an invoice's number | fixed |
 | [RU500](RU500-a-key-outlived-one-of-its-numbers.md) | a key that was added twice outlived its revocation by number | fixed |
+| [PA502](PA502-a-shortened-month-was-paid-again.md) | a row was paid again once a spreadsheet had shortened its month | fixed |
 
 ## Reported, and not in this code
 

@@ -24,7 +24,7 @@ func rewritings(reference string) (aliases []uint64) {
 	if unicode.IsLetter(first) && monthOf(strings.ToLower(strings.TrimSuffix(reference, afterWord))) == 0 {
 		return nil // as for most, which spares them the patterns
 	}
-	for _, text := range slices.Concat(asNumber(reference), asDate(reference)) {
+	for _, text := range slices.Concat(asNumber(reference), asDate(reference), asTime(reference)) {
 		aliases = append(aliases, client.AliasesOf(text)[0])
 	}
 	return aliases
@@ -106,7 +106,7 @@ var (
 )
 
 // asDate returns the other ways to write the dates that a reference may stand for.
-// It leaves out those of the reference's own shape: 2027-01-02 is no rewriting of 2027-02-01.
+// It leaves out those of the reference's own shape: 2027-01-02 is no rewriting of 2027-02-01. But Mar-27 is one of March-27.
 func asDate(reference string) (forms []string) {
 	var parts []string
 	var dates []date
@@ -124,8 +124,43 @@ func asDate(reference string) (forms []string) {
 	}
 	for _, d := range dates {
 		for _, written := range d.spellings() {
-			if shapeOf(written) != shapeOf(parts) {
+			if shapeOf(written) != shapeOf(parts) || renamesMonth(written, parts) {
 				forms = append(forms, strings.Join(written, "-"))
+			}
+		}
+	}
+	return forms
+}
+
+// renamesMonth reports whether two dates of one shape differ in the name of their month alone.
+func renamesMonth(a, b []string) bool {
+	return !slices.Equal(a, b) && slices.EqualFunc(a, b, func(x, y string) bool {
+		return !isNumber(x) || strings.TrimLeft(x, "0") == strings.TrimLeft(y, "0")
+	})
+}
+
+var timeForm = regexp.MustCompile(`^(?:(.{3,24})[ t])?([01]?\d|2[0-3]):([0-5]\d)(?::([0-5]\d))?(?: ?([ap])m)?$`)
+
+// asTime returns the other ways to write a time of day, and any date before it.
+func asTime(reference string) (forms []string) {
+	match := timeForm.FindStringSubmatch(strings.ToLower(reference))
+	if match == nil {
+		return nil
+	}
+	hour, _ := strconv.Atoi(match[2]) // these are digits, or empty
+	minute, _ := strconv.Atoi(match[3])
+	second, _ := strconv.Atoi(match[4])
+	switch match[5] {
+	case "a":
+		hour %= 12
+	case "p":
+		hour = hour%12 + 12
+	}
+	at, own := time.Date(firstYear, 1, 1, hour, minute, second, 0, time.UTC), client.AliasesOf(reference)[0]
+	for _, day := range append(asDate(match[1]), match[1]) {
+		for _, layout := range []string{"15:04", "15:04:05", "3:04:05 PM"} {
+			if form := strings.TrimSpace(day + " " + at.Format(layout)); client.AliasesOf(form)[0] != own {
+				forms = append(forms, form)
 			}
 		}
 	}

@@ -216,8 +216,19 @@ func TestAVariantThatLandsDuringTheCheckIsADoubt(t *testing.T) {
 	require.Equal(t, "-", doubts(rowUnder(t, "INV-1"), pastOf(lineOnly, "INV-1")), "the rules refuse that one")
 }
 
+func TestAShortenedMonthOrARewrittenTimeIsADoubt(t *testing.T) {
+	for paid, now := range map[string]string{
+		"March-27": "Mar-27", "März 27": "Mrz 27", "16 March": "16-Mar", "10:30": "10:30:00", "14:05": "02:05:00 PM", "2027-03-05 10:00": "05/03/2027 10:00",
+	} {
+		require.Equal(t, "1", doubts(rowUnder(t, now), pastOf(aliasesOnly, paid)), now)
+	}
+	for paid, next := range map[string]string{"March-27": "Apr-27", "16 March": "17-Mar", "10:30": "10:31:00", "2027-03-05 10:00": "05/03/2027 11:00"} {
+		require.Equal(t, "-", doubts(rowUnder(t, next), pastOf(aliasesOnly, paid)), next)
+	}
+}
+
 func FuzzRewritings(f *testing.F) {
-	for _, seed := range []string{"2027-01-11", "9999999999999999", "1E99", "Mär 27", "31/2/27", "46398"} {
+	for _, seed := range []string{"3/1/3 10:00", "1/1/1 1:01", "2027-01-11", "9999999999999999", "1E99", "Mär 27", "31/2/27", "46398"} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, reference string) {
