@@ -1,6 +1,6 @@
 # AR3: an idle chain archived nothing
 
-Status: fixed, within a stated limit
+Status: partly fixed
 
 **How it showed.** By reading. With no transaction, a ledger node gained 15.8 million files and 63 GB a year. A pruned node kept them too, and a new verifier had to read them all.
 
@@ -18,3 +18,4 @@ Status: fixed, within a stated limit
 **Test.** `ledger.TestAnIdleChainsLastFinalBatchStaysRecent`. An idle devnet at block 10,724 had nine volumes in its archive, and 1,721 files of blocks.
 
 **The limit.** The batch must become final, so a chain with no verifier still keeps its blocks. So does an idle one of edition 1.
+`ledger.TestAnIdleChainOfEdition1SealsABatch` is expected to fail.

@@ -68,6 +68,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [SQ3](SQ3-one-user-spends-others-work.md) | one user voided other people's accepted transfers | partly fixed |
 | [UP84](UP84-retired-keys-forge-their-own-time.md) | retired keys can forge a proof of their own time | partly fixed |
 | [V2](V2-alarm-switched-off.md) | a thief could switch the `diverged` alarm off | partly fixed |
+| [AR3](AR3-an-idle-chain-archived-nothing.md) | an idle chain archived nothing | partly fixed |
+| [MK60](MK60-a-revoked-keys-orders-traded.md) | a revoked key's orders still traded | partly fixed |
+| [RU501](RU501-a-stranger-can-fill-the-outbox.md) | a stranger can fill the outbox | open |
 
 ## Fixed
 
@@ -219,7 +222,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [FZ1](FZ1-a-page-that-decoded-and-could-not-be-read.md) | a page of history decoded, and its readers panicked | fixed |
 | [GM79](GM79-an-old-build-left-a-window-undefended.md) | a challenger without the next image left a window undefended | fixed, within a stated limit |
 | [UP86](UP86-configure-removed-every-challenger.md) | `configure --remove` took out every challenger | fixed |
-| [AR3](AR3-an-idle-chain-archived-nothing.md) | an idle chain archived nothing | fixed, within a stated limit |
 | [VE60](VE60-a-full-disk-dropped-unarchived-history.md) | a full disk dropped history that the archive lacked | fixed |
 | [VE61](VE61-kept-history-was-not-served.md) | a verifier that recorded no more refused the history that it kept | fixed, within a stated limit |
 | [VE62](VE62-history-was-dropped-before-the-first-pruning.md) | a challenger dropped history that the ledger was about to prune | fixed |
@@ -269,7 +271,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [GM72](GM72-a-long-window-split-the-releases.md) | an amendment could split validators of two releases | fixed |
 | [GM60](GM60-a-beaten-liar-profited.md) | a beaten liar was paid from other liars' forfeits | fixed |
 | [M17](M17-trading-key-called-safe.md) | a stolen trading key could lose all that its account held | fixed |
-| [MK60](MK60-a-revoked-keys-orders-traded.md) | a revoked key's orders still traded | fixed |
 | [MK61](MK61-an-order-vanished.md) | an order left the book, and nothing said so | fixed |
 | [MK62](MK62-cancel-and-place-traded-twice.md) | the documented cancel-and-place traded twice | fixed |
 | [MK63](MK63-a-cancel-waited-for-a-verifier.md) | a cancel was not sent while the verifiers were down | fixed |

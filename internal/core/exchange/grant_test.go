@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // In these tests account 1 adds keys 4 and 5, and account 2 is the thief's.
@@ -226,6 +227,18 @@ func TestKeysAndOrdersFromBeforeTheUpgrade(t *testing.T) {
 			require.NotEqual(t, exchange.OK, x.do(bot, buy(2, 500, 1))[0])
 		})
 	}
+}
+
+func TestUnderEdition1ARevokedKeysOrdersEnd(t *testing.T) {
+	const symptom = "the revoked key's order rests"
+	knownbug.Expect(t, knownbug.Bug{ID: "MK60", Symptom: symptom}, func(t *testing.T) {
+		x := openOld(t)
+		x.upgrade(0)
+		x.expect(exchange.OK, 1, addKey(true))
+		x.expect(exchange.OK, bot, buy(1, 500, 1))
+		x.expect(exchange.OK, 1, revoke(bot))
+		require.Empty(t, x.Orders(1, 0), symptom)
+	})
 }
 
 func TestADatedNumberIsGoodOnceAndNeverEarly(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 const crowdFee = 9
@@ -159,4 +160,13 @@ func TestAFullOutboxStillLetsAForcedWithdrawalOut(t *testing.T) {
 	x.paid = 2
 	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.StateFull}, x.do(1, one, one))
 	x.audit()
+}
+
+func TestAStrangersWithdrawalsLeaveRoomForAnothers(t *testing.T) {
+	const symptom = "the withdrawal is refused"
+	knownbug.Expect(t, knownbug.Bug{ID: "RU501", Symptom: symptom}, func(t *testing.T) {
+		x, one := openCramped(t), withdraw(usd, 1)
+		x.expect(exchange.OK, 1, pay(2, usd, 1000), one, one, one)
+		require.NotEqual(t, []exchange.Outcome{exchange.StateFull}, x.do(2, one), symptom)
+	})
 }

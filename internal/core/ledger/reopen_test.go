@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // pausedFor returns a world with an undecided batch, in the pause of a decree. Its act has brought the ledger's frame to edition 1, which has no holds.
@@ -122,4 +123,13 @@ func TestAnIdleChainsLastFinalBatchStaysRecent(t *testing.T) {
 	w.block()
 	require.Greater(t, w.Final().SealedAt, uint64(idleBlocks))
 	require.EqualValues(t, 1, w.Posted())
+}
+
+func TestAnIdleChainOfEdition1SealsABatch(t *testing.T) {
+	const symptom = "nothing can be archived or pruned"
+	knownbug.Expect(t, knownbug.Bug{ID: "AR3", Symptom: symptom}, func(t *testing.T) {
+		w := newWorld(t, onEdition1)
+		w.runThrough(idleBlocks + 100)
+		require.NotZero(t, w.Sealed(), symptom)
+	})
 }

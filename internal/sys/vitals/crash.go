@@ -17,10 +17,9 @@ func Unblock(stream *os.File) (*os.File, error) {
 		return stream, err
 	}
 	fd := int(stream.Fd())
-	if info.Mode()&fs.ModeSocket != 0 {
+	// A socket cannot be opened again, nor can another user's pipe. Those who share its flags then fail only while it is full.
+	if err = reopen(fd); err != nil && info.Mode()&(fs.ModeSocket|fs.ModeNamedPipe) != 0 {
 		err = unix.SetNonblock(fd, true)
-	} else {
-		err = reopen(fd)
 	}
 	if err != nil {
 		return stream, err
