@@ -30,22 +30,18 @@ func TestARestartWhileTwoOfSevenAreDownHaltsNothing(t *testing.T) {
 	})
 }
 
-func TestAVerifierThatNamesAFalseHeightDoesNotHaltARestartedLedgerForGood(t *testing.T) {
+func TestAVerifierThatNamesFalseHeightsDoesNotHaltARestartedLedgerForGood(t *testing.T) { // LE262
 	t.Parallel()
-	const symptom = "the ledger has stood for hours"
-	knownbug.Expect(t, knownbug.Bug{ID: "LE262", Symptom: symptom, Race: true}, func(t *testing.T) { // a late answer passes for none
-		c, verifier := guardedLedger(t)
-		up := c.Client(0)
-		must(up.Block(t.Context(), 4))
-		c.StopAll()
-		later := stopClocks(c)
-		verifier.status.Store(&api.GetVerifierStatusResponse{ChainId: c.Genesis.ID().String(), Position: &api.Position{Height: 1 << 20}})
-		require.True(t, holdsAtStart(t, c))
-		votes, before := func() bool { return up.Statuses(t.Context())[0].Status.GetVoting() }, verifier.asked.Load()
-		require.Eventually(t, func() bool {
-			later(time.Hour)
-			return votes() || verifier.asked.Load() > before+40
-		}, validatortest.Patience, 100*time.Millisecond)
-		require.True(t, votes(), symptom)
-	})
+	c, verifier := guardedLedger(t)
+	up := c.Client(0)
+	must(up.Block(t.Context(), 4))
+	c.StopAll()
+	later := stopClocks(c)
+	verifier.status.Store(&api.GetVerifierStatusResponse{ChainId: c.Genesis.ID().String(), Position: &api.Position{Height: 1 << 20}})
+	verifier.climbs.Store(true)
+	require.True(t, holdsAtStart(t, c))
+	require.Eventually(t, func() bool {
+		later(time.Minute)
+		return up.Statuses(t.Context())[0].Status.GetVoting()
+	}, validatortest.Patience, 250*time.Millisecond)
 }

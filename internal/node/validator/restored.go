@@ -26,7 +26,7 @@ const (
 	verifierPatience    = 2 * time.Second
 	verifierAnswerBytes = 1 << 20
 	// Verifiers that are away are waited for as long as the ledger has stood, within these bounds. No more time than that
-	// can have been lost, and an outage at most doubles. One that is behind and gets no further is waited for the longest.
+	// can have been lost, and an outage at most doubles. One that is behind and gets no further, or says that it is ahead, is waited for the longest.
 	shortestHold, longestHold = 10 * time.Second, 10 * time.Minute
 )
 
@@ -108,9 +108,9 @@ func (n *node) awaitVerifiers(ctx context.Context) {
 	seen, since := lastSeen{}, n.hooks.Now()
 	forAbsent := min(max(since.Sub(n.lastDate()), shortestHold), longestHold)
 	for clock.Sleep(ctx, holdInterval) {
-		replayed, astray := n.replayed(ctx, client, seen)
+		replayed, gaining := n.replayed(ctx, client, seen)
 		now, patience := n.hooks.Now(), forAbsent
-		if astray {
+		if gaining {
 			since = now
 		}
 		if seen.farFrom(uint64(n.tip())) {
@@ -188,8 +188,9 @@ func (f lastSeen) farFrom(tip uint64) bool {
 
 // replayed reports whether a listed challenger stands at the ledger's last block. One that is past it follows a lost history.
 // One with no money counts only once all that are listed are there, since it takes a block to give it any.
-// It also reports whether a listed verifier is astray: behind and gaining, or further on than the one block that an outage can leave undecided here.
-func (n *node) replayed(ctx context.Context, client *http.Client, progress lastSeen) (replayed, astray bool) {
+// It also reports whether a listed verifier is gaining. A height past the ledger's is only its word: one that has such a block
+// shows the header, which stops the node for as long as it must. See [evidence].
+func (n *node) replayed(ctx context.Context, client *http.Client, progress lastSeen) (replayed, gaining bool) {
 	ctx, cancel := context.WithTimeout(ctx, verifierPatience)
 	defer cancel()
 	listed := n.challengers()
@@ -210,15 +211,15 @@ func (n *node) replayed(ctx context.Context, client *http.Client, progress lastS
 	calls.Wait()
 	tip := uint64(n.tip())
 	for i, s := range statuses {
-		if s.GetChainId() == n.id.String() && (progress.rises(listed[i], heights[i]) || heights[i] > tip+1) {
-			astray = true
+		if s.GetChainId() == n.id.String() && progress.rises(listed[i], min(heights[i], tip+2)) {
+			gaining = true
 		}
 	}
 	up := slices.DeleteFunc(statuses, func(s *api.GetVerifierStatusResponse) bool { return s.GetChainId() != n.id.String() })
 	there := slices.DeleteFunc(up, func(s *api.GetVerifierStatusResponse) bool { return s.GetPosition().GetHeight() != tip })
 	return slices.ContainsFunc(there, func(s *api.GetVerifierStatusResponse) bool {
 		return s.Challenger != nil && (s.Challenger.Staked > 0 || s.Challenger.CanStake || len(there) == len(listed))
-	}), astray
+	}), gaining
 }
 
 // sharesHistory reports whether a verifier has replayed past the last restore. Otherwise it may stand at a

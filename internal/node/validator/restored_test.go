@@ -18,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
@@ -36,6 +37,7 @@ type standIn struct {
 	apiconnect.UnimplementedVerifierServiceHandler
 	status atomic.Pointer[api.GetVerifierStatusResponse]
 	asked  atomic.Int64
+	climbs atomic.Bool // each answer names a later block
 	// signingID is that of the history in which it stands, once it has seen a restore.
 	signingID atomic.Pointer[frame.ChainID]
 	eras      atomic.Pointer[era.List]
@@ -45,8 +47,11 @@ type standIn struct {
 func (v *standIn) sees(a *era.Act) { v.signingID.Store(new(a.Opens(era.Era{}).SigningID)) }
 
 func (v *standIn) GetVerifierStatus(context.Context, *api.GetVerifierStatusRequest) (*api.GetVerifierStatusResponse, error) {
-	v.asked.Add(1)
-	return v.status.Load(), nil
+	asked, status := v.asked.Add(1), proto.CloneOf(v.status.Load())
+	if v.climbs.Load() {
+		status.Position.Height += uint64(asked)
+	}
+	return status, nil
 }
 
 func (v *standIn) awaitQuestions(t *testing.T) {
@@ -316,8 +321,8 @@ func TestALedgerThatIsRestoredFromOldImagesWaitsForAChallenger(t *testing.T) {
 		verifier.awaitQuestions(t)
 		require.False(t, up.Statuses(t.Context())[0].Status.GetVoting())
 	}
-	holds(1<<20, time.Hour) // it has kept the lost blocks, and then replays for an hour
-	holds(22, 0)            // it then loses its disk
+	holds(1<<20, 6*time.Minute) // it has kept the lost blocks, but shows no header
+	holds(22, 0)                // it then loses its disk, and replays for an hour
 	for height := range uint64(20) {
 		holds(height, 3*time.Minute)
 	}
