@@ -11,9 +11,12 @@ Status: partly fixed
 - **Failed first:** a challenge in the URL, which needs no leave from a browser. Released nodes refuse any unknown parameter. Mocks passed, and the test on real nodes found it.
 - **Tests:** `ledgerclient.TestALiarWhoseSecondNameReplacesAnotherNodeIsOutvoted`, whose honest mocks now sign, and `TestAThirdOfTheValidatorsAreBelievedByTheirSignatures`.
 
+- **Third fix:** no node of an earlier release can run a chain that was founded in edition 3. There the Go client takes unsigned answers only from its whole list (`TestALiarWithAQuorumOfNamesIsOutvoted`). So a proxy that drops the headers now leaves it no fault to bear.
+
 ## What is left
 
-A liar can pass for an earlier release, so one with a quorum of names is believed (`TestALiarWithAQuorumOfNamesIsOutvoted`, expected to fail). That can end when unsigned answers need no longer be taken.
+On an older chain a liar can pass for an earlier release, so one with a quorum of names is believed (`TestALiarWithAQuorumOfNamesIsOutvotedOnAChainOfAnEarlierRelease`, expected to fail). A client that starts from the genesis has no proof of the present edition.
+The app still takes a quorum of names on any chain, since it does not learn new validators' keys.
 The nodes' own counts, of who has pruned a block, of the pace, of heartbeats and of a standby's stakes, still go by names.
 
 Second reading: new and released commands read balances before, during and after an upgrade of five real nodes. A short list is [LE261](LE261-a-short-list-of-released-nodes-bears-no-fault.md).

@@ -30,4 +30,18 @@ test("the app counts a ledger node's key, and not its names", async (t) => {
   await assert.rejects(ledgerAccount(client, "00"), /fewer than 2/);
   up.set("second", second).set("third", third);
   assert.equal((await ledgerAccount(client, "00")).balance, 5n);
+
+  await t.test("and bears a fault in a short list of nodes that sign nothing", async (t) => {
+    const { settings } = await import("../app/src/settings.js");
+    Object.assign(settings, { ledger: ["down", "second", "third"] });
+    t.mock.method(globalThis, "fetch", (url: string) =>
+      Promise.resolve(
+        Response.json({ signingId: "AA==", balances: ["5"] }, { status: url.startsWith("down") ? 503 : 200 }),
+      ),
+    );
+    client.chain.rulesEdition = 2;
+    assert.equal((await ledgerAccount(client, "00")).balance, 5n);
+    client.chain.rulesEdition = 3;
+    await assert.rejects(ledgerAccount(client, "00"), /fewer than 2/);
+  });
 });

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -124,6 +125,8 @@ func agreed[T proto.Message](ctx context.Context, c *Client, ask func(context.Co
 	answers := keepAsking(limited, c, ask)
 	var (
 		given   = map[[32]byte]voices{}
+		heard   = newVoices()
+		began   = time.Now()
 		strays  = map[int]bool{}
 		problem error
 	)
@@ -143,23 +146,21 @@ func agreed[T proto.Message](ctx context.Context, c *Client, ask func(context.Co
 			}
 			if a.err != nil {
 				if limited.Err() == nil {
-					problem = fmt.Errorf("fewer than %d validators gave the same answer; %s: %s", need, c.nodes[a.from].url, a.err.Error())
+					problem = fmt.Errorf("too few of the %d listed nodes gave the same answer; %s: %s", len(c.nodes), c.nodes[a.from].url, a.err.Error())
 				}
 				continue
 			}
 			key := sha256.Sum256(encoded)
 			if _, known := given[key]; !known {
-				given[key] = voices{map[int]bool{}, map[int]genesis.Address{}}
+				given[key] = newVoices()
 			}
-			given[key].nodes[a.from] = true
-			if a.signed {
-				given[key].signers[a.from] = a.signer
-			}
-			if c.believes(given[key]) {
+			given[key].add(a.from, a.signer, a.signed)
+			heard.add(a.from, a.signer, a.signed)
+			if c.believes(given[key]) || time.Since(began) > objectionTime && c.settlesFor(given[key], heard) {
 				return a.value, nil
 			}
 		case <-limited.Done():
-			problem = cmp.Or(problem, fmt.Errorf("fewer than %d validators gave the same answer", need))
+			problem = cmp.Or(problem, fmt.Errorf("too few of the %d listed nodes gave the same answer", len(c.nodes)))
 			return none, errors.Join(ctx.Err(), fmt.Errorf("%w: %w", ErrUnreachable, problem))
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/sys/net/call"
 )
 
@@ -36,6 +36,8 @@ var ErrUnreachable = errors.New("no ledger node answered")
 type Client struct {
 	Eras  *Eras
 	nodes []node
+	// mayNotSign says that the chain began under a release whose nodes sign no answer.
+	mayNotSign bool
 }
 
 type node struct {
@@ -50,7 +52,7 @@ func New(g *genesis.Genesis, http connect.HTTPClient, addresses []string) (*Clie
 		return nil, errors.New("no ledger address was given")
 	}
 	http = challenging{http, g.ID()}
-	c, pinned := &Client{Eras: NewEras(g)}, call.Pin(http, g.ID())
+	c, pinned := &Client{Eras: NewEras(g), mayNotSign: retired.Edition(g.Image) < signingEdition}, call.Pin(http, g.ID())
 	for _, address := range addresses {
 		url := call.URL(address)
 		if slices.ContainsFunc(c.nodes, func(n node) bool { return n.url == url }) {
@@ -70,20 +72,6 @@ func (c *Client) faulty() int { return c.Eras.List().Newest().Validators.Faulty(
 
 // witnesses returns how many validators must sign a thing.
 func (c *Client) witnesses() int { return min(len(c.nodes), c.faulty()+1) }
-
-// voices are the nodes that have given one answer, by their places in the list, and the keys of those that signed it.
-type voices struct {
-	nodes   map[int]bool
-	signers map[int]genesis.Address
-}
-
-// believes reports whether more validators have signed an answer than may lie. Nodes that do not sign may be one liar
-// under several names, so it takes a quorum of those. More cannot be asked for, since the others may be retired or down.
-func (c *Client) believes(v voices) bool {
-	set := c.Eras.List().Newest().Validators
-	signers := len(set) - len(set.Without(slices.Collect(maps.Values(v.signers))))
-	return signers > set.Faulty() || len(v.nodes) >= min(len(c.nodes), set.Quorum())
-}
 
 // OutnumbersLiars reports whether the client knows enough nodes for what they agree on to be true.
 func (c *Client) OutnumbersLiars() bool { return len(c.nodes) > c.faulty() }

@@ -65,7 +65,9 @@ function call<R extends object>(
   const nodes = [...new Set(settings.ledger)];
   const { validators } = JSON.parse(client.chain.genesisJson) as { validators: string[] };
   const needed = Math.ceil(validators.length / 3);
-  const quorum = Math.min(nodes.length, Math.floor((2 * Math.max(nodes.length, validators.length)) / 3) + 1);
+  // Under earlier rules honest nodes may sign nothing, and a short list of those must still bear a fault.
+  const enough = client.chain.rulesEdition < 3 ? Math.max(needed, nodes.length - needed + 1) : nodes.length;
+  const quorum = Math.min(nodes.length, enough, Math.floor((2 * Math.max(nodes.length, validators.length)) / 3) + 1);
   const given = new Map<string, (string | undefined)[]>();
   const answers = nodes.map(async (node) => {
     // Unlike other nodes, a ledger node names its history and its fee only here.
