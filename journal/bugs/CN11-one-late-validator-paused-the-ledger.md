@@ -13,7 +13,15 @@ The same case, at each of the five places in the order of turns, now pauses for 
 
 **Cost.** Reports have one more field, which earlier releases ignore. A machine that needs over 6 s to run a block loses its turn.
 
-**What remains.** A liar can pose as late, and an honest validator on a thin link is late. Either can still hold up the block of its own turn for 20 s: `TestAValidatorThatPosesAsLatePausesTheLedgerForUnderEightSeconds` is expected to fail.
+**Second fix.** A liar can pose as late, and an honest validator on a thin link is late. But a lost turn harms only a dispute's transaction that waits, and A5 and A6 put that in every validator's pool. So each node waits long only while its own pool has a move, a throttle, a crowd of backings, or a backing for a window that is past a quarter of its early part. Otherwise round 0 ends two block times after it was due, which makes a gap of 6 s.
+The backings that every batch gets must not count, or one turn in five would still take 20 s. Such a backing becomes urgent in block 19 of its window at the latest, and has until block 73.
+`comet.TestAValidatorThatPosesAsLatePausesTheLedgerForUnderEightSeconds` failed before. See also `TestALateProposerIsWaitedForOnlyUntilNothingIsUrgent` and `game.TestOnlyWhatCanBeTooLateIsUrgent`.
+
+On five real nodes with one validator's syncs 0.9 s late, side by side for 2 minutes, the longest gap was 9.8 s before and 6.6 s after. That validator now stays in step for longer, so there were four such gaps for one.
+
+**Its cost.** Outside disputes, a validator that needs over 6 s for a block's chunks loses its turn.
+
+**What remains.** While something is urgent, either can still hold up the block of its own turn for 20 s: `TestAValidatorThatPosesAsLateInADisputePausesTheLedgerForUnderEightSeconds` is expected to fail. A faulty validator that has a bond can send a throttle to that end.
 The others cannot tell the two apart. A wait that fits in 8 s would give an honest validator's turn to a censor sooner, and that can cost money where a pause cannot.
 
 **A slow disk does it too.** A model tester slowed one of five validators' writes to between 0.6 and 2 s, with blocks of 2 s. One that needs under 6 s for each block is not stuck, so it is waited for. Six of seven tries had pauses of 9 to 14 s; at 0.3 and 0.5 s none passed 8 s.

@@ -145,6 +145,9 @@ func (p *Pool) Len() [Lanes]int {
 	}
 }
 
+// Urgent is [game.Pool.Urgent].
+func (p *Pool) Urgent() bool { return p.game.Urgent(p.s.game) }
+
 func errPoolFull(what string, count, size int) error {
 	return fmt.Errorf("%w: %d %s of %d bytes are waiting; send it again after a block", ErrPoolFull, count, what, size)
 }

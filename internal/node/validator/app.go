@@ -38,6 +38,8 @@ type app struct {
 	mu    sync.RWMutex
 	state *ledger.State
 	pool  *ledger.Pool
+	// urgent is [ledger.Pool.Urgent], for those who must not wait for the lock.
+	urgent atomic.Bool
 
 	// progress can be read while a block is being applied.
 	progress    atomic.Pointer[progress]
@@ -74,6 +76,7 @@ func (a *app) apply(txs [][]byte, headerTime time.Time, named ...*ledger.Data) (
 		return nil, fmt.Errorf("apply block %d: %w", before.Height+1, err)
 	}
 	a.pool.Update()
+	a.urgent.Store(a.pool.Urgent())
 	for lane, count := range a.pool.Len() {
 		a.metrics.waiting.WithLabelValues(ledger.Lane(lane).String()).Set(float64(count))
 	}
@@ -124,6 +127,9 @@ func (a *app) submit(raw [][]byte) []error {
 		default:
 			a.mu.Lock() // for one at a time, so that a long request cannot hold up a block
 			results[i] = a.pool.Add(tx)
+			if results[i] == nil && tx.Body.Kind() == ledger.KindPlay && !a.urgent.Load() {
+				a.urgent.Store(a.pool.Urgent())
+			}
 			a.mu.Unlock()
 		}
 	}
@@ -205,6 +211,8 @@ func (a *app) Check(txs [][]byte) error {
 func (a *app) Save(b comet.Block) error { return a.save(b) }
 
 func (a *app) Progress() comet.Progress { return a.progress.Load().Progress }
+
+func (a *app) Urgent() bool { return a.urgent.Load() }
 
 func (a *app) Apply(b comet.Decided) error {
 	a.closeProposal(b.Ours)

@@ -58,10 +58,13 @@ func TestAMissedGameLaneIsSaid(t *testing.T) { // assumption A2
 	require.InDelta(t, 4.8, a.Progress().Grace.Seconds(), 0.1, "a full lane is due, for six others")
 	require.Empty(t, log.String(), "a small proposal does not miss for its size")
 
+	require.False(t, a.Urgent())
 	for d := range state.Game().Duels() {
 		offer(&ledger.Play{Tx: &game.Move{Duel: d.ID, Hashes: slices.Repeat([]merkle.Hash{d.Mover().Root}, g.Game.Parts)}})
 	}
+	require.True(t, a.Urgent(), "moves wait")
 	lanes := block()
+	require.False(t, a.Urgent(), "the block took them all")
 	require.Greater(t, lanes[ledger.GameLane].Bytes, 50*49/2*2048)
 	a.closeProposal(false)
 	require.Contains(t, log.String(), "too thin for the game")

@@ -12,7 +12,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
 
-// App is what consensus decides blocks for. Its methods, Progress apart, run one at a time and hold up consensus.
+// App is what consensus decides blocks for. Its methods, Progress and Urgent apart, run one at a time and hold up consensus.
 type App interface {
 	// Propose returns the transactions of this validator's block in that round.
 	Propose(round int32) [][]byte
@@ -24,6 +24,8 @@ type App interface {
 	Apply(Decided) error
 	// Progress describes the last block applied.
 	Progress() Progress
+	// Urgent reports whether a transaction waits that a faulty proposer could harm by leaving it out of the next block.
+	Urgent() bool
 }
 
 // Decided is a block as the application runs it.

@@ -41,6 +41,7 @@ type cluster struct {
 	straggle time.Duration
 	grace    atomic.Int64
 	liarAway atomic.Bool
+	calm     atomic.Bool // no dispute needs the turns
 	// wires is locked to keep the honest validators' messages from each other.
 	wires sync.RWMutex
 }
@@ -245,6 +246,7 @@ func (m *member) lastData() time.Time {
 
 func (m *member) Propose(int32) [][]byte { return [][]byte{[]byte("honest")} }
 func (m *member) Check([][]byte) error   { return nil }
+func (m *member) Urgent() bool           { return !m.calm.Load() }
 
 func (m *member) Save(b Block) error {
 	if before := m.beforeSave.Load(); before != nil {

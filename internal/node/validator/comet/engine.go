@@ -148,7 +148,10 @@ func New(ctx context.Context, cfg Config) (_ *Engine, err error) {
 	away := func(proposer p2p.ID, height int64) bool { return e.rollCall.away(proposer, height, grace()) }
 	e.rollCall.BaseReactor = *p2p.NewBaseReactor("RollCall", e.rollCall)
 	e.floor.timing = e.timing
-	e.schedule = &schedule{timing: e.timing, before: e.store.before, proposers: proposersInTurn(e.validators), away: away, grace: grace, onItsWay: e.onItsWay}
+	e.schedule = &schedule{
+		timing: e.timing, before: e.store.before, proposers: proposersInTurn(e.validators),
+		away: away, grace: grace, onItsWay: e.onItsWay, urgent: cfg.App.Urgent,
+	}
 	ticker := newTicker(consensus.NewTimeoutTicker(), e.schedule.deadline)
 	e.consensus.SetTimeoutTicker(ticker)
 	e.screen(reactor, ticker.round)

@@ -63,6 +63,8 @@ func (d *diary) Apply(b Decided) error {
 	return nil
 }
 
+func (d *diary) Urgent() bool { return false }
+
 func (d *diary) Progress() Progress {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -31,14 +31,14 @@ func TestAProposerKeepsItsTurnHoweverSlowlyItsChunksCome(t *testing.T) {
 }
 
 // pauseFor returns how long the others wait after block 1 for the next proposer, which lacks that block for good.
-func pauseFor(t *testing.T, receiving func() bool) (pause time.Duration) {
+func pauseFor(t *testing.T, receiving, urgent bool) (pause time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		pace, heard := NewTiming(2*time.Second), new(link)
-		late := &rollCall{timing: pace, store: new(blockStore), receiving: receiving}
+		late := &rollCall{timing: pace, store: new(blockStore), receiving: func() bool { return receiving }}
 		r := &rollCall{timing: pace, signer: newSigner(t), store: new(blockStore), quorum: 2, turns: 5, started: time.Now()}
 		r.links = map[p2p.ID]*link{"late": heard}
 		e := &Engine{timing: pace, rollCall: r, relay: new(lateRelay)}
-		e.schedule = &schedule{timing: pace, proposers: []p2p.ID{"late"}, grace: noGrace, onItsWay: e.onItsWay}
+		e.schedule = &schedule{timing: pace, proposers: []p2p.ID{"late"}, grace: noGrace, onItsWay: e.onItsWay, urgent: func() bool { return urgent }}
 		e.schedule.away = func(proposer p2p.ID, height int64) bool { return r.away(proposer, height, 0) }
 		hear := func(ours int64) {
 			time.Sleep(pace.beat)
@@ -60,13 +60,25 @@ func pauseFor(t *testing.T, receiving func() bool) (pause time.Duration) {
 }
 
 func TestAValidatorThatIsStuckIsWaitedForOnlyThreeBlockTimes(t *testing.T) { // promise NODE-2
-	require.Equal(t, 6500*time.Millisecond, pauseFor(t, func() bool { return false }))
+	require.Equal(t, 6500*time.Millisecond, pauseFor(t, false, true))
 }
 
 func TestAValidatorThatPosesAsLatePausesTheLedgerForUnderEightSeconds(t *testing.T) { // promise NODE-2
+	require.Equal(t, 6*time.Second, pauseFor(t, true, false))
+}
+
+func TestAValidatorThatPosesAsLateInADisputePausesTheLedgerForUnderEightSeconds(t *testing.T) { // promise NODE-2
 	knownbug.Expect(t, knownbug.Bug{ID: "CN11", Symptom: "its turn held up the ledger"}, func(t *testing.T) {
-		require.Less(t, pauseFor(t, func() bool { return true }), 8*time.Second, "its turn held up the ledger")
+		require.Less(t, pauseFor(t, true, true), 8*time.Second, "its turn held up the ledger")
 	})
+}
+
+func TestALateProposerIsWaitedForOnlyUntilNothingIsUrgent(t *testing.T) {
+	w := newClusterWith(t, 2, time.Hour)
+	rest, _ := w.leaveBehind()
+	w.grace.Store(0)
+	w.calm.Store(true)
+	w.awaitEach(rest, "the end of the late proposer's round", func(m *member) bool { return m.engine.consensus.GetRoundState().Round > 0 })
 }
 
 func TestAValidatorSaysThatItIsStuckOnlyWhileNoDataComes(t *testing.T) {

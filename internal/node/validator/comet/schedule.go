@@ -23,7 +23,8 @@ import (
 //
 // Round 0 is its proposer's turn, which an honest one must not lose: faulty validators would take it, and could then
 // keep a dispute's moves out. They need only withhold their votes while one honest validator is late. So that round
-// goes on while the proposal or a vote is still on its way. The game counts blocks, so the delay harms nobody.
+// goes on while the proposal or a vote is still on its way. That wait is long only while a dispute needs
+// the turn, since the game counts blocks. Otherwise a lost turn costs nothing, and a pause stops all posting.
 type schedule struct {
 	timing    Timing
 	before    int64    // the last height of earlier eras
@@ -33,6 +34,7 @@ type schedule struct {
 	grace     func() time.Duration      // see [Progress]
 	// onItsWay reports whether what a wait of round 0 is for may yet come. It may be nil.
 	onItsWay func(timeout) bool
+	urgent   func() bool // see [App]
 }
 
 func proposersInTurn(v *signed.Validators) []p2p.ID {
@@ -68,8 +70,13 @@ func (s *schedule) deadline(t timeout, began time.Time) time.Time {
 	if t.Round > 0 || s.onItsWay == nil || time.Now().Before(end) || !s.onItsWay(t) {
 		return end
 	}
-	return slices.MaxFunc([]time.Time{began, due.Add(s.timing.straggle)}, time.Time.Compare).Add(s.timing.Propose + s.grace())
+	if !s.urgent() {
+		return later(end, due.Add(s.timing.linger))
+	}
+	return later(began, due.Add(s.timing.straggle)).Add(s.timing.Propose + s.grace())
 }
+
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
 func (s *schedule) usualEnd(t timeout, began, due time.Time) time.Time {
 	roundStart := func(round int32) time.Time {

@@ -71,6 +71,17 @@ func TestProposersThatAreAwayAreHardlyWaitedFor(t *testing.T) {
 	}
 }
 
+func TestProposersOnBusyMachinesPauseAFastLedgerForUnderEightSeconds(t *testing.T) { // promise NODE-2, LE440
+	const delay = 2 * time.Second // from a round's start until its proposal has arrived
+	for _, block := range []time.Duration{20 * time.Millisecond, 200 * time.Millisecond, time.Second, 2 * time.Second} {
+		cfg, pause := NewTiming(block).consensusConfig(""), block+delay
+		for round := int32(0); cfg.Propose(round) <= delay; round++ {
+			pause += cfg.Propose(round) + cfg.Prevote(round) + cfg.Precommit(round)
+		}
+		require.Less(t, pause, 8*time.Second, "with blocks of %v", block)
+	}
+}
+
 func TestWrongOpinionsOfWhoIsAwayCannotHaltTheLedger(t *testing.T) {
 	s := &schedule{timing: NewTiming(2 * time.Second), proposers: make([]p2p.ID, 7), away: func(p2p.ID, int64) bool { return true }}
 	s.grace = noGrace

@@ -19,7 +19,9 @@ type Timing struct {
 	Propose time.Duration
 	// vote is how long they wait for the last votes of a split round.
 	vote time.Duration
-	// straggle is how much longer round 0 may last for a validator that is there, but late.
+	// linger is how long after it was due round 0 may wait for a validator that is there, but late.
+	linger time.Duration
+	// straggle is how much longer than usual it may do so while something is urgent.
 	straggle time.Duration
 	// relay is how long a node leaves it to the proposer to send a block.
 	relay time.Duration
@@ -41,6 +43,7 @@ func NewTiming(block time.Duration) Timing {
 		early:    block / 25,
 		Propose:  propose,
 		vote:     max(block/10, 20*time.Millisecond),
+		linger:   max(2*block, 4*time.Second),
 		straggle: max(8*block, 4*time.Second),
 		relay:    max(block*3/10, 120*time.Millisecond),
 		beat:     min(max(block/8, 100*time.Millisecond), 250*time.Millisecond),
@@ -55,9 +58,12 @@ func (t Timing) consensusConfig(walPath string) *config.ConsensusConfig {
 	c.SetWalFile(walPath)
 	c.PeerGossipSleepDuration = gossipInterval
 	c.PeerQueryMaj23SleepDuration = max(t.Block/2, 200*time.Millisecond)
-	c.TimeoutPrevote, c.TimeoutPrevoteDelta = t.vote, t.vote/2
-	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = t.vote, t.vote/2
-	c.TimeoutPropose, c.TimeoutProposeDelta = t.Propose, t.Propose/2
+	// A round fails until its waits have outgrown the machines' delays, and each takes at least that delay.
+	// Waits that grew only in step with short blocks would make a delay of 2 s into a pause of 40.
+	voteDelta := max(t.vote/2, 100*time.Millisecond)
+	c.TimeoutPrevote, c.TimeoutPrevoteDelta = t.vote, voteDelta
+	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = t.vote, voteDelta
+	c.TimeoutPropose, c.TimeoutProposeDelta = t.Propose, max(t.Propose/2, time.Second)
 	c.TimeoutCommit = 0 // the schedule sets the pause after a block
 	return c
 }

@@ -129,6 +129,7 @@ func TestALiarCanKeepRoundZeroOpenOnlySoLong(t *testing.T) {
 		due := time.Now()
 		s := &schedule{timing: NewTiming(2 * time.Second), proposers: make([]p2p.ID, 7), grace: noGrace}
 		s.away, s.onItsWay = func(p2p.ID, int64) bool { return false }, func(timeout) bool { return true }
+		s.urgent = func() bool { return true }
 		s.start.Store(&due)
 		time.Sleep(time.Minute)
 		end := func(round int32, step cstypes.RoundStepType, began time.Duration) time.Duration {
@@ -138,6 +139,11 @@ func TestALiarCanKeepRoundZeroOpenOnlySoLong(t *testing.T) {
 		require.Equal(t, 18*time.Second, end(0, cstypes.RoundStepPrevoteWait, 10*time.Second))
 		require.Equal(t, 20*time.Second, end(0, cstypes.RoundStepPrevoteWait, 18*time.Second))
 		require.Equal(t, 21*time.Second, end(1, cstypes.RoundStepPropose, 20*time.Second))
+
+		s.urgent = func() bool { return false }
+		require.Equal(t, 4*time.Second, end(0, cstypes.RoundStepPropose, 0))
+		require.Equal(t, 4*time.Second, end(0, cstypes.RoundStepPrevoteWait, time.Second))
+		require.Equal(t, 5*time.Second, end(0, cstypes.RoundStepPrevoteWait, 4*time.Second))
 	})
 }
 
