@@ -1,10 +1,20 @@
 # PR3: wrong clocks can halt the ledger
 
-Status: open
+Status: partly fixed
 
 **How it shows.** If half of the voting validators' clocks are over a minute ahead of the rest, the ledger can halt until the rest are within a minute of that date.
 A model found it by reading: item 10 of [the contradictions](../one-list.md#the-contradictions).
 
 **Cause.** The median of the votes is then the later time. `checkDate` refuses a future date that no majority has reached, so that a minority cannot set it.
 
-**Test.** `comet.TestABlockIsTakenThoughHalfOfTheClocksAreAhead` is expected to fail. It was not staged on real processes, and no fix was tried.
+No later round can change those votes, so every proposal is refused.
+
+**Fix.** Validators report their time of day. A node dates its precommit no more than 30 s past the latest time that a majority of all validators has reached. So honest votes give a date that `checkDate` takes. Who may vote, and for what, is unchanged.
+
+**Cost.** Reports have one more field; a node that sends none counts as agreeing. Where clocks that are behind and validators that are down together make half, blocks' dates stand still. The ledger halted there before.
+
+**Not taken.** The lower median: CometBFT's proposer always builds with the upper one, and two of seven could pick it (N8).
+
+**Tests.** `comet.TestTheLedgerGoesOnThoughHalfOfTheClocksAreAhead` runs four engines, and halted before. See also `TestOnlyAMajorityOfAllValidatorsSetsANodesDateBack`. It was not staged on real processes, which share one clock.
+
+**What is left.** If a true majority jumps ahead, and one of it stops before its precommit for that block, the others have dated theirs ahead and are no majority. Nothing tells those votes from a minority's. `comet.TestABlockIsTakenThoughHalfOfItsVotesAreDatedAhead` is expected to fail.

@@ -54,7 +54,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | fixed, within a stated limit |
 | [PR1](PR1-leave-keeps-one-fee.md) | `leave` can leave one fee behind | open |
 | [PR2](PR2-an-upgrade-closes-the-inbox.md) | an upgrade's pause closes the inbox | open |
-| [PR3](PR3-wrong-clocks-halt-the-ledger.md) | wrong clocks can halt the ledger | open |
+| [PR3](PR3-wrong-clocks-halt-the-ledger.md) | wrong clocks can halt the ledger | partly fixed |
 | [PR4](PR4-retrials-lengthen-disputes.md) | retrials pass the promised bounds of a dispute | open |
 | [PR5](PR5-no-hold-after-a-short-outage.md) | cancels do not go first after a short outage | open |
 | [PR6](PR6-the-state-outgrows-its-memory.md) | the largest state passes the stated memory | open |

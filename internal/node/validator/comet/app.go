@@ -69,7 +69,7 @@ func (a application) PrepareProposal(context.Context, *abci.RequestPreparePropos
 }
 
 func (a application) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	err := errors.Join(checkDate(a.consensus.ProposalBlock, a.validators.Set(), time.Now()), a.App.Check(r.Txs))
+	err := errors.Join(checkDate(a.consensus.ProposalBlock, a.validators.Set(), a.now()), a.App.Check(r.Txs))
 	if err != nil {
 		a.Log.Warn("refused a proposed block", "height", r.Height, "cause", err)
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil

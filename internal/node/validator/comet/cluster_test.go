@@ -155,6 +155,7 @@ type member struct {
 	misses        atomic.Pointer[func(p2p.Envelope) bool] // which of the honest validators' messages are lost
 	beforeSave    atomic.Pointer[func()]
 	lies          atomic.Int64 // how many of the liar's messages it has dealt with
+	lead          atomic.Int64 // of its clock
 	starved       atomic.Bool  // no chunks come, even slowly
 
 	mu      sync.Mutex
@@ -185,6 +186,7 @@ func (m *member) start(prepare func(*Engine)) {
 	e := must(New(m.life, cfg))
 	e.schedule.away = func(proposer p2p.ID, _ int64) bool { return proposer == m.liar.id() && m.liarAway.Load() }
 	e.schedule.timing.straggle = m.straggle
+	e.now = func() time.Time { return time.Now().Add(time.Duration(m.lead.Load())) }
 	if prepare != nil {
 		prepare(e)
 	}

@@ -2,6 +2,7 @@ package comet
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	sm "github.com/cometbft/cometbft/state"
@@ -37,4 +38,39 @@ func checkDate(block *types.Block, voters *types.ValidatorSet, now time.Time) er
 		return fmt.Errorf("it is dated %v, which only %d of %d validators' clocks have reached; check them", median, agree, voters.Size())
 	}
 	return nil
+}
+
+// voteDate returns the date of this node's precommit for the block that consensus has locked. It is called on that goroutine.
+//
+// A block's date follows from those votes, and no later round can change them. If half of them were from clocks that
+// are ahead, [checkDate] would refuse every block. So a node that most validators are far behind goes by their clocks.
+func (e *Engine) voteDate() time.Time {
+	date := e.now()
+	if reached := e.rollCall.dateOfMost(date); date.Sub(reached) > clockTolerance/2 {
+		e.evidence.Warn("this node's clock is ahead of most validators', so it dates its votes by theirs; check them", "by", date.Sub(reached).Round(time.Second))
+		date = reached
+	}
+	return later(date, e.consensus.LockedBlock.Time.Add(time.Millisecond)).UTC()
+}
+
+// dateOfMost returns the latest date, up to own, that the clocks of a majority of all validators have reached, if so many are heard.
+func (r *rollCall) dateOfMost(own time.Time) time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	dates := []time.Time{own}
+	for _, l := range r.links {
+		switch {
+		case l.last.Clock == 0: // it has yet to report
+		case l.last.Date <= 0 || l.last.Date > own.UnixMilli():
+			dates = append(dates, own)
+		default:
+			dates = append(dates, time.UnixMilli(l.last.Date).Add(time.Since(l.heardAt)))
+		}
+	}
+	majority := r.turns/2 + 1
+	if len(dates) < majority {
+		return own
+	}
+	slices.SortFunc(dates, time.Time.Compare)
+	return dates[len(dates)-majority]
 }

@@ -1,9 +1,13 @@
 package comet
 
 import (
+	"math"
+	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/cometbft/cometbft/p2p"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
@@ -53,10 +57,52 @@ func TestWrongDatesCannotSpeedUpTheSchedule(t *testing.T) {
 	require.InDelta(t, 0.98, now.Sub(zero).Seconds()/(blocks*pace.Block.Seconds()), 0.02)
 }
 
-func TestABlockIsTakenThoughHalfOfTheClocksAreAhead(t *testing.T) {
+func TestTheLedgerGoesOnThoughHalfOfTheClocksAreAhead(t *testing.T) { // PR3
+	w := newCluster(t, 2)
+	ahead := w.honest[:2]
+	w.awaitEach(ahead, "the others' dates", func(m *member) bool { return len(m.engine.rollCall.heardPeers()) == 3 })
+	for _, m := range ahead {
+		m.lead.Store(int64(time.Hour))
+	}
+	w.liarAway.Store(true)
+	require.Less(t, time.Until(w.decided(4).Block.Time), clockTolerance)
+	require.Contains(t, ahead[0].logged(), "clock is ahead of most")
+}
+
+func TestOnlyAMajorityOfAllValidatorsSetsANodesDateBack(t *testing.T) {
+	const hour, none = time.Hour, time.Duration(math.MaxInt64)
+	for name, c := range map[string]struct {
+		validators int
+		peers      []time.Duration
+		want       time.Duration
+	}{
+		"one of five is behind, and one down": {5, []time.Duration{-hour, 0, 0}, 0},
+		"two of seven are behind":             {7, []time.Duration{-hour, -hour, 0, 0, 0}, 0},
+		"one other of five is as far ahead":   {5, []time.Duration{-hour, -hour, 0}, -hour},
+		"two others of seven are":             {7, []time.Duration{-hour, -hour, 0, 0}, -hour},
+		"the others are ahead":                {5, []time.Duration{hour, hour, hour}, 0},
+		"the others tell no date":             {5, []time.Duration{none, none, -hour}, 0},
+		"too few are heard":                   {5, []time.Duration{-hour}, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := &rollCall{turns: c.validators, links: map[p2p.ID]*link{}}
+			for i, lead := range c.peers {
+				l := &link{heardAt: time.Now(), last: report{Clock: 1}}
+				if lead != none {
+					l.last.Date = time.Now().Add(lead).UnixMilli()
+				}
+				r.links[p2p.ID(strconv.Itoa(i))] = l
+			}
+			require.Equal(t, c.want, time.Until(r.dateOfMost(time.Now())), name)
+		})
+	}
+}
+
+// A third clock that was ahead has stopped without a vote.
+func TestABlockIsTakenThoughHalfOfItsVotesAreDatedAhead(t *testing.T) {
 	const symptom = "no quorum takes the block"
 	knownbug.Expect(t, knownbug.Bug{ID: "PR3", Symptom: symptom}, func(t *testing.T) {
-		g, _ := testGenesis(4)
+		g, _ := testGenesis(5)
 		voters, now := signed.NewValidators(g).Set(), time.Unix(1e9, 0).UTC()
 		clocks := []time.Time{now, now, now.Add(time.Hour), now.Add(time.Hour)}
 		block := &types.Block{Height: 2, LastCommit: new(types.Commit)}
@@ -71,6 +117,6 @@ func TestABlockIsTakenThoughHalfOfTheClocksAreAhead(t *testing.T) {
 				takers++
 			}
 		}
-		require.GreaterOrEqual(t, takers, 3, symptom)
+		require.GreaterOrEqual(t, takers, 4, symptom)
 	})
 }

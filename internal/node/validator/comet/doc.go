@@ -51,4 +51,5 @@
 //  22. It counts a prevote of its own that differs from the one it asked for: TestALiarAndTwoLostDisksSignNoSecondBlockAtTheOpenHeight.
 //  23. It replays a chain's first height from a mark for height 0: TestAnEraThatBeginsLateKeepsItsLockOverARestart.
 //  24. It takes the votes and parts of a fetched block from its queue, at any step: TestAnEraThatBeginsLateTakesItsFirstBlockFromOutside.
+//  25. It locks a block before it precommits to it, and takes the vote's date from the signer: TestTheLedgerGoesOnThoughHalfOfTheClocksAreAhead.
 package comet

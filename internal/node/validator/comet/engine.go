@@ -95,8 +95,9 @@ type Engine struct {
 	gate       *gate
 	schedule   *schedule
 	floor      floor
-	evidence   *slog.Logger  // for contradicting votes
-	ingesting  chan struct{} // holds a token while a block is ingested, and for good once the engine stops
+	evidence   *slog.Logger     // for contradicting votes and wrong clocks
+	now        func() time.Time // the time of day
+	ingesting  chan struct{}    // holds a token while a block is ingested, and for good once the engine stops
 }
 
 // New returns an engine that lives until ctx ends. [Engine.Run] must follow.
@@ -106,7 +107,7 @@ func New(ctx context.Context, cfg Config) (_ *Engine, err error) {
 	e := &Engine{
 		Config: cfg, validators: signed.ValidatorsOf(g, cfg.Era), timing: NewTiming(g.BlockTime()), evidence: spare(cfg.Log),
 		founded: foundedAt(g, cfg.Last), store: &blockStore{before: int64(cfg.Era.First) - 1},
-		trimmer: walTrimmer{path: wal}, ingesting: make(chan struct{}, 1), resumed: cfg.Previous == nil && cfg.Last != nil,
+		now: time.Now, trimmer: walTrimmer{path: wal}, ingesting: make(chan struct{}, 1), resumed: cfg.Previous == nil && cfg.Last != nil,
 	}
 	e.store.save = func(block *types.Block, parts *types.PartSet, commit *types.Commit) error {
 		e.gate.decided(block.Height)
@@ -137,7 +138,7 @@ func New(ctx context.Context, cfg Config) (_ *Engine, err error) {
 	e.rollCall = &rollCall{
 		validators: e.validators, timing: e.timing, store: e.store, signer: e.signer, consensus: e.consensus,
 		fail: cfg.Fail, log: spare(cfg.Log), started: time.Now(), links: map[p2p.ID]*link{}, quorum: members.Quorum(), turns: len(members),
-		receiving: e.receiving, held: cfg.Held,
+		receiving: e.receiving, held: cfg.Held, now: func() time.Time { return e.now() },
 	}
 	if last != nil { // it may have come with a peer's checkpoint
 		if err := e.rollCall.remindFrom(last.Block, last.Commit); err != nil {
@@ -216,7 +217,7 @@ func (e *Engine) newConsensus(ctx context.Context, wal string, log logger) (*con
 	e.consensus = consensus.NewState(e.timing.consensusConfig(wal), state, e.executor, e.store, noPool, evidence)
 	e.consensus.SetLogger(log)
 	e.consensus.SetPrivValidator(e.signer)
-	e.signer.locks = e
+	e.signer.locks, e.signer.date = e, e.voteDate
 
 	// Consensus tells its reactor of new steps only if it has a bus. Nobody subscribes.
 	bus := types.NewEventBus()

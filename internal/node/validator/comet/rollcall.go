@@ -49,6 +49,8 @@ type report struct {
 	// Clock is the sender's uptime, and Echo the last Clock that it got from the
 	// receiver. So a node that wakes from a pause knows which reports are old.
 	Clock, Echo time.Duration
+	// Date is the sender's time of day, in milliseconds since 1970. Earlier releases send none.
+	Date int64 `json:",omitempty"`
 	// Memory is sent while the receiver is not known to vote.
 	Memory *memory `json:",omitempty"`
 }
@@ -79,6 +81,7 @@ type rollCall struct {
 	turns      int         // how many validators take them
 	receiving  func() bool // whether a block or its chunks are coming in
 	held       func() bool // see [Config.Held]
+	now        func() time.Time
 	// stayers were heard at the end of the era before. They count as there until their first reports are due.
 	stayers []p2p.ID
 
@@ -157,7 +160,7 @@ func (r *rollCall) keep(l *link) {
 func (r *rollCall) isHeld() bool { return r.held != nil && r.held() }
 
 func (r *rollCall) compose(to p2p.ID, theirs report) []byte {
-	ours := report{Clock: time.Since(r.started), Echo: theirs.Clock, SignsFrom: r.signer.from.Load()}
+	ours := report{Clock: time.Since(r.started), Echo: theirs.Clock, Date: r.now().UnixMilli(), SignsFrom: r.signer.from.Load()}
 	if !theirs.voting() && !r.isHeld() {
 		ours.Memory = r.remember(to) // first, so that it is never ahead of the commit
 	}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -70,6 +71,8 @@ type signer struct {
 	fence atomic.Int64
 	// paused, which may be nil, is [Config.Paused].
 	paused func(height int64) bool
+	// date, which may be nil, is [Engine.voteDate].
+	date func() time.Time
 	// forgetful is last.Forgot, for those who must not wait for the disk.
 	forgetful atomic.Bool
 	locks     locks
@@ -146,6 +149,9 @@ func (s *signer) SignProposal(_ string, proposal *cmtproto.Proposal) error {
 }
 
 func (s *signer) SignVote(_ string, vote *cmtproto.Vote) error {
+	if s.date != nil && isLock(vote) {
+		vote.Timestamp = s.date() // consensus takes that back with the signature
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.signsAt(vote.Height) {
