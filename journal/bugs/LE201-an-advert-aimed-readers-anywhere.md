@@ -14,4 +14,6 @@ Status: partly fixed
 
 **What is left.** Any public host, and any private one for a reader of a private cluster: `TestAnAdvertAimsNoReaderAtAnotherServerOfItsNetwork` is expected to fail. Only a call can show whose an address is. Paths are fixed, and no redirect is followed.
 
+**Weighed on paper.** Taking an address only from a third of the validators moves the first call to them, and fails a reader that can reach just one node. A signed probe before any other request is still a call, and released nodes sign none.
+
 Second reading, of the code alone: nothing new was found.

@@ -6,4 +6,18 @@ Status: open
 
 **Cause.** A starting node cannot tell its disk from an old copy, and so waits for five peers that are in no doubt. To go on would risk a fork.
 
+**Failed attempt: go on once six are up.** [The patch](LE260-six-go-on.patch) lets a starting node count one other that has just started. DK11's two tests of one lost disk still passed.
+But `validator.TestTwoLiarsAndTwoRecentCopiesOfSevenDoNotSignAgainWhatAnAbsentValidatorHolds` failed in 3 runs of 3, with block 1 signed again. So it was not kept.
+
+**Why no rule for the starting node can do it.** Call the two that are down A and B, the one that restarts X, and the rest H1, H2, L1 and L2.
+
+1. A and B are only cut off. Their links heal just as H1 and H2 are cut off. Five hear each other, so they make blocks, as they must when two fail.
+2. A and B stop, X is put back to a copy from before those blocks, and L1 and L2 deny them. H1 and H2 return.
+
+X, H1 and H2 now have the same disks, and hear the same words, as after a plain restart. If B too is put back to a copy and started, six do. So whatever goes on here forks there.
+A mark of a clean stop, a date or a file's identity is in the copy too. The only way out is to forbid step 1.
+
+**Weighed on paper, and not built: forbid step 1.** When a minute of blocks has no vote of two validators, each of those signs again only once four of the other five have heard from it. One of X's four peers would then be an honest witness, so X could go on if none had heard from them.
+But two that were cut off could then not replace two that fail, with no restart at all, and two liars could halt the ledger that way. Three that stop within the minute would still wait for all. It trades this halt for a rarer one, and adds a rule on which safety rests.
+
 **Test.** `validator.TestARestartWhileTwoOfSevenAreDownHaltsNothing` is expected to fail.

@@ -47,7 +47,7 @@ func checkDate(block *types.Block, voters *types.ValidatorSet, now time.Time) er
 func (e *Engine) voteDate() time.Time {
 	date := e.now()
 	if reached := e.rollCall.dateOfMost(date); date.Sub(reached) > clockTolerance/2 {
-		e.evidence.Warn("this node's clock is ahead of most validators', so it dates its votes by theirs; check them", "by", date.Sub(reached).Round(time.Second))
+		e.rollCall.log.Warn("this node's clock is ahead of most validators', so it dates its votes by theirs; check them", "by", date.Sub(reached).Round(time.Second))
 		date = reached
 	}
 	return later(date, e.consensus.LockedBlock.Time.Add(time.Millisecond)).UTC()

@@ -95,7 +95,7 @@ type Engine struct {
 	gate       *gate
 	schedule   *schedule
 	floor      floor
-	evidence   *slog.Logger     // for contradicting votes and wrong clocks
+	evidence   *slog.Logger     // for contradicting votes
 	now        func() time.Time // the time of day
 	ingesting  chan struct{}    // holds a token while a block is ingested, and for good once the engine stops
 }
