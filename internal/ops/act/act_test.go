@@ -49,13 +49,17 @@ func stopped(t *testing.T) *site {
 // runOn has the ledger make ten blocks more.
 func (s *site) runOn() {
 	s.StartAll()
+	s.awaitBlocks(10)
+	s.StopAll()
+}
+
+func (s *site) awaitBlocks(count uint64) {
 	up := s.Client()
 	up.Statuses(s.t.Context())
 	ctx, cancel := context.WithTimeout(s.t.Context(), validatortest.Patience)
 	defer cancel()
-	_, err := up.Block(ctx, up.Tip().Height+10)
+	_, err := up.Block(ctx, up.Tip().Height+count)
 	require.NoError(s.t, err)
-	s.StopAll()
 }
 
 func (s *site) height(i int) uint64 {
@@ -243,6 +247,7 @@ func TestARunningLedgerNeedsNoActAndABackupReplacesNoLaterBlock(t *testing.T) {
 	_, err = s.sign(0, lossy)
 	require.ErrorContains(t, err, "stop the node first")
 	s.Wipe(0)
+	s.awaitBlocks(2) // nodes are ready before their first block, and count as stalled a moment later
 	whole := must(os.ReadFile(backup))
 	_, err = s.sign(0, act.Options{Backup: "-", Input: strings.NewReader(string(whole[:len(whole)/2+100]))})
 	require.ErrorContains(t, err, "not put in place")
