@@ -3,6 +3,8 @@ package e2e
 import (
 	"context"
 	"net/http"
+	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -12,7 +14,11 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/ledgerclient/light"
+	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet"
+	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
 // Another deposit gets in first. One validator, which always answers before the others, leaves that out of its count.
@@ -42,9 +48,12 @@ func TestOneValidatorCannotGiveADepositAnothersOutcome(t *testing.T) {
 			}
 			return told, nil
 		}
+		key, err := keyfile.Read(filepath.Join(e.cluster.Of(deploy.Ledger)[slices.Index(nodes, node)].Home, home.KeyFile))
+		e.check(err)
+		outlines := connect.NewUnaryHandlerSimple(apiconnect.LedgerServiceGetOutlineProcedure, outline)
 		return map[string]http.Handler{
 			apiconnect.LedgerServiceSubmitProcedure:     connect.NewUnaryHandlerSimple(apiconnect.LedgerServiceSubmitProcedure, submit),
-			apiconnect.LedgerServiceGetOutlineProcedure: connect.NewUnaryHandlerSimple(apiconnect.LedgerServiceGetOutlineProcedure, outline),
+			apiconnect.LedgerServiceGetOutlineProcedure: light.SignAnswers(outlines, key, e.Genesis().ID()),
 		}
 	})
 	require.NoError(t, c.Deposit(e.ctx, e.cluster.Faucet, owner.Account, usd, 5_00))
