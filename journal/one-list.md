@@ -43,5 +43,5 @@ The stronger statement is the promise. These were settled by reading, and none w
 | 27 | Any withdrawal can be sold, for good. | Open: GM91. The page now tells of that, and of a restore. |
 | 28 | A feed fails only on a bad request or lost history. | CLIENT-112 makes it fail on a restore too. The page is mended. |
 | 29 | The schemas say what the pages do. | The product follows the pages. Three comments in `proto/` are still to mend: `OrderEvent.reason` lacks `closed`, `trade_only` omits sweeps and the switch, and `outcomes` misspells `insufficient_funds`. |
-| 30 | A turn changes no outcome. | Open: only unposted credits are allowed for, and not an unposted cancel (`core/exchange/unposted`). See [PR8](bugs/PR8-an-expired-cancel-spoils-a-turn.md). |
+| 30 | A turn changes no outcome. | Fixed since: only unposted credits were allowed for, and not an unposted cancel (`core/exchange/unposted`). See [PR8](bugs/PR8-an-expired-cancel-spoils-a-turn.md). |
 | 31 | The stated memory holds any state that fees can buy. | Open: `WorstCells` leaves out what passes a full outbox (`core/genesis/room.go`). The README and the page on sizing give the conditions. See [PR6](bugs/PR6-the-state-outgrows-its-memory.md). |

@@ -59,7 +59,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PR5](PR5-no-hold-after-a-short-outage.md) | cancels do not go first after a short outage | open |
 | [PR6](PR6-the-state-outgrows-its-memory.md) | the largest state passes the stated memory | open |
 | [PR7](PR7-a-rewritten-row-is-paid-again.md) | with no journal, a rewritten row is paid again | open |
-| [PR8](PR8-an-expired-cancel-spoils-a-turn.md) | an expired cancel makes a turn change an outcome | open |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
 | [RU82](RU82-a-revocation-left-funds-held.md) | a revocation left its orders' funds held, and could not be finished | partly fixed |
 | [RU84](RU84-cancels-do-not-go-first-after-an-outage.md) | cancels do not go first after the sequencers were down, or the ledger halted | partly fixed |
@@ -78,6 +77,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | id | what went wrong | status |
 | --- | --- | --- |
 | [RU250](RU250-a-forced-limit-always-timed-out.md) | a forced limit always timed out | fixed |
+| [PR8](PR8-an-expired-cancel-spoils-a-turn.md) | an expired cancel makes a turn change an outcome | fixed |
 | [RU401](RU401-a-forced-revocation-never-reached-an-old-key.md) | a forced revocation never reached a key behind 2,048 newer ones | fixed |
 | [RU400](RU400-a-programs-part-was-not-summed.md) | an invoice was paid again if one of its parts came from a program | fixed |
 | [RU251](RU251-a-hashed-invoice-stops-a-programs-long-ids.md) | one hashed invoice stops all of a program's equal payments with long ids | fixed |

@@ -17,3 +17,6 @@ A batch is now split before the first order that follows such a transaction, and
 
 **Left.** A batch is split three times at most, and searches get an eighth of the leader's time. Without those bounds, anybody who alternated cheap grants with orders could make the leader write a frame for each.
 `TestATakerGetsPastTheFourthRevocationOfABatch` is expected to fail.
+
+**Weighed since,** on paper, and not built. Refusing takers past the third split lets four cheap grants in each batch shut them out, and putting off the revocations lets those delay an owner's.
+Running them last in their batch lets a taker trade with orders whose revocation came first. Each is worse than `cut_short`.

@@ -10,7 +10,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/exchange/unposted"
 	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func teamOn(v *venue) *Executor {
@@ -88,7 +87,11 @@ func TestTurnsThatATeamTriesGiveWhatItForesawAndTheSerialStatements(t *testing.T
 }
 
 func wideVenue(t *testing.T, funds ...uint64) *venue {
-	return newVenue(t, exchange.Setup{Edition: exchange.Edition, Assets: testAssets, DayBlocks: 1, ReferenceRoom: 50, Width: 4,
+	return wideVenueOf(t, exchange.Edition, funds...)
+}
+
+func wideVenueOf(t *testing.T, edition uint32, funds ...uint64) *venue {
+	return newVenue(t, exchange.Setup{Edition: edition, Assets: testAssets, DayBlocks: 1, ReferenceRoom: 50, Width: 4,
 		Room:    exchange.Room{NewKeys: 1, Orders: 100, Outbox: 1},
 		Markets: []exchange.Market{{Base: 1, Lot: 1, Tick: 1}, {Base: 2, Lot: 1, Tick: 1}}}, funds)
 }
@@ -118,24 +121,29 @@ func TestOneCoreTakesOverWhileManyHaveNoSpareFunds(t *testing.T) {
 	require.Equal(t, []int{2, 1, 1, 1, 2, 2, 2, 2}, turns)
 }
 
-func TestALostCancelSpoilsNoMoveOfABid(t *testing.T) {
-	const symptom = "the turn has failed a funded bid"
-	knownbug.Expect(t, knownbug.Bug{ID: "PR8", Symptom: symptom}, func(t *testing.T) {
-		v, second := wideVenue(t, 200), bidOf(0, 100)
-		second.OrderID = 2
+func TestALostCancelSpoilsNoMoveOfABid(t *testing.T) { // PR8
+	second := bidOf(0, 100)
+	second.OrderID = 2
+	// foresee returns how many of the move a turn gets, if the cancel before it has that last block.
+	foresee := func(t *testing.T, edition uint32, cores int, lastBlock uint64) int {
+		v := wideVenueOf(t, edition, 200)
 		bids := [][]byte{v.tx(0, bidOf(0, 100)), v.tx(0, second)}
-		lost := v.tx(0, frame.Op{Kind: frame.Cancel, OrderID: 1})
+		lost := unsigned(0, v.nextSequence(0), lastBlock, frame.Op{Kind: frame.Cancel, OrderID: 1})
 		move := [][]byte{v.tx(0, frame.Op{Kind: frame.Cancel, OrderID: 2}), v.tx(0, bidOf(1, 100))}
-		_, turns := tryShared(t, teamOn(v), [][][]byte{bids, {lost}, move}, 2, unposted.New(0x9e3779b97f4a7c15), &exchange.Recorder{KeepsCredits: true})
-		posted := func(turn int) exchange.Outcome {
-			w := wideVenue(t, 200)
+		x := teamOn(v)
+		x.Cores = cores
+		_, turns := tryShared(t, x, [][][]byte{bids, {lost}, move}, 2, unposted.New(0x9e3779b97f4a7c15), &exchange.Recorder{KeepsCredits: true})
+		return turns[2]
+	}
+	for _, edition := range []uint32{2, exchange.Edition} {
+		for _, cores := range []int{1, leastTeam} {
+			w := wideVenueOf(t, edition, 200)
 			// The cancel of no order stands for the one that expired.
 			w.add(sequenced(frame.MaxFrameWork, w.tx(0, bidOf(0, 100)), w.tx(0, second), w.tx(0, frame.Op{Kind: frame.Cancel, OrderID: 9})), true)
 			txs := [][]byte{w.tx(0, frame.Op{Kind: frame.Cancel, OrderID: 2}), w.tx(0, bidOf(1, 100))}
-			w.add(withTurn(t, w.Spread(), txs, frame.Turn{Txs: turn}, []uint32{20, 20}, 100), true)
-			return w.record.Outcomes[len(w.record.Outcomes)-1]
+			w.add(withTurn(t, w.Spread(), txs, frame.Turn{Txs: foresee(t, edition, cores, 9)}, []uint32{20, 20}, 100), true)
+			require.Equal(t, exchange.OK, w.record.Outcomes[len(w.record.Outcomes)-1], "edition %d, %d cores", edition, cores)
+			require.Equal(t, 2, foresee(t, edition, cores, 0), "a cancel that cannot expire puts nothing off")
 		}
-		require.Equal(t, exchange.OK, posted(1), "after the turn")
-		require.Equal(t, exchange.OK, posted(turns[2]), "%s: %v", symptom, posted(turns[2]))
-	})
+	}
 }

@@ -24,9 +24,10 @@ type Recorder struct {
 	// Where the frame and the transaction in progress begin.
 	frameTx, txOutcome, txEvent int
 	lapsed                      uint32
+	freed                       []Credit
 }
 
-// Credit is money that an account got from elsewhere.
+// Credit is money that an account got from elsewhere, or back from an order by a transaction that may expire.
 type Credit struct {
 	Account uint32
 	Asset   uint16
@@ -67,7 +68,7 @@ type Event struct {
 // Reset empties the recorder and keeps its memory.
 func (r *Recorder) Reset() {
 	*r = Recorder{
-		NoEvents: r.NoEvents, KeepsCredits: r.KeepsCredits, Credits: r.Credits[:0],
+		NoEvents: r.NoEvents, KeepsCredits: r.KeepsCredits, Credits: r.Credits[:0], freed: r.freed[:0],
 		Frames: r.Frames[:0], Txs: r.Txs[:0], Outcomes: r.Outcomes[:0],
 		Events: r.Events[:0], Withdrawals: r.Withdrawals[:0], Keys: r.Keys[:0],
 	}

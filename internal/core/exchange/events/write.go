@@ -28,8 +28,15 @@ func (r *Recorder) EndTx(tx *frame.Entry, account uint32, status Status, work ui
 		t.FirstOutcome, t.Ops = r.txOutcome, len(r.Outcomes)-r.txOutcome
 		t.FirstEvent, t.Events = r.txEvent, len(r.Events)-r.txEvent
 		r.txOutcome, r.txEvent = len(r.Outcomes), len(r.Events)
+		if tx.LastBlock != 0 {
+			r.Credits = append(r.Credits, r.freed...)
+		}
+		r.freed = r.freed[:0]
 	}
 }
+
+// Free reports what a cancel has made available. It is a credit if the transaction has a last block, since it may then never come.
+func (r *Recorder) Free(c Credit) { r.freed = append(r.freed, c) }
 
 // EndOp closes an operation.
 func (r *Recorder) EndOp(outcome Outcome) {

@@ -5,6 +5,7 @@
 // bid draws nothing, and fails in a turn. After the turn it would have had what the cancel freed.
 //
 // So once a turn holds something for an account that its draw cannot reach, that draw must do without unposted credits.
+// What a cancel frees is one too, if its transaction can expire.
 package unposted
 
 import (
