@@ -13,10 +13,10 @@ func TestConfigureKeepsWhatIsNoAddress(t *testing.T) { // ER111
 	t.Parallel()
 	s := laidOut(t)
 	s.shell(`cd cluster; sed -i '1i no_reads = true' verifier1/node.toml; sed -i /^history_from/d verifier0/node.toml
-		sed -i 's|^ReadWritePaths=.*|& /mnt/archive|' ledger0/*.service; chmod 600 ledger0/node.toml`)
+		sed -i 's|^ReadWritePaths=.*|& /mnt/archive\nEnvironment=GOMEMLIMIT=3GiB|' ledger0/*.service; chmod 600 ledger0/node.toml`)
 	s.run("configure", "cluster", "--add-verifiers", hosts(t, 1))
 	s.shell(`cd cluster; grep '^no_reads = true' verifier1/node.toml && ! grep ^history_from verifier0/node.toml && grep ^history_from verifier3/node.toml &&
-		grep /mnt/archive ledger0/*.service && find ledger0/node.toml -perm 600 | grep .`)
+		grep /mnt/archive ledger0/*.service && grep ^Environment= ledger0/*.service && find ledger0/node.toml -perm 600 | grep .`)
 }
 
 func TestNoLostHomeOrKeyStopsTheAddingOfASuccessor(t *testing.T) { // ER111

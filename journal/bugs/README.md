@@ -591,6 +591,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PA501](PA501-a-placeholder-passed-for-an-invoice.md) | a placeholder passed for an invoice's number | fixed |
 | [RU500](RU500-a-key-outlived-one-of-its-numbers.md) | a key that was added twice outlived its revocation by number | fixed |
 | [PA502](PA502-a-shortened-month-was-paid-again.md) | a row was paid again once a spreadsheet had shortened its month | fixed |
+| [ER500](ER500-a-second-restore-dropped-revocations.md) | a second restore dropped the revocations that the first had carried | fixed |
+| [ER501](ER501-a-restore-forgot-the-last-backup.md) | after a restore, `act` forgot the last backup | fixed |
+| [ER502](ER502-configure-dropped-a-units-settings.md) | `configure` dropped a unit's settings | fixed |
 
 ## Reported, and not in this code
 

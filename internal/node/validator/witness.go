@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/home"
@@ -60,10 +61,16 @@ func (n *node) isLateToFound() bool {
 	return n.hooks.Now().Sub(n.genesis.Created) > foundingTime && !exists(filepath.Join(string(n.disk), "first-start"))
 }
 
-// BackedUp returns the highest block of any backup that the home has been told of, or 0 if a restore has followed that.
-func (s *Stopped) BackedUp() uint64 {
-	if s.Newest.SigningID.Follows(s.n.witness.SigningID, s.n.id) {
-		return 0
+// Kept returns how much of the highest backup is still the chain's, after any later restores.
+func (w Witness) Kept(eras era.List) uint64 {
+	kept := w.BackedUp
+	for _, e := range eras.All() {
+		if e.SigningID.Follows(w.SigningID, e.Chain) {
+			kept = min(kept, e.First-1)
+		}
 	}
-	return s.n.witness.BackedUp
+	return kept
 }
+
+// BackedUp returns the highest block of the chain that the home knows a backup to have.
+func (s *Stopped) BackedUp() uint64 { return s.n.witness.Kept(s.n.eras.list()) }

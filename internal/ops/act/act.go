@@ -316,7 +316,9 @@ func (s *signer) draft(ctx context.Context, o Options, mayLose error, pruned uin
 	if o.PostingKey != (genesis.Address{}) {
 		a.Operator = o.PostingKey
 	}
-	s.endRights(a, o)
+	if kind == era.Restore {
+		s.endRights(d.Acts, o)
+	}
 	a.Move, err = o.Move.draft(s.State())
 	return d, err
 }

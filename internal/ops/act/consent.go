@@ -102,7 +102,7 @@ func (s *signer) demands(c validator.Checked, o Options) (demands []demand, _ er
 	if err := errors.Join(s.checkPostingKey(a, o), s.checkClock(c.Acts)); err != nil {
 		return nil, err
 	}
-	demands = append(demands, s.rightsDemands(a, o)...)
+	demands = append(demands, s.rightsDemands(c.Acts, o)...)
 	if last := s.BackedUp(); last > a.Cut.Height && !o.GiveUpBackup {
 		demands = append(demands, demand{
 			fmt.Sprintf("A backup was made that has the blocks up to %d. Restore that instead. If it is lost, type lost", last), "lost",

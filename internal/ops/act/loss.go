@@ -96,7 +96,9 @@ func (s *signer) checkClock(run []era.Act) error {
 
 // endedRights returns the keys that the furthest survivor saw revoked after the cut, and the offices that it saw change hands.
 // A home that has not reached the cut judges those by its own last block, and so may name more.
-func (s *signer) endedRights(cut uint64) (revoked []era.Revocation, vacated []uint16) {
+// It adds those of the run's earlier restores, whose blocks are lost too: a verifier may never have run them.
+func (s *signer) endedRights(run []era.Act) (revoked []era.Revocation, vacated []uint16) {
+	cut := run[len(run)-1].Cut.Height
 	furthest := s.furthest(cut)
 	own := ledger.Officers(s.State().Catalog())
 	for office, key := range furthest.Officers {
@@ -104,12 +106,28 @@ func (s *signer) endedRights(cut uint64) (revoked []era.Revocation, vacated []ui
 			vacated = append(vacated, uint16(office))
 		}
 	}
-	return furthest.Revoked, vacated
+	revoked = slices.Clone(furthest.Revoked)
+	for _, earlier := range run[:len(run)-1] {
+		revoked, vacated = union(revoked, earlier.Revoked), union(vacated, earlier.Vacated)
+	}
+	slices.Sort(vacated)
+	return revoked[:min(len(revoked), era.MaxRevoked)], vacated
+}
+
+// union appends those of more that the list lacks.
+func union[T comparable](list, more []T) []T {
+	for _, item := range more {
+		if !slices.Contains(list, item) {
+			list = append(list, item)
+		}
+	}
+	return list
 }
 
 // endRights has a draft end again what the lost blocks had ended.
-func (s *signer) endRights(a *era.Act, o Options) {
-	revoked, vacated := s.endedRights(a.Cut.Height)
+func (s *signer) endRights(run []era.Act, o Options) {
+	a := &run[len(run)-1]
+	revoked, vacated := s.endedRights(run)
 	if s.State().CarriesRevocations() && (o.Revoke == nil || *o.Revoke > 0) {
 		a.Revoked, a.Vacated = revoked, vacated
 	} else if len(vacated) > 0 {
@@ -118,8 +136,9 @@ func (s *signer) endRights(a *era.Act, o Options) {
 }
 
 // rightsDemands has the owner agree to a draft that ends other rights than this home's verifiers have said.
-func (s *signer) rightsDemands(a *era.Act, o Options) []demand {
-	revoked, vacated := s.endedRights(a.Cut.Height)
+func (s *signer) rightsDemands(run []era.Act, o Options) []demand {
+	a := &run[len(run)-1]
+	revoked, vacated := s.endedRights(run)
 	atCut, count := s.State().Height() == a.Cut.Height, len(a.Revoked)+len(a.Vacated)
 	if !atCut {
 		vacated = slices.DeleteFunc(vacated, func(office uint16) bool { return !slices.Contains(a.Vacated, office) })

@@ -1,12 +1,12 @@
 package deploy
 
 import (
-	"cmp"
+	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
-	"strings"
 
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
@@ -31,8 +31,8 @@ PrivateDevices=yes
 PrivateTmp=yes
 ProtectHome=yes
 ProtectSystem=strict
-%[5]s
-%[4]s
+ReadWritePaths=/var/lib/quayside/%[1]s
+
 [Install]
 WantedBy=multi-user.target
 `
@@ -40,20 +40,22 @@ WantedBy=multi-user.target
 // goesFirst lets a challenger share its machine: the kernel starves or kills anything else before it.
 const goesFirst = "CPUWeight=10000\nIOWeight=10000\nOOMScoreAdjust=-900\n"
 
-// writablePaths are the lines of a unit that its owner changes, for an archive outside the home.
-var writablePaths = regexp.MustCompile(`(?m)^\s*ReadWritePaths\s*=.*$`)
-
+// writeUnit keeps the unit that a home has, which holds no address and may have its owner's settings.
 func writeUnit(home string, node *Node) error {
-	files := 1 << 16
-	if node.Role == Gateway || node.Role == Relay {
-		files = 1 << 18
-	}
-	var first string
-	if node.Role == Challenger {
-		first = goesFirst
-	}
 	path := filepath.Join(home, "quayside-"+node.Name+".service")
-	before, _ := os.ReadFile(path) // a new node has none
-	writable := cmp.Or(strings.Join(writablePaths.FindAllString(string(before), -1), "\n"), "ReadWritePaths=/var/lib/quayside/"+node.Name)
-	return disk.ReplaceBytes(path, 0o644, fmt.Appendf(nil, unitText, node.Name, node.Role.RunsAs(), files, first, writable))
+	unit, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(unit) == 0 {
+		files := 1 << 16
+		if node.Role == Gateway || node.Role == Relay {
+			files = 1 << 18
+		}
+		unit = fmt.Appendf(nil, unitText, node.Name, node.Role.RunsAs(), files)
+	}
+	if node.Role == Challenger && !bytes.Contains(unit, []byte("CPUWeight=")) {
+		unit = bytes.Replace(unit, []byte("[Service]\n"), []byte("[Service]\n"+goesFirst), 1)
+	}
+	return disk.ReplaceBytes(path, 0o644, unit)
 }

@@ -33,7 +33,7 @@ func Attest(ctx context.Context, dir string, n *network.Network, up *ledgerclien
 	}
 	tip := up.Tip().Height
 	if id := up.Eras.List().Newest().SigningID; tip > 0 && (w.Header == nil || id.Follows(w.SigningID, n.Genesis.ID())) {
-		w = validator.Witness{SigningID: id}
+		w = validator.Witness{SigningID: id, BackedUp: w.Kept(up.Eras.List())}
 	}
 	if tip > w.Height && len(homes) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, witnessPatience)

@@ -1,0 +1,9 @@
+# ER500: a second restore dropped the revocations that the first had carried
+
+Status: fixed
+
+- **Found by** a model tester, on real processes.
+- **Showed:** the disks were lost again while a restored ledger waited for its challenger. The second act revoked nothing, and the revoked key paid 500,000 USD.
+- **Cause:** a draft took its list only from verifiers' states, and those had not yet run the first act's.
+- **Fix:** it adds the keys and offices of every earlier restore in its run. A rule of the ledger could do that too, but signers would not see the whole list, and `--revoke 0` could not overrule it.
+- **Test:** `act.TestASecondRestoreRevokesWhatTheFirstDid`.
