@@ -1,6 +1,7 @@
 package gamesim
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -40,6 +41,7 @@ type longBacker struct {
 	stake     game.StakeID
 	root      merkle.Hash
 	allowance uint64
+	drewAt    uint64 // when it was first charged, since it last got an allowance
 }
 
 func newLongChecker() longChecker {
@@ -70,6 +72,12 @@ func (c *checker) longEvent(e game.Event, now uint64) error {
 		return c.longBacked(e)
 	case game.Out:
 		c.outs[e.Stake.ID] = e.Stake.Out
+	case game.Restarted:
+		if e.Retrial {
+			for _, b := range c.players[seat{e.Batch, e.Stake}].fork.backers {
+				b.allowance, b.drewAt = c.Params.Long.Allowance, 0
+			}
+		}
 	case game.DuelStarted:
 		return c.longStarted(e.Duel, now)
 	case game.DuelEnded:
@@ -85,6 +93,20 @@ func (c *checker) longEvent(e game.Event, now uint64) error {
 		}
 	}
 	return nil
+}
+
+// checkLongRetrial requires a backer of another root that had drawn on no allowance, and was still in, when the window could first close.
+func (c *checker) checkLongRetrial(e game.Restarted) error {
+	closes, left := e.Was+c.Params.Window, c.players[seat{e.Batch, e.Stake}].root
+	for _, k := range c.backers[e.Batch] {
+		b := c.players[seat{e.Batch, k.Stake}]
+		whole := k.Allowance == c.Params.Long.Allowance || k.At <= e.Was
+		if c.Edition3 && b.root != left && whole && c.outAt[k.Stake] >= closes && cmp.Or(b.drewAt, closes) >= closes {
+			c.result.Retrials++
+			return nil
+		}
+	}
+	return fmt.Errorf("R15: period %d has a retrial, and nobody on another root had kept pace", e.Batch)
 }
 
 func (c *checker) longBacked(e game.Backed) error {
@@ -152,6 +174,9 @@ func (c *checker) longEnded(e game.DuelEnded, now uint64) error {
 		}
 		for _, side := range d.Sides {
 			b := c.players[seat{d.Batch, side.Stake}]
+			if side.Used > c.Params.Clock {
+				b.drewAt = cmp.Or(b.drewAt, now)
+			}
 			b.allowance = min(b.allowance, side.Allowance-(max(side.Used, c.Params.Clock)-c.Params.Clock))
 		}
 	}

@@ -100,7 +100,11 @@ func (c *checker) restartEvent(e game.Event, now uint64) error {
 		if !c.onTrueFork(e.Stake, e.Batch) {
 			return nil
 		}
-		if e.Retrial {
+		if e.Retrial && c.Params.IsLong() {
+			if err := c.checkLongRetrial(e); err != nil {
+				return err
+			}
+		} else if e.Retrial {
 			if err := c.checkRetrial(e.Batch); err != nil {
 				return err
 			}

@@ -27,6 +27,18 @@ func TestRandomLong(t *testing.T) {
 	}
 }
 
+func TestRandomLongWithRetrials(t *testing.T) {
+	retrials := 0
+	playSeeds(t, max(*seeds/10, 1), func(seed uint64) Scenario {
+		sc := RandomLong(seed)
+		sc.Edition3, sc.Relay = true, 0
+		return sc
+	}, func(_ Scenario, r Result) { retrials += r.Retrials })
+	if t.Logf("%d retrials", retrials); *seeds >= 1000 && retrials == 0 {
+		t.Error("no run had a retrial")
+	}
+}
+
 // With -v and -week this prints the week's table in docs/watchers/protocol.md. By default a block stands for 20, so
 // that the window is 15,120 blocks, and block space is 20 times as scarce. Two of seven validators censor throughout.
 func TestAWeek(t *testing.T) {
@@ -84,6 +96,7 @@ func TestAWeek(t *testing.T) {
 				t.Parallel()
 				sc := Long(7*day, a.count)
 				sc.Faulty, sc.Attack.Styles, sc.Attack.Arrival, sc.Cuts = 2, a.styles, a.arrival, outage.Cuts
+				sc.Edition3 = !*edition2
 				if a.arrival != "" {
 					sc.Attack.Lead = 4 // the last two are the censors'
 				}

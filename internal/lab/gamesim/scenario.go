@@ -28,6 +28,9 @@ type Scenario struct {
 	Edition3  bool // the game has retrials, and a restart for every stake
 	Pace      *Pace
 	Cuts      Cuts
+
+	// Watch, if it is set, is shown the end of each block, for a judge from outside.
+	Watch func(Toy, *game.State, []game.Event)
 }
 
 // Verifier is an honest player.

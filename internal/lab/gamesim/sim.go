@@ -234,6 +234,9 @@ func (m *sim) block() error {
 	if err := cmp.Or(m.check.block(m.state, landed, events, sound), m.checkTwin()); err != nil {
 		return err
 	}
+	if m.Watch != nil {
+		m.Watch(m.toy, m.state, events)
+	}
 	m.planOutage()
 	if m.random.IntN(64) == 0 {
 		return m.restart()

@@ -14,7 +14,7 @@ import (
 var (
 	firstSeed = flag.Uint64("first", 1, "the first seed of TestRandom")
 	seeds     = flag.Uint64("seeds", 3000, "how many seeds TestRandom plays")
-	edition2  = flag.Bool("edition2", false, "play TestProductionGame by the rules of edition 2")
+	edition2  = flag.Bool("edition2", false, "play TestProductionGame and TestAWeek by the rules of edition 2")
 	large     = flag.Bool("large", false, "also run the attacks and searches that take half a minute or more")
 )
 

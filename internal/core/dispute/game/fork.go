@@ -69,7 +69,7 @@ type backing struct {
 	allowance  uint64
 	late       bool
 	replaced   bool // it was late, and has been sent again in time
-	unheard    bool // it was its claim's first to go out in this window without having met every early rival
+	unheard    bool // it is its claim's first in this window that may be a verifier who left before it had met every early rival
 }
 
 func (b *backing) live() bool { return !b.late && b.stake.Out == NotOut }

@@ -214,7 +214,7 @@ func (s *State) readStakes(r *reader) {
 }
 
 func (s *State) readBackings(r *reader, n uint64) {
-	lastMark := max(markLate, markUnheard*bit(s.retries()))
+	lastMark := max(markLate, markUnheard*bit(s.renewed()))
 	for range r.count() {
 		b, mark := Backing{Stake: StakeID(r.uint()), At: r.uint(), Opened: r.uint(), Batch: n}, uint64(0)
 		if s.format() == openFormat {

@@ -86,6 +86,9 @@ func (s *State) restartWindows() {
 				s.emit(Restarted{Batch: f.batch, Parent: f.parent, Was: f.opened, Stake: first.stake.ID, Retrial: !allLate})
 				f.opened = s.now()
 				s.forgetUnheard(f)
+				if !allLate {
+					s.refill(f)
+				}
 			}
 		}
 	}

@@ -7,11 +7,14 @@ import "slices"
 // in that way, is unheard. No other root can then be final without a new window, which is a retrial (R3).
 //
 // A liar can pose as such a verifier only by really putting out its table, so each retrial takes many stakes out of the dispute.
+//
+// A long window's rounds drop duels, so there a verifier need have beaten nobody. It is known by its allowance: whoever has drawn
+// on none when the window closes is unheard, should its root then lose. A liar that meets a verifier for a round has drawn on its own.
 
 // renewed reports whether the chain has the rules of edition 3.
 func (s *State) renewed() bool { return !s.params.Ranked() && s.edition3 != nil && s.edition3() }
 
-// retries is false under a long window, whose rounds drop duels, so that a liar would have to put out nobody.
+// retries reports whether the chain has the retrials of a short window.
 func (s *State) retries() bool { return !s.params.IsLong() && s.renewed() }
 
 // lastEarly returns the last block in which a backing of f is early. A duel that has begun by then is early too.
@@ -45,11 +48,59 @@ func (s *State) markUnheard(k *stake, early []*duel) {
 	for _, b := range k.backings {
 		f := b.claim.fork
 		unbeaten := func(d *duel) bool { return d.fork == f && d.running() }
-		if b.live() && b.at <= s.lastEarly(f) && s.rules().closed(f) && !slices.ContainsFunc(early, unbeaten) && !b.claim.unheard {
-			b.unheard, b.claim.unheard = true, true
-			s.batch(f.batch).forgetDigest()
+		if b.live() && b.at <= s.lastEarly(f) && s.rules().closed(f) && !slices.ContainsFunc(early, unbeaten) {
+			s.mark(b)
 		}
 	}
+}
+
+func (s *State) mark(b *backing) {
+	if !b.claim.unheard {
+		b.unheard, b.claim.unheard = true, true
+		s.batch(b.batch()).forgetDigest()
+	}
+}
+
+// markPunctual marks those who have kept pace in each contested fork whose window closes with this block. calmWas is calmAt before the block.
+func (s long) markPunctual(calmWas uint64) {
+	for _, in := range s.batches {
+		for _, f := range in.order {
+			if f.liveRoots < 2 || s.closedAt(f, s.now(), calmWas) || !s.closedAt(f, s.now()+1, s.calmAt) {
+				continue
+			}
+			drawing := s.drawing(f)
+			for _, b := range f.backings {
+				// One that was late, and is early by a restart, had no allowance to draw on.
+				restarted := b.at > b.opened+s.params.Early() && b.at <= f.opened
+				if b.live() && !drawing[b.stake] && (b.allowance == s.params.Long.Allowance || restarted) {
+					s.mark(b)
+				}
+			}
+		}
+	}
+}
+
+// drawing returns the stakes that have used up their clock in a running duel of f.
+func (s long) drawing(f *fork) map[*stake]bool {
+	drawing := map[*stake]bool{}
+	for _, d := range s.duels {
+		for i, k := range d.stakes {
+			if d.fork == f && d.ClockLeft(s.params, i, s.now()) < d.Sides[i].Allowance {
+				drawing[k] = true
+			}
+		}
+	}
+	return drawing
+}
+
+// refill gives a whole allowance to those who go on to a retrial, or liars could prolong a dispute until a verifier's outages added up.
+func (s *State) refill(f *fork) {
+	for _, b := range f.backings {
+		if b.live() {
+			b.allowance = s.params.Long.Allowance
+		}
+	}
+	s.batch(f.batch).forgetDigest()
 }
 
 // owesRetrial reports whether one root is left, and another had a backer that went unheard in this window.
@@ -72,6 +123,7 @@ func (t Tables) RetrialCost() int { return t.Seats / 2 }
 
 // Bounds returns the most blocks to the next batch's decision, from the opening of its present window or from its parent's
 // decision, whichever is later (GAME-5). The first holds if a verifier backs it in that window and stays, and the second whoever plays.
+// Under a long window the first leaves out retrials, for which there is no closer bound than the second.
 func (s *State) Bounds() (defended, anyway uint64) {
 	p, t := s.params, s.params.Tables
 	defended, anyway = p.Bound(), (s.RestartsLeft()+1)*p.WindowBound()

@@ -3,6 +3,7 @@ package game_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,19 +61,97 @@ func TestAVerifierThatIsUpOnlyInWindowsBeatsAnyCrowd(t *testing.T) { // R3, GAME
 	}
 }
 
-func TestAVerifierThatIsUpOnlyInALongWindowBeatsMoreLiarsThanOneTableSeats(t *testing.T) {
+func TestBeforeEdition3AVerifierThatIsUpOnlyInWindowsBeatsACrowd(t *testing.T) {
 	knownbug.Expect(t, knownbug.Bug{ID: "GM200", Symptom: "a false root of batch 1 is final"}, func(t *testing.T) {
-		p := fewSeats(3)
-		p.Long = game.Long{Period: 15, Batches: 1, Allowance: 20, Early: 25, Round: 48}
-		p.Window = p.EarlyLiarsLast() + 1
 		visits := make([]visit, 150)
 		for i := range visits {
 			visits[i] = visit{batch: 1, lie: uint64(i)}
 		}
-		w := newWatch(t, p, 1, visits...)
-		w.edition3 = true
-		w.play()
+		newWatch(t, shortestLong(3), 1, visits...).play()
 	})
+}
+
+// shortestLong is fewSeats under the shortest long window that outlasts its early liars, while all of them meet.
+func shortestLong(seats int) game.Params {
+	p := fewSeats(seats)
+	p.Long = game.Long{Period: 15, Batches: 1, Allowance: 20, Early: 25, Round: 48}
+	p.Window = p.EarlyLiarsLast() + 1
+	return p
+}
+
+func TestAVerifierThatIsUpOnlyInALongWindowBeatsMoreLiarsThanOneTableSeats(t *testing.T) { // R15, GAME-4, GM200
+	visits := make([]visit, 150)
+	for i := range visits {
+		visits[i] = visit{batch: 1, lie: uint64(i)}
+	}
+	w := newWatch(t, shortestLong(3), 1, visits...)
+	w.edition3 = true
+	w.play()
+	require.Equal(t, 1, w.restarts(1))
+}
+
+func TestAVerifierThatIsUpOnlyInLongWindowsBeatsAnyCrowd(t *testing.T) { // R15, GAME-4
+	retrials := countBrawls(t, *brawls/4, func(t *testing.T, seed uint64) bool {
+		r := rand.New(rand.NewPCG(seed, 4))
+		p := shortestLong(2 + r.IntN(7))
+		batches, lies, visits := 1+r.IntN(3), 1+r.Uint64N(100), make([]visit, 1+r.IntN(200))
+		for i := range visits {
+			visits[i] = visit{batch: 1 + r.Uint64N(uint64(batches)), after: r.Uint64N(p.Window >> r.IntN(6)), window: r.IntN(2) * r.IntN(3), lie: r.Uint64N(lies)}
+		}
+		w := newWatch(t, p, batches, visits...)
+		w.edition3, w.lag = true, r.Uint64N(p.Long.Early-p.Long.Allowance)
+		w.play()
+		return slices.ContainsFunc(eventsOf[game.Restarted](w.table), func(e game.Restarted) bool { return e.Retrial })
+	})
+	require.NotZero(t, retrials)
+}
+
+func TestALongWindowThatIsWatchedIsWonAgainstAnyNumberOfStakes(t *testing.T) { // R15, GAME-4, GAME-5
+	p := shortestLong(3)
+	require.Zero(t, countBrawls(t, *brawls/4, func(t *testing.T, seed uint64) bool { return brawlIn(t, seed, p.Window, p.Long, true) }))
+}
+
+// tightLong returns a table under a long window that closes while an early duel can still run.
+func tightLong(t *testing.T) (*table, game.Params) {
+	p := shortestLong(16)
+	p.Window = p.Long.Early + 5
+	g := newTable(t, p, 1)
+	g.edition3 = true
+	return g, p
+}
+
+func TestAVerifierThatWasLateForOneLongWindowIsHeardInTheNext(t *testing.T) { // R15, GAME-4
+	g, p := tightLong(t)
+	g.apply(lia, backing(0, g.lie(3, 0), 1))
+	g.endThrough(2 + p.Long.Early)
+	g.apply(hal, backing(0, g.truth, 1))
+	g.end()
+	g.fight(map[game.Key]cast.Story{hal: g.truth})
+	require.Len(t, eventsOf[game.Restarted](g), 1)
+
+	g.endThrough(g.Height() + p.Long.Early - 1)
+	g.apply(mia, backing(0, g.lie(3, 1), 1))
+	g.end()
+	g.fight(map[game.Key]cast.Story{mia: g.lie(3, 1)})
+	require.Zero(t, g.Final().Batch)
+	require.True(t, eventsOf[game.Restarted](g)[1].Retrial)
+}
+
+func TestALongWindowsRetrialRefillsAllowances(t *testing.T) { // R15, A9
+	g, p := tightLong(t)
+	g.apply(lia, backing(0, g.lie(3, 0), 1))
+	g.endThrough(p.Long.Early)
+	g.apply(hal, backing(0, g.truth, 1))
+	g.end()
+	allowance := func() uint64 {
+		stake, _ := g.StakeByTag(hal, 0)
+		left, _ := g.LeastAllowance(stake.ID)
+		return left
+	}
+	require.EqualValues(t, 1, allowance())
+	g.fight(map[game.Key]cast.Story{hal: g.truth})
+	require.True(t, eventsOf[game.Restarted](g)[0].Retrial)
+	require.Equal(t, p.Long.Allowance, allowance())
 }
 
 // shield plays a verifier that stays against two liars in each window, who hide from it behind idle stakes on the true root.

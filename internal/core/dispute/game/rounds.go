@@ -13,7 +13,10 @@ func (s long) endBlock() {
 	if s.decideAll() {
 		s.beginRounds()
 	}
-	s.countCrowd()
+	calmWas := s.calmAt
+	if s.countCrowd(); s.renewed() {
+		s.markPunctual(calmWas)
+	}
 }
 
 // endRounds stops the duels that have run for a whole round. Each side keeps no more allowance than its clock

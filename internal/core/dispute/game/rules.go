@@ -64,9 +64,10 @@ func (s open) backed(k *stake) {
 	s.stakes.touch(k)
 }
 
-func (s open) closed(f *fork) bool {
-	calm := s.calmAt+1 >= f.opened+s.params.Window
-	return calm || s.now() >= f.opened+s.params.LongestWindow()
+func (s open) closed(f *fork) bool { return s.closedAt(f, s.now(), s.calmAt) }
+
+func (s open) closedAt(f *fork, now, calmAt uint64) bool {
+	return calmAt+1 >= f.opened+s.params.Window || now >= f.opened+s.params.LongestWindow()
 }
 
 func (s open) ripe(f *fork) bool { return f.liveRoots == 1 && s.closed(f) }

@@ -15,6 +15,7 @@ type Overtime struct {
 	Since     uint64 // the block that would have decided it with no dispute
 	DecidedBy uint64 // the last block that can, unless there is a time in which it has no live root
 	Defended  uint64 // the same, if a verifier backs it in this window and stays
+	Long      bool   // the window is, so Defended leaves out retrials
 }
 
 // OvertimeOf returns nil unless the game is in overtime.
@@ -25,7 +26,7 @@ func OvertimeOf(g *game.State) *Overtime {
 	}
 	params, from := g.Params(), max(fork.Opened, g.Final().Height)
 	defended, anyway := g.Bounds()
-	return &Overtime{Fork: fork, Since: fork.First + params.Window, DecidedBy: from + anyway, Defended: from + defended}
+	return &Overtime{Fork: fork, Since: fork.First + params.Window, DecidedBy: from + anyway, Defended: from + defended, Long: params.IsLong()}
 }
 
 // Blocks returns how long the overtime has lasted at a height. It is 0 for nil.
@@ -47,11 +48,15 @@ func (o *Overtime) Tell(height uint64, blockTime time.Duration) *api.Overtime {
 	} else if o.LiveRoots < 2 {
 		why = "a crowd of backings is holding its window open, so that none of them is shut out"
 	}
+	playing := "a verifier keeps playing"
+	if o.Long {
+		playing += " and no crowd wins a retrial"
+	}
 	return &api.Overtime{
 		Batch: o.Batch, SinceHeight: o.Since, DecidedByHeight: o.DecidedBy,
 		LiveRoots: uint32(o.LiveRoots), LiveStakes: uint32(o.Live), Duels: uint32(o.Duels),
-		Reason: fmt.Sprintf("Batch %d is in overtime since block %d: %s. Later batches and withdrawals wait for it, until block %d at the latest if a verifier keeps playing, and block %d if none does. The first is in about %s.",
-			o.Batch, o.Since, why, o.Defended, o.DecidedBy, clock.Blocks(max(o.Defended, height)-height, blockTime)),
+		Reason: fmt.Sprintf("Batch %d is in overtime since block %d: %s. Later batches and withdrawals wait for it, until block %d at the latest if %s, and block %d otherwise. The first is in about %s.",
+			o.Batch, o.Since, why, o.Defended, playing, o.DecidedBy, clock.Blocks(max(o.Defended, height)-height, blockTime)),
 	}
 }
 
