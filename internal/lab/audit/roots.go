@@ -23,7 +23,8 @@ type batch struct {
 	falseRoots map[merkle.Hash]bool
 	decided    uint64
 	overdue    bool
-	restarts   uint64 // since its parent was decided
+	restarts   uint64                  // since its parent was decided
+	heard      map[game.StakeID]uint64 // by stake: the opening of the last window in which it has lost its claim to a retrial
 }
 
 // disputes follows the game from its events.
@@ -31,7 +32,7 @@ type disputes struct {
 	batches      []*batch // batch 0 is the opening
 	final, ended uint64
 	ends         []uint64 // the last batch of each undecided period that has ended
-	out          map[game.StakeID]bool
+	out          map[game.StakeID]defeat
 	lied         map[game.StakeID]uint64 // the first batch for which a stake backed a false root
 	rules        game.Params             // in force
 	restarts     uint64                  // that a window has, by the edition in force
@@ -41,7 +42,7 @@ type disputes struct {
 func newDisputes(g *genesis.Genesis) disputes {
 	return disputes{
 		batches: []*batch{{root: g.Opening.Root}}, rules: g.Game,
-		out: map[game.StakeID]bool{}, lied: map[game.StakeID]uint64{}, stakes: stakeBooks{locked: map[game.StakeID]uint64{}, rewards: map[game.StakeID]uint64{}},
+		out: map[game.StakeID]defeat{}, lied: map[game.StakeID]uint64{}, stakes: stakeBooks{locked: map[game.StakeID]uint64{}, rewards: map[game.StakeID]uint64{}},
 	}
 }
 
@@ -98,9 +99,11 @@ func (j *judge) checkGame(b Block) {
 		case game.Backed:
 			j.backed(b.Height, e.Backing)
 		case game.Out:
-			d.out[e.Stake.ID] = true
+			d.out[e.Stake.ID] = defeat{b.Height, e.Stake.Out}
+		case game.DuelEnded:
+			d.duelEnded(e, b.Height)
 		case game.Restarted:
-			d.retry(e, b.Height)
+			j.retried(e, b.Height)
 		case game.Removed:
 			if d.valid(e.Entry) && !d.offTrueChain(e.Backing) {
 				j.violate(NoValidRemoved, "block %d removes %s, the valid root of batch %d", b.Height, e.Root.Short(), e.Batch)
@@ -150,7 +153,7 @@ func (j *judge) backed(height uint64, backing game.Backing) {
 	b.backers = append(b.backers, backing)
 }
 
-func (d *disputes) live(b game.Backing) bool { return !d.out[b.Stake] }
+func (d *disputes) live(b game.Backing) bool { return d.out[b.Stake] == defeat{} }
 
 // restart opens a batch's window again, if it has live backers and none of them came early, and it has a restart left.
 func (d *disputes) restart(b *batch, height uint64) {
@@ -160,18 +163,6 @@ func (d *disputes) restart(b *batch, height uint64) {
 	}
 	if b.opened = height; b == d.batches[d.next()] && d.batches[d.final].decided < height {
 		b.restarts++
-	}
-}
-
-// retry takes the ledger's word for a retrial, if there has been a crowd and some backer of the batch is out.
-func (d *disputes) retry(e game.Restarted, height uint64) {
-	if !e.Retrial || e.Batch >= uint64(len(d.batches)) || d.stakes.most <= d.rules.Tables.Seats {
-		return
-	}
-	b := d.batches[e.Batch]
-	onTrueChain := slices.ContainsFunc(b.backers, func(k game.Backing) bool { return k.Stake == e.Stake })
-	if onTrueChain && slices.ContainsFunc(b.backers, func(k game.Backing) bool { return !d.live(k) }) {
-		b.opened = height
 	}
 }
 

@@ -53,8 +53,20 @@ func (r *referee) rootEvent(event game.Event, now uint64) {
 	switch e := event.(type) {
 	case game.Backed:
 		r.backed(e, now)
+	case game.Restarted:
+		if e.Retrial && !r.liars[e.Stake] {
+			r.retried(e, now)
+		}
 	case game.Finalized:
 		r.finalized(e, now)
+	}
+}
+
+// retried adds a window to a batch's bound, if there are the stakes to pay for it.
+func (r *referee) retried(e game.Restarted, now uint64) {
+	b, t := r.batches[e.Batch], r.params.Tables
+	if b.retrials++; r.stakes <= t.Seats || !r.params.IsLong() && b.retrials > uint64(1+r.stakes/t.RetrialCost()) {
+		r.broke("batch %d has retrial %d in block %d, among only %d stakes", e.Batch, b.retrials, now, r.stakes)
 	}
 }
 
@@ -94,9 +106,11 @@ func (r *referee) finalized(e game.Finalized, now uint64) {
 		r.broke("a false root of batch %d became final in block %d", e.Batch, now)
 	}
 	r.FalseRootsRemoved += len(b.falseRoots)
-	if from := max(b.firstRoot, r.finalAt); now > from+r.DisputeBlocksBound {
-		r.broke("batch %d took %d blocks, over the bound of %d", e.Batch, now-from, r.DisputeBlocksBound)
+	bound := r.params.Bound() + b.retrials*r.params.WindowBound()
+	if from := max(b.firstRoot, r.finalAt); now > from+bound {
+		r.broke("batch %d took %d blocks, over the bound of %d", e.Batch, now-from, bound)
 	}
+	r.DisputeBlocksBound = max(r.DisputeBlocksBound, bound)
 	r.DisputeBlocksMax, r.finalAt = max(r.DisputeBlocksMax, now-b.firstRoot), now
 }
 
@@ -104,6 +118,7 @@ func (r *referee) moneyEvent(event game.Event) {
 	switch e := event.(type) {
 	case game.Locked:
 		r.staked[e.Stake.Owner] += e.Stake.Amount
+		r.stakes++
 		if r.honest(e.Stake.Owner) {
 			r.HonestStake += e.Stake.Amount
 		} else {

@@ -10,7 +10,7 @@ import (
 
 func TestTheRefereeSaysSoWhenAFalseRootWins(t *testing.T) {
 	r := newReferee(NewAttack(2, 1, t.Logf))
-	r.DisputeBlocksBound = 1000
+	r.params = game.DefaultParams()
 	entry := func(root byte) game.Entry { return game.Entry{Batch: 2, Root: merkle.Hash{root}} }
 	r.truth.Store(uint64(2), entry(0).Root)
 	for _, event := range []game.Event{
@@ -36,5 +36,23 @@ func TestARunThatIsStoppedEarlyBreaksNoPromise(t *testing.T) {
 	}
 	if r.judged = true; r.finish(liar.Report{}).err() == nil {
 		t.Error("a false root outlasted the attack, and nothing was said")
+	}
+}
+
+func TestOnlyARetrialThatACrowdPaidForLengthensTheRefereesBound(t *testing.T) {
+	for _, c := range []struct {
+		stakes, retrials int
+		blocks           uint64
+		broken           bool
+	}{{201, 0, 60_748, false}, {201, 0, 60_749, true}, {201, 1, 800, true}, {300, 0, 60_749, true}, {300, 1, 91_122, false}, {300, 1, 91_123, true}, {300, 4, 2000, true}} {
+		r := newReferee(NewAttack(1, 1, t.Logf))
+		r.params, r.stakes = game.DefaultParams(), c.stakes
+		r.rootEvent(game.Backed{Stake: 1, Batch: 1}, 10)
+		for range c.retrials {
+			r.rootEvent(game.Restarted{Stake: 1, Batch: 1, Retrial: true}, 500)
+		}
+		if r.rootEvent(game.Finalized{Batch: 1}, 10+c.blocks); (len(r.Broken) > 0) != c.broken {
+			t.Errorf("%+v: %q", c, r.Broken)
+		}
 	}
 }

@@ -17,7 +17,7 @@ type DisputeFigures struct {
 	ValidRootsRemoved  int `json:"valid_roots_removed"`
 
 	DisputeBlocksMax uint64 `json:"dispute_blocks_max"` // from a batch's first root to its decision
-	// DisputeBlocksBound runs from a batch's first root or its parent's decision, whichever is later.
+	// DisputeBlocksBound runs from a batch's first root or its parent's decision, whichever is later. Each retrial adds a window to it.
 	DisputeBlocksBound uint64 `json:"dispute_blocks_bound"`
 	LiarStakes         int    `json:"liar_stakes"` // the crowd's too
 	BatchTxsMax        uint64 `json:"attacked_batch_txs_max"`

@@ -36,6 +36,8 @@ type referee struct {
 	liarDone chan struct{}
 	truth    sync.Map // a batch, to its true root
 
+	params  game.Params
+	stakes  int                   // that have been locked
 	batches map[uint64]*refereed  // the undecided
 	dueled  map[game.StakeID]bool // the gang's stakes that have been in a duel
 	liars   map[game.StakeID]bool // stakes that backed a false root, until they are forfeited
@@ -57,6 +59,7 @@ type refereed struct {
 	firstRoot  uint64 // the block that took it
 	defended   bool   // an honest stake has backed it
 	backedTrue bool
+	retrials   uint64 // on its true parent
 	falseRoots map[merkle.Hash]bool
 }
 
@@ -151,7 +154,8 @@ func (r *referee) block(v *ledgerView) {
 		return bytes.Equal(ed25519.PubKey(key[:]).Address(), v.Record.Block.ProposerAddress)
 	})
 	undecided, movesBefore := !r.decided(s), r.HonestMoves
-	r.DisputeBlocksBound, _ = s.Bounds()
+	r.params = s.Params()
+	r.DisputeBlocksBound = max(r.DisputeBlocksBound, r.params.Bound())
 	for _, event := range v.effects.Game {
 		r.duelEvent(event, now)
 		r.rootEvent(event, now)
