@@ -59,7 +59,7 @@ func (e *Engine) expectRoot(root, want merkle.Hash, batch uint64, frames uint32)
 
 // seek takes a cursor to a position, from where it is or from the image before or after, whichever costs least.
 func (e *Engine) seek(c *cursor, to position, forward bool) error {
-	r := e.catalog.route(c.at, to, forward)
+	r := e.catalog.route(c.at, to, forward, c == e.final.cursor)
 	if r.from == (position{}) {
 		if to.batch <= e.catalog.marks().first {
 			return notHeld(to.batch)

@@ -28,7 +28,7 @@ func BenchmarkFarMoves(b *testing.B) {
 	for n := range moves {
 		p := e.duels(random, 1+n*batches/moves, 1)[0]
 		to := endOf(p.batch - 1)
-		from := e.catalog.route(position{}, to, false).from
+		from := e.catalog.route(position{}, to, false, false).from
 		m, _ := e.catalog.imageBy(from.batch - 1)
 		loaded += m.bytes
 		for number := min(from.batch, to.batch); number < max(from.batch, to.batch); number++ {

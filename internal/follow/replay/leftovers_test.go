@@ -1,12 +1,15 @@
 package replay
 
 import (
+	"log/slog"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/disk/disktest"
 )
 
 func TestARestartDeletesWhatAKillLeftHalfWritten(t *testing.T) {
@@ -48,6 +51,37 @@ func TestADuelGoesOnWhenTheOnlyImageIsDamaged(t *testing.T) {
 		check(t, s.dispute(e, batch))
 	}
 	s.finalize(t, e, 4)
+	check(t, e.Close())
+}
+
+func TestAFinalStateThatIsLentOutlivesTheOnlyImage(t *testing.T) { // VE32
+	s, cfg := shared(), small(t.TempDir())
+	cfg.imageBatches, cfg.Held = 0, true
+	cfg.Spare = func() (uint64, error) { return 0, nil }
+	e := s.create(t, cfg)
+	s.play(t, e, 1, 4, true)
+	s.finalize(t, e, 0)
+	check(t, os.Truncate(e.disk.imageFile(0).path, 100))
+	for _, batch := range []uint64{4, 1, 3, 2} {
+		check(t, s.dispute(e, batch))
+	}
+	s.finalize(t, e, 4)
+	check(t, e.Close())
+}
+
+func TestAChallengerDuelsOnWhileAnImageWaitsForRoom(t *testing.T) { // VE33
+	s, cfg := shared(), small(t.TempDir())
+	cfg.Patience = disk.NewPatience(t.Context(), slog.New(slog.DiscardHandler))
+	images := disktest.Freezable(t, folder(cfg).imagesDir())
+	e := s.create(t, cfg)
+	images.Full.Store(true)
+	s.play(t, e, 1, 4, true)
+	eventually(t, "the image is begun", func() bool { return len(batchesWith(folder(cfg).imagesDir(), ".tmp")) > 0 })
+	check(t, s.dispute(e, 4))
+
+	images.Full.Store(false)
+	eventually(t, "the image is written", func() bool { m, _ := e.catalog.imageBy(4); return m.batch == 3 })
+	check(t, e.loadImage(state.New(), 3))
 	check(t, e.Close())
 }
 

@@ -36,7 +36,10 @@ type route struct {
 
 // route returns the cheapest way for a state that is at one position to get to another, which must be
 // listed. If forward, it crosses nothing that comes later. Its from is nowhere if there is none.
-func (c *catalog) route(at, to position, forward bool) route {
+//
+// A final state loads no image that is the only one, if it can help that: should the file prove damaged,
+// nothing would be left to make it again from. Another image is due before crossing costs a few times as much.
+func (c *catalog) route(at, to position, forward, final bool) route {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	best := route{cost: math.MaxInt64}
@@ -62,7 +65,9 @@ func (c *catalog) route(at, to position, forward bool) route {
 		distance := c.find(to.batch-1).cost + to.offset - start.cost - r.from.offset
 		distance = max(distance, -distance)
 		r.cost = distance + min(rehashFactor*distance, stateBytes/rehashesPerCrossing)
-		if r.loads {
+		if !r.loads && final && len(c.images) == 1 {
+			return r
+		} else if r.loads {
 			r.cost += stateBytes / loadsPerCrossing
 		}
 		if r.cost < best.cost {

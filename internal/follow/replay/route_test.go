@@ -13,6 +13,6 @@ func TestASweepPassesAnImageAndAFarMoveLoadsIt(t *testing.T) {
 		c.add(number, record{JournalBytes: batchBytes}, false)
 	}
 	before, after := position{batch: 4, frame: 64, offset: batchBytes - stepBytes}, position{batch: 5, frame: 64, offset: stepBytes / 8}
-	require.False(t, c.route(before, after, false).loads)
-	require.True(t, c.route(endOf(2), after, false).loads)
+	require.False(t, c.route(before, after, false, false).loads)
+	require.True(t, c.route(endOf(2), after, false, false).loads)
 }
