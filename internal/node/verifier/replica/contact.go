@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,10 +51,14 @@ type Contact struct {
 	revision atomic.Uint64
 
 	inquiry atomic.Pointer[inquiry] // the next, if anybody waits for one
+
+	waking         sync.Mutex
+	wakingPatience time.Duration
+	unanswered     *time.Time // the last value of assured at which a roll call of [Contact.Unseen] failed
 }
 
 func newContact(g *genesis.Genesis, up *ledgerclient.Client) *Contact {
-	return &Contact{genesis: g, up: up, silence: max(StaleBlocks*g.BlockTime(), minSilence), started: time.Now()}
+	return &Contact{genesis: g, up: up, silence: max(StaleBlocks*g.BlockTime(), minSilence), started: time.Now(), wakingPatience: 2 * firstRollCall}
 }
 
 // since also counts time that the machine spent asleep, which the monotonic clock does not.
@@ -142,12 +147,21 @@ func (c *Contact) NotReached(height uint64) string {
 func (c *Contact) LikelyTip() uint64 { return c.up.Tip().Height + c.Unseen() }
 
 // Unseen returns how many blocks a silence may be hiding. A step of the wall clock looks like a
-// sleep, so that counts only once the node has also waited for a block in vain.
+// sleep, and only the ledger can tell them apart. So the first call after either waits for a short roll call.
 func (c *Contact) Unseen() uint64 {
-	if assured := *cmp.Or(c.assured.Load(), &c.started); time.Since(assured) > c.silence {
-		return uint64(since(assured) / c.genesis.BlockTime())
+	c.waking.Lock()
+	defer c.waking.Unlock()
+	assured := cmp.Or(c.assured.Load(), &c.started)
+	if since(*assured) <= c.silence {
+		return 0
 	}
-	return 0
+	if time.Since(*assured) <= c.silence && c.unanswered != assured {
+		if c.callRoll(context.Background(), c.wakingPatience) {
+			return 0
+		}
+		c.unanswered = assured
+	}
+	return uint64(since(*assured) / c.genesis.BlockTime())
 }
 
 // Freshness describes an answer from a height.

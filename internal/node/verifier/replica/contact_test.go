@@ -8,11 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/era"
-	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ledgerclient/storytest"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // beforeAStep returns t as it would have been read before the wall clock stepped an hour forward.
@@ -24,9 +22,9 @@ func beforeAStep(t time.Time) time.Time {
 }
 
 func TestAStepOfTheClockHidesNoBlocks(t *testing.T) {
-	g := &genesis.Genesis{BlockMillis: 1000}
-	c := newContact(g, nil)
-	c.silence = 10 * time.Minute
+	t.Parallel()
+	c, _ := contactPast(t, 1)
+	c.silence, c.wakingPatience = 10*time.Minute, time.Minute
 	now := time.Now()
 	require.Equal(t, time.Hour, now.Round(0).Sub(beforeAStep(now).Round(0)))
 
@@ -34,7 +32,7 @@ func TestAStepOfTheClockHidesNoBlocks(t *testing.T) {
 	require.Zero(t, c.Unseen())
 
 	c.assured.Store(new(beforeAStep(now.Add(-2 * c.silence))))
-	require.Greater(t, c.Unseen(), uint64(3600), "if no block follows, the machine may have slept")
+	require.Greater(t, c.Unseen(), uint64(time.Hour/c.genesis.BlockTime()), "if no block follows, the machine may have slept")
 }
 
 // contactPast returns a contact with a ledger that is past a height.
@@ -94,12 +92,11 @@ func TestAStartDoesNotWaitForATipThatARestoreHasDropped(t *testing.T) {
 	require.Empty(t, c.NotReached(cut+3))
 }
 
-func TestAMachineThatWakesCutOffCountsTheBlocksThatItSleptThrough(t *testing.T) {
-	const symptom = "an hour asleep hides no block"
-	knownbug.Expect(t, knownbug.Bug{ID: "K13", Symptom: symptom}, func(t *testing.T) {
-		c := newContact(&genesis.Genesis{BlockMillis: 1000}, nil)
-		c.silence = 10 * time.Minute
-		c.assured.Store(new(beforeAStep(time.Now()))) // a sleep leaves the two clocks as a step does
-		require.NotZero(t, c.Unseen(), symptom)
-	})
+func TestAMachineThatWakesCutOffCountsTheBlocksThatItSleptThrough(t *testing.T) { // READ-4, K13
+	t.Parallel()
+	c, ledger := contactPast(t, 1)
+	ledger.StopAll()
+	c.silence = 10 * time.Minute
+	c.assured.Store(new(beforeAStep(time.Now()))) // a sleep leaves the two clocks as a step does
+	require.GreaterOrEqual(t, c.Unseen(), uint64(time.Hour/c.genesis.BlockTime()))
 }
