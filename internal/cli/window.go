@@ -111,10 +111,10 @@ func describeWindow(g *genesis.Genesis, t genesis.Terms) string {
 	challengerGB, ledgerGB := diskGB(t)
 	waits := time.Duration(span(p.Window + p.Long.Period))
 	return fmt.Sprintf("The window is %s blocks, or %v. A withdrawal waits for that, and up to %v more for its period to end.\n"+
-		"One verifier with one bond wins if it is cut off for up to %v in all, and a dispute then ends within %v.\n"+
+		"One verifier with one bond wins if it is cut off for up to %v in all, and a dispute then ends within %v, unless a crowd wins a retrial.\n"+
 		"Blocks take up to %s transactions a second. If all are full, a challenger needs %s GB of disk besides history, and a ledger node that prunes needs %s GB.\n"+
 		"A challenger needs %d cores and a disk that reads %.0f GB/s. It then answers the worst %s duels in %v, of a clock of %v.\n"+
-		"The outbox has room for %.0f withdrawals a second, on average over %v. Refunds and forced withdrawals can pass it, and take %.1f GB more of a verifier's memory in that time.\n"+
+		"The outbox has room for %.0f withdrawals a second, on average over %v. Refunds and forced withdrawals can pass it, and take %.1f GB more in that time, which a verifier's stated memory includes.\n"+
 		"The disk, the cores and the caps are scaled from runs of under an hour. See docs/operators/sizing.md.\n",
 		amount.Count(p.Window), span(p.Window), span(p.Long.Period), span(p.Long.Allowance), span(p.WindowBound()),
 		amount.Count(t.Limits.BlockSignatures*1000/max(int(blockTime.Milliseconds()), 1)), amount.Count(challengerGB), amount.Count(ledgerGB),

@@ -31,3 +31,7 @@ func TestInitTakesEveryWindowThatItSuggests(t *testing.T) { // CL94
 		}
 	}
 }
+
+func TestALongWindowsStatedMemoryHoldsItsOverflow(t *testing.T) { // GM90
+	require.Contains(t, succeed(t, found(filepath.Join(t.TempDir(), "c"), "--window", "7d")...), "with 35 GB of memory") // 30 for the state
+}

@@ -2,6 +2,7 @@ package genesis
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -71,9 +72,14 @@ func (l Limits) Size() (size Size) {
 	return size
 }
 
-// MemoryNeeded returns the GB that a verifier needs under t: that of the largest state, and what larger caps add to it.
+// MemoryNeeded returns the GB that a verifier needs under t: that of the largest state, with
+// what can pass its outbox while a long window's payouts wait, and what larger caps add to it.
 func (g *Genesis) MemoryNeeded(t Terms) uint64 {
-	return max(g.MemoryUnder(t), g.WorstMemoryGB(g.RoomUnder(t))) + uint64(t.Limits.Size().MemoryGB-Sizes()[0].MemoryGB)
+	worst := g.WorstMemoryGB(g.RoomUnder(t))
+	if t.Game.IsLong() {
+		worst += uint64(math.Round(t.OverflowGB()))
+	}
+	return max(g.MemoryUnder(t), worst) + uint64(t.Limits.Size().MemoryGB-Sizes()[0].MemoryGB)
 }
 
 // CoresNeeded estimates the Zen 5 cores that a verifier needs for l's floor, from the sizes on either side of it.
