@@ -51,7 +51,7 @@ type Loss struct {
 	Chain frame.ChainID `json:"chain_id"`
 	// SigningID is that of the history which it speaks of.
 	SigningID frame.ChainID `json:"signing_id"`
-	// Seen is its last block from before it started. If that is past Height, it has forgotten those between.
+	// Seen is its last block from before it started. If that is past Height, it may not have run those between.
 	Seen uint64 `json:"seen,omitempty"`
 	// Height is the verifier's last block, and PostingKey the ledger's there.
 	Height     uint64          `json:"height"`

@@ -142,6 +142,7 @@ var (
 //nolint:revive // they are documented there
 type (
 	Account       = rules.Account
+	EndedKey      = rules.EndedKey
 	Balance       = rules.Balance
 	Grant         = rules.Grant
 	Usage         = rules.Usage

@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"errors"
+	"iter"
 	"math/bits"
 	"slices"
 )
@@ -82,6 +83,26 @@ func (j Journal) cutSection() (first Index, entries []byte, rest Journal, err er
 		return 0, nil, nil, ErrJournal
 	}
 	return Index(j[0])<<16 | Index(j[1])<<24 | Index(j[2])<<32, j[sectionHeaderBytes:end:len(j)], j[end:], nil
+}
+
+// Cells yields those from first up to end that it changes, once for each change. Both bounds must be multiples
+// of a chunk. The journal must be one that [Store.Patch] has taken.
+func (j Journal) Cells(first, end Index) iter.Seq[Index] {
+	return func(yield func(Index) bool) {
+		for rest := j; len(rest) > 0; {
+			chunk, entries, after, _ := rest.cutSection()
+			for rest = after; first <= chunk && chunk < end && len(entries) > 0; {
+				size := entryHeaderBytes + bits.OnesCount8(entries[2])
+				for _, mask := range entries[entryHeaderBytes:size] {
+					size += bits.OnesCount8(mask)
+				}
+				if !yield(chunk + Index(binary.LittleEndian.Uint16(entries))) {
+					return
+				}
+				entries = entries[size:]
+			}
+		}
+	}
 }
 
 // change is one changed word. Unlike a journal's entries, changes are all of one

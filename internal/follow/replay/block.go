@@ -26,6 +26,8 @@ const MaxAhead = 12
 type Block struct {
 	Height uint64
 	Frames []frame.Placed
+	// Changes are what it did to the state, from [Engine.Publish] on.
+	Changes []state.Journal
 
 	signatures int
 	verdicts   []atomic.Uint32

@@ -30,6 +30,7 @@ func (e *Engine) Read(read func(height uint64, store *state.Store)) {
 // advance takes the mirror through the waves of a block that the head has run.
 func (e *Engine) advance(b *Block, waves []*wave, publish func()) error {
 	m, open, journals := &e.mirror, e.open, journalsOf(waves)
+	b.Changes = journals
 	m.surveying.Wait()
 	open.Lean = open.Lean || len(waves) > 0 && (e.disk.Watcher || b.batch <= e.unsurveyedThrough.Load())
 	surveys := len(waves) > 0 && !open.Lean

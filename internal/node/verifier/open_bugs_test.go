@@ -7,37 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/follow"
-	"github.com/tidewell/quayside/internal/ledgerclient"
-	"github.com/tidewell/quayside/internal/node/validator/validatortest"
-	"github.com/tidewell/quayside/internal/sys/keyfile"
 	"github.com/tidewell/quayside/internal/sys/knownbug"
-	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
-
-func TestARestartedVerifierTellsOfTheRevocationsOfItsLastBatch(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, knownbug.Bug{ID: "ER116", Symptom: "it has forgotten the revocation", Race: true}, func(t *testing.T) { // the batch may be sealed first
-		w := newWorld(t, setup{genesis: func(g *genesis.Genesis) { g.Limits.BatchBlocks = 15 }})
-		p, client := w.watcher().start(), serve.NewClient()
-		defer client.CloseIdleConnections()
-		tell := func() ledgerclient.Loss {
-			return must(ledgerclient.AskLoss(t.Context(), client, w.g.ID(), p.config.Listen, 0))
-		}
-		stolen := keyfile.Public(validatortest.Key("thief"))
-		p.reach(w.post(w.frameOf(maker, frame.Op{Kind: frame.AddKey, PublicKey: stolen}, frame.Op{Kind: frame.RevokePublicKey, PublicKey: stolen})))
-		w.ledger.Stop(0)
-		w.until("it tells of the revocation", func() bool {
-			told, _ := ledgerclient.AskLoss(t.Context(), client, w.g.ID(), p.config.Listen, 0) // it refuses while blocks still come
-			return len(told.Revoked) == 1
-		})
-		p.stop()
-		p.launch().until("it has opened its state", func(s *status) bool { return s.Position != nil })
-		require.Len(t, tell().Revoked, 1, "it has forgotten the revocation")
-	})
-}
 
 func TestUnderALongWindowALendersFalseStateIsRefused(t *testing.T) {
 	t.Parallel()

@@ -2,6 +2,7 @@ package verifier
 
 import (
 	"encoding/json"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -59,38 +60,76 @@ func (n lossTeller) serve(w http.ResponseWriter, r *http.Request) {
 	defer done()
 	told := ledgerclient.Loss{Chain: n.ID, Height: h.Height, PostingKey: h.PostingKey, GoesOnFrom: h.Height, GivesSnapshots: n.service != nil, Officers: ledger.Officers(h.Catalog)}
 	told.SigningID, told.Seen = h.NextSigningID, n.Lookout.Recalled()
-	if told.Height > cut {
+	if h.Height > cut {
 		told.GoesOnFrom = follow.KeptBefore(n.Genesis, n.Data, cut)
+	}
+	saved, restarted := n.RightsAfter(h)
+	if restarted {
+		told.Height, told.PostingKey, told.Officers = saved.Height, saved.PostingKey, saved.Officers
+	}
+	if told.Height > cut {
 		n.Engine.Read(func(_ uint64, store *state.Store) {
 			v := exchange.NewView(store)
-			told.Revoked, told.NextAccount = revokedAfter(v, cut), v.AccountCount()
+			ended := endedAfter(v, cut)
+			if told.NextAccount = v.AccountCount(); restarted {
+				ended, told.NextAccount = append(ended, savedAfter(saved, cut)...), saved.NextAccount
+			}
+			told.Revoked = revocations(v, ended)
 		})
 	}
 	writeJSON(w, told)
 }
 
-// revokedAfter pairs each key with the oldest of full rights that its account has kept, which is the likeliest to be there at the cut.
-// Keys whose limits have changed follow. The state does not say which way, so they lose their grants.
-func revokedAfter(v exchange.View, cut uint64) (revoked []era.Revocation) {
-	keepers := map[uint64]uint32{}
-	for _, index := range slices.Backward(v.RevokedAfter(cut)) {
+// endedAfter returns the keys that the state's blocks after a cut have revoked or limited, and some from earlier on its day.
+func endedAfter(v exchange.View, cut uint64) (ended []exchange.EndedKey) {
+	for _, index := range slices.Concat(v.RevokedAfter(cut), v.LimitedAfter(cut)) {
 		key, _ := v.Key(index)
-		if _, known := keepers[key.Account]; !known {
-			for _, other := range v.Keys(key.Account, math.MaxInt) {
-				if !other.Revoked && !other.TradeOnly {
-					keepers[key.Account] = uint32(other.Index)
+		ended = append(ended, exchange.EndedKey{Index: index, Account: key.Account, Revoked: key.Revoked})
+	}
+	return ended
+}
+
+func savedAfter(saved replica.Rights, cut uint64) (ended []exchange.EndedKey) {
+	for key, block := range saved.Ended {
+		if block > cut {
+			ended = append(ended, key)
+		}
+	}
+	return ended
+}
+
+// revocations pairs each revoked key with the oldest of full rights that its account has kept, which is the likeliest to be there at the cut.
+// Keys whose limits have changed follow. The state does not say which way, so they lose their grants.
+func revocations(v exchange.View, ended []exchange.EndedKey) (list []era.Revocation) {
+	revoked, limited := map[uint64]uint64{}, map[uint64]bool{}
+	for _, key := range ended {
+		if key.Revoked {
+			revoked[key.Index] = key.Account
+		} else {
+			limited[key.Index] = true
+		}
+	}
+	keepers := map[uint64]uint32{}
+	for _, index := range slices.Sorted(maps.Keys(revoked)) {
+		account := revoked[index]
+		if _, known := keepers[account]; !known {
+			keepers[account] = 0
+			for _, other := range v.Keys(account, math.MaxInt) {
+				if _, gone := revoked[other.Index]; !gone && !other.Revoked && !other.TradeOnly {
+					keepers[account] = uint32(other.Index)
 					break
 				}
 			}
 		}
-		if revoked = append(revoked, era.Revocation{Key: uint32(index), Keeper: keepers[key.Account]}); len(revoked) == era.MaxRevoked {
+		delete(limited, index)
+		if list = append(list, era.Revocation{Key: uint32(index), Keeper: keepers[account]}); len(list) == era.MaxRevoked {
 			break
 		}
 	}
-	for _, index := range slices.Backward(v.LimitedAfter(cut)) {
-		revoked = append(revoked, era.Revocation{Key: uint32(index), Keeper: uint32(index)})
+	for _, index := range slices.Sorted(maps.Keys(limited)) {
+		list = append(list, era.Revocation{Key: uint32(index), Keeper: uint32(index)})
 	}
-	return revoked[:min(len(revoked), era.MaxRevoked)]
+	return list[:min(len(list), era.MaxRevoked)]
 }
 
 func writeJSON(w http.ResponseWriter, told any) {

@@ -46,7 +46,7 @@ func (s *signer) askSurvivors(ctx context.Context, cut uint64, o Options) {
 	known := s.furthest(cut)
 	for _, v := range s.survivors {
 		if v.Seen > known.Height && !known.SigningID.Follows(v.SigningID, v.Chain) {
-			o.say("The verifier %s was restarted, and has forgotten blocks %d to %d. Any key that they revoked will work again.", v.address, known.Height+1, v.Seen)
+			o.say("The verifier %s was restarted, and cannot tell whether it had run blocks %d to %d. If it had not, a key that they revoked will work again.", v.address, known.Height+1, v.Seen)
 		}
 	}
 }

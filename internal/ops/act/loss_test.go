@@ -79,11 +79,11 @@ func TestAVerifierThatMissedARestoreDecidesNoRevocation(t *testing.T) { // ER204
 	require.Equal(t, current.Revoked, must(act.All(t.Context(), s.homes, o)).Revoked)
 }
 
-func TestARestoreNamesTheBlocksThatARestartedVerifierHasForgotten(t *testing.T) { // ER116
+func TestARestoreNamesTheBlocksThatARestartedVerifierMayNotHaveRun(t *testing.T) { // ER116
 	s := stopped(t)
 	var said string
 	o := act.Options{Lossy: true, Challengers: s.survivor(ledgerclient.Loss{PostingKey: s.Genesis.Operator, Seen: 1_000_005})}
 	o.Say = func(format string, args ...any) { said += fmt.Sprintf(format, args...) }
 	must(act.All(t.Context(), s.homes, o))
-	require.Contains(t, said, "has forgotten blocks 1000001 to 1000005")
+	require.Contains(t, said, "had run blocks 1000001 to 1000005")
 }

@@ -148,6 +148,7 @@ func (r *Replica) save(ctx context.Context) error {
 		if err := r.Engine.Checkpoint(c.Batch, atSeal); err != nil {
 			return err
 		}
+		r.ended.forgetThrough(c.height)
 		r.Pause("engine saved", c.Batch)
 		return errors.Join(disk.Remove(r.CheckpointPath(c.Batch-1)), waypoints.dropThrough(forgotten))
 	})

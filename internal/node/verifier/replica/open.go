@@ -169,7 +169,9 @@ func (f *follower) open(engine *replay.Engine) (*ledger.State, error) {
 	}
 
 	f.Ledger.Set(&LedgerView{Facts: factsOf(base), outlines: f.chronicle.Outlines(), outlook: f.outlook(base, saved.Truth), Floor: f.chronicle.Floor, Vouchers: vouch(nil, base)})
-	f.setHead(&Head{Facts: factsOf(base), Truth: saved.Truth, Agreed: f.agreedThrough(saved.Agreed)})
+	head := &Head{Facts: factsOf(base), Truth: saved.Truth, Agreed: f.agreedThrough(saved.Agreed)}
+	f.loadRights(head)
+	f.setHead(head)
 	f.Log.Info("replaying", "from_block", base.Height()+1, "batch", saved.Batch, "challenger", f.Player != nil)
 	f.opened()
 	return base, nil

@@ -95,6 +95,7 @@ func (r *Replica) apply(b *Block) error {
 		}
 	}
 	r.measureOutbox(b.Paid)
+	r.noteRights(before, &h, b.prepared)
 	b.prepared = nil
 	b.Summary.ReplayMs, b.Summary.LagBlocks = uint32(time.Since(b.received).Milliseconds()), r.Contact.Freshness(b.Height).BlocksBehind
 	if b.Seals {

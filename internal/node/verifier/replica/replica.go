@@ -63,6 +63,7 @@ type Replica struct {
 	// stateReads counts reads of the head since the last block came to replay.
 	stateReads atomic.Uint64
 	alarm      alarm
+	ended      rightsLog
 
 	toReplay   chan *Block
 	toSave     chan *Checkpoint
@@ -96,7 +97,7 @@ func New(g *genesis.Genesis, up *ledgerclient.Client, homeDir string, log *slog.
 		toReplay: make(chan *Block, MaxQueuedBlocks), toSave: make(chan *Checkpoint, maxQueuedCheckpoints), saveRoom: semaphore.NewWeighted(saveQueueBytes),
 		replayRoom: semaphore.NewWeighted(replayQueueBytes), FrameRoomBytes: FrameQueueBytes, SpareMemory: memory.Spare,
 	}
-	r.Recorder = unrecorded{r}
+	r.Recorder, r.ended.changed = unrecorded{r}, make(chan struct{}, 1)
 	r.rootsRemoved = r.Metrics.Counter("roots_removed_total", "Roots that the ledger threw out.")
 	r.refetchedBlocks = r.Metrics.Counter("refetched_blocks_total", "Blocks fetched twice, since replay was too far behind to keep them in memory.")
 	return r
@@ -127,7 +128,7 @@ func (r *Replica) Run(parent context.Context) (err error) {
 		}
 	}
 	start(append(r.early, r.Contact.keep, r.Lookout.Run)...)
-	opened := func() { start(append(r.late, r.replay, r.save, r.makeKeepsakes, r.watchEngine)...) }
+	opened := func() { start(append(r.late, r.replay, r.save, r.saveRights, r.makeKeepsakes, r.watchEngine)...) }
 	start(func(ctx context.Context) error { return r.follow(ctx, opened) })
 	running.Wait()
 	if r.Player != nil {
