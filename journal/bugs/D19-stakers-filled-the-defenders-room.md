@@ -1,6 +1,6 @@
 # D19: idle stakers filled the room that a defender's moves need
 
-Status: fixed
+Status: partly fixed
 
 Found by a reader of the design, and shown by a developer.
 
@@ -29,3 +29,7 @@ Second reading: read, and its test passes. No flood was run against a real chall
 Since run against a real challenger and 200 liars, with one validator, a room of 32 MiB and 1 s blocks, all on two cores. 550 stakers kept two calls each waiting, and renewed them every 200 to 600 ms.
 The challenger's connection was closed again and again: it used at least 19 to 56, against one with no flood. It beat every liar in three runs, and a fourth was ended unfinished after 113 blocks.
 In the two runs that measured it, no move waited more than 10 blocks, and its clock was never seen below 145, from 159.
+
+**Left.** What was not shown is now an open bug. So is a second way: stakers who redial past their pool's 8,192 connections get the quietest closed, and a challenger that waits for a block is quiet.
+`budget.TestAWaitingChallengerKeepsItsConnectionAmongStakersWhoRedial` shows that, and is expected to fail. A connection for every stake would not end it, since a key keeps its standing after its money has moved to the next.
+Left to try: a pool of its own, with one connection for each stake that is in play.

@@ -15,10 +15,10 @@ Status: partly fixed
 | edition 2 | Its rules are released, and date no revocation. Holding the chain until it is upgraded would stop trade for two windows, and was not built. |
 | no listed verifier answers | Nothing knows of the change. Taking only revocations for a while after a restore is still to try. |
 | all of an account's full keys were replaced | Revoking the old ones locks the money in for good, and adding the new one on a verifier's word lets that verifier steal. Carrying the signed transaction is still to try. |
-| every verifier was restarted after the loss | A model tester showed it. Each goes back to its last checkpoint, about a batch. `act` now names the forgotten blocks. Saving the keys that each block ends is still to try. |
 | more than 16,384 keys | The act must fit in a block. |
 
 **Tests.** `operate.TestARestoreRevivesNoKeyThatAVerifierSawRevoked`. `ledger.TestARestoreUnderEdition2CanRevokeAKeyAgain` is expected to fail.
 
-Second reading: restarted verifiers had no test. `act.TestARestoreNamesTheBlocksThatARestartedVerifierHasForgotten` covers the warning, which does not stop an act.
-`verifier.TestARestartedVerifierTellsOfTheRevocationsOfItsLastBatch` is expected to fail.
+**Restarted verifiers.** A model tester showed that each went back to its last checkpoint, and forgot about a batch. Now a block's journals show which keys it touched, and those that it ended are saved at once in a small file,
+with the officers and the posting key. Keepers are chosen when it is asked. The write is apart from replay, so a crash can still lose the last moment's, as it can any block that was not yet run. `act` names the blocks in doubt.
+The tests are `verifier.TestARestartedVerifierTellsOfTheRevocationsOfItsLastBatch` and `act.TestARestoreNamesTheBlocksThatARestartedVerifierMayNotHaveRun`.

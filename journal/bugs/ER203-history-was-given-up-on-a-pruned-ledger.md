@@ -15,3 +15,5 @@ Status: partly fixed
 **Tests.** `follow.TestAFollowerTakesASnapshotIfTheOnlyNodeWithItsBlocksIsSlow` and `verifier.TestPruningDoesNotBeginUnderARefill`.
 
 Second reading: what is left is now a known issue. `verifier.TestPruningDoesNotBeginWhileAVerifierHasNoRoomForItsHistory` is expected to fail.
+
+Weighed, and not built: letting a verifier with no room hold up pruning. History fills any disk in the end, so the ledger's would then fill too, and it would halt. Nor would the blocks be safe, since that verifier goes on dropping its oldest once pruning has begun.

@@ -1,6 +1,6 @@
 # GM2: with over 211 stakes, a verifier must stay past the window
 
-Status: fixed in edition 3, but for [a long window's early crowd](GM200-a-crowd-outlasts-a-long-window.md)
+Status: fixed in edition 3, as is [a long window's early crowd](GM200-a-crowd-outlasts-a-long-window.md)
 
 **How it shows.** 300 liars back false roots early. They are seated at two tables, so the verifier meets the other table's survivor only in a second round, which lasts past the window.
 If it stops at the close, that liar wins. It is early, so the window does not restart. A verifier that stays wins.

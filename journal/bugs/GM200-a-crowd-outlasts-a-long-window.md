@@ -1,12 +1,22 @@
-# GM200: under a long window, an early crowd can outlast a verifier that leaves at the close
+# GM200: under a long window, an early crowd could outlast a verifier that left at the close
 
-Status: open
+Status: partly fixed
 
-**How it shows.** It is what the fix of [GM2](GM2-crowd-outlasts-the-window.md) leaves. Early liars on many roots are halved in each round, so enough of them last past the window. A verifier that then leaves loses to the survivor.
-It was shown only in a small game. At 7 days the verifier's stake stays in for 3 days after the close, on its allowance. Chains before edition 3 keep all of GM2.
+**How it showed.** It is what the fix of [GM2](GM2-crowd-outlasts-the-window.md) left, and was shown in a small game. Early liars on many roots are halved in each round, so enough of them last past the window. A verifier that then leaves loses to the survivor.
 
-**Cause.** A long window has no retrial. Its rounds drop duels, so "has beaten every rival that it was dealt" would be true of a liar that had only stalled.
+**Cause.** A long window had no retrial. Its rounds drop duels, so "has beaten every rival that it was dealt" would be true of a liar that had only stalled.
 
-**Left to try.** Count a backer as unheard if it still had its whole allowance at the close. That is safe, but no least cost of such a retrial has been worked out, and each can take 23.7 days, where R12 stops trade after 9 to 12.
+**Fix.** From edition 3, a backer that has drawn on none of its allowance when the window closes is unheard, and its root cannot lose without a retrial. Two cases came out of the argument:
 
-**Test.** `game.TestAVerifierThatIsUpOnlyInALongWindowBeatsMoreLiarsThanOneTableSeats`, which is expected to fail.
+- A verifier that came late has no allowance in the window that it restarts. To be live at the close is then to have kept pace, so it counts too.
+- A retrial refills allowances. Otherwise liars could prolong a dispute until the outages of a verifier that stays added up, and win where they had lost before.
+
+**Cost.** The 23.7 days for a verifier that stays now count from the last retrial, and only the 2,048 restarts bound those ([PR4](PR4-retrials-lengthen-disputes.md)). One retrial is enough for R12 to stop trade.
+At 7 days it takes over 211 stakes. The simulator's 300 and 2,000 who stall win none: 7.0 and 8.8 days, and 9.3 and 9.9 with outages, as before. They do not play for one, and no attack that does was built at full size. In 300 small games there were 21 retrials.
+
+**Weighed.** With no refill, a verifier that never has an outage would meet about four retrials at most, since the liars' weight is not renewed. But one that has spent its allowance would meet any number, each with a chance to lose.
+
+**Left.** Chains before edition 3 keep all of GM2, since their rules are released.
+
+**Tests.** In `game`: `TestAVerifierThatIsUpOnlyInALongWindowBeatsMoreLiarsThanOneTableSeats`, `...InLongWindowsBeatsAnyCrowd`, `TestALongWindowThatIsWatchedIsWonAgainstAnyNumberOfStakes`, `TestAVerifierThatWasLateForOneLongWindowIsHeardInTheNext` and `TestALongWindowsRetrialRefillsAllowances`.
+`gamesim.TestRandomLongWithRetrials` keeps its own books of allowances. `game.TestBeforeEdition3AVerifierThatIsUpOnlyInWindowsBeatsACrowd` is expected to fail. No retrial was run on real processes.

@@ -1,5 +1,5 @@
 # GM74: a week's slow moves passed its clock
-Status: fixed, within a stated limit
+Status: partly fixed
 
 **How it showed.** By scaling [the measured rates](../../docs/operators/sizing.md#its-clock). With the largest state, a hostile operator and 2,047 duels, the stated 8 cores needed 5.5 hours of a 2-hour clock in every round.
 
@@ -11,3 +11,6 @@ The side that splits second also asked for a stretch's roots and then for a witn
 **Tests.** `trace.TestMovesThatNeedRootsAndThenAWitnessShareOneSweep`, `challenger.TestAWeeksDefaultTermsFitItsClock`, `cli.TestInitRefusesALongWindowWhoseMovesWouldNotFitItsClock`.
 
 **The limit.** The side that splits first still needs two sweeps: see [A8](../../docs/watchers/protocol.md#what-it-assumes). A challenger checks its cores, but not its disk's speed.
+
+That is an open bug, and `challenger.TestTheSideThatSplitsFirstHasTimeForBothOfItsSweeps` is expected to fail. It compares estimates, and plays nothing. A verifier that draws on its allowance so is also not [unheard](GM200-a-crowd-outlasts-a-long-window.md), and must stay.
+Not tried: a first splitter that keeps its witnesses from the first sweep.

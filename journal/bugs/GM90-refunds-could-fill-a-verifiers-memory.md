@@ -13,4 +13,6 @@ A verifier of the stated 37 GB would run out in under 4 days, and a false root w
 
 **Rejected.** Refusing a refund would lose the deposit. Lowering `inbox_items` would also slow listings, and clients size those by the genesis's value.
 
-**Cost.** Such a chain takes 32 deposits a second. `memory_gb` and the check of the clock still leave the overflow out. It would add 4 minutes to the slowest move's 85, of 120.
+**Cost.** Such a chain takes 32 deposits a second. The check of the clock leaves the overflow out. It would add 4 minutes to the slowest move's 85, of 120.
+
+**Since.** The memory that `init` and decrees state includes those 5 GB (`cli.TestALongWindowsStatedMemoryHoldsItsOverflow`). A dispute that holds payouts up adds 0.64 GB a day, which is [PR6](PR6-the-state-outgrows-its-memory.md).

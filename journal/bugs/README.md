@@ -11,7 +11,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | --- | --- | --- |
 | [CL111](CL111-a-verifiers-false-height.md) | a verifier's false height stops a client's reads | open |
 | [CL200](CL200-a-cancel-ran-in-a-strangers-account.md) | a cancel ran in an account that a stranger had opened for the key | partly fixed |
-| [K13](K13-alerts-on-a-healthy-cluster.md) | a healthy cluster raised alerts | partly fixed |
 | [CL82](CL82-json-clients-could-not-name-0.md) | generated JSON clients could not ask about account 0 or market 0 | partly fixed |
 | [PA60](PA60-a-misnamed-field-got-account-0.md) | a misnamed JSON field got another account's or market's data | partly fixed |
 | [CL301](CL301-earlier-clients-on-a-restored-chain.md) | on a restored chain, clients of 0.3.0 cannot follow a deposit or a withdrawal | open |
@@ -25,6 +24,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PA115](PA115-a-long-shared-invoice-has-two-references.md) | a long invoice number that payees share has two references | partly fixed |
 | [AP12](AP12-a-held-spare-key-needs-a-fee-to-replace.md) | a spare key that a lost phone holds cannot be replaced without a fee | partly fixed |
 | [ER116](ER116-a-restore-can-still-undo-a-change-of-rights.md) | a restore can still undo a change of rights | partly fixed |
+| [ER420](ER420-a-restore-ends-a-key-without-its-successor.md) | a restore ends a replaced key, and does not add its successor | open |
 | [ER202](ER202-a-slow-clock-gave-out-account-numbers-again.md) | a restore with slow clocks gave out lost account numbers again | partly fixed |
 | [ER203](ER203-history-was-given-up-on-a-pruned-ledger.md) | history was given up on a pruned ledger while its blocks could still be had | partly fixed |
 | [ER251](ER251-a-recent-state-is-taken-on-trust.md) | under a long window, a recent state is taken on a verifier's word | open |
@@ -45,7 +45,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | partly fixed |
 | [DP3](DP3-a-late-validator-fetched-chunks-twice.md) | a late validator went on downloading chunks that it had | partly fixed |
 | [GM1](GM1-verifier-leaves-for-good.md) | a true root is removed if all its backers leave for good in a dispute | open |
-| [GM200](GM200-a-crowd-outlasts-a-long-window.md) | under a long window, with over 211 stakes, a verifier must stay past the window | open |
+| [GM200](GM200-a-crowd-outlasts-a-long-window.md) | under a long window, with over 211 stakes, a verifier had to stay past the window | partly fixed |
+| [D19](D19-stakers-filled-the-defenders-room.md) | idle stakers filled the room that a defender's moves need | partly fixed |
+| [GM74](GM74-a-weeks-slow-moves-passed-its-clock.md) | a week's slow moves passed its clock | partly fixed |
 | [K11](K11-user-behind-a-forgers-proxy.md) | an overloaded cluster served under 90% of its capacity, and a forger slows those on its connection | partly fixed |
 | [K7](K7-state-that-can-be-filled.md) | state could be filled, and then nobody could replace a key | partly fixed |
 | [K8](K8-thin-links.md) | on thin links, full blocks cost honest proposers their turns | partly fixed |
@@ -234,7 +236,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [LV7](LV7-small-faults-of-live-data.md) | trading fees passed for payments, a relay's stall ended early, and a flag was ignored | fixed |
 | [AR1](AR1-light-load-filled-the-disk.md) | light load took 8.6 times the stated disk | fixed |
 | [GM73](GM73-a-returning-verifier-caught-up-before-it-moved.md) | a returning verifier caught up before it moved, and a false root became final | fixed |
-| [GM74](GM74-a-weeks-slow-moves-passed-its-clock.md) | a week's slow moves passed its clock | fixed, within a stated limit |
 | [GM76](GM76-a-lagging-liar-spent-its-bond.md) | a lagging liar spent its bond on a deposit, so a test was flaky | fixed |
 | [GM75](GM75-false-deeds-grew-the-ledger-for-good.md) | false deeds grew the ledger's state for good | fixed |
 | [GM77](GM77-a-restore-silenced-a-challenger.md) | a restore silenced a challenger that had leapt ahead | fixed |
@@ -342,7 +343,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [D12](D12-no-warning-of-a-last-bond.md) | a challenger with one bond got no warning that it could not stake again | fixed |
 | [D13](D13-paid-twice-across-the-upgrade.md) | `pay` could pay a row twice across the upgrade to references | fixed |
 | [D17](D17-late-validators-lost-turns.md) | a validator that was fetching a block's chunks lost its turn to a faulty one | fixed |
-| [D19](D19-stakers-filled-the-defenders-room.md) | idle stakers filled the room that a defender's moves need | fixed |
 | [D21](D21-backlog-shut-the-inbox.md) | a long dispute shut the inbox along with the chunks | fixed |
 | [D23](D23-high-caps-with-no-brake.md) | a decree could raise the caps of a chain that has no brake | fixed |
 | [DF1](DF1-drill-restarted-before-the-duels.md) | the drill over a whole window restarted its verifier before any duel | fixed |
@@ -550,6 +550,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [VE31](VE31-an-answer-outlived-its-batch.md) | a saved split answered for another batch of the same number | fixed |
 | [VE32](VE32-images-that-were-damaged-or-half-written.md) | a damaged image stopped a duel, and half-written ones stayed | fixed |
 | [VE33](VE33-history-left-no-room-for-an-image.md) | history left no room for an image of a grown state | fixed |
+| [K13](K13-alerts-on-a-healthy-cluster.md) | a healthy cluster raised alerts | fixed |
 | [LV1](LV1-a-feed-ran-on-across-a-restore.md) | relays and feeds ran on across a restore, and kept voided payments | fixed, within a stated limit |
 | [LV2](LV2-an-old-candle-was-told-as-the-latest.md) | a relay told a closed candle as the latest | fixed |
 | [LV3](LV3-a-lagging-relay-denied-a-market.md) | a lagging relay denied a new market | fixed, within a stated limit |

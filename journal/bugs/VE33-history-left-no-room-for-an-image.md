@@ -6,4 +6,4 @@ Status: fixed
 
 **Fix.** The reserve has room for two images of the present state, and is renewed at each batch.
 
-**Tests.** `verifier.TestHistoryLeavesRoomForAnImageOfTheStateAsItGrows` checks the reserve. No test fills a disk with an image.
+**Tests.** `verifier.TestHistoryLeavesRoomForAnImageOfTheStateAsItGrows` checks the reserve. Only a watcher now stops for a full disk: `replay.TestAChallengerDuelsOnWhileAnImageWaitsForRoom` shows a challenger playing on, and finishing the image once there is room.
