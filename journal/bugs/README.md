@@ -48,6 +48,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [GM200](GM200-a-crowd-outlasts-a-long-window.md) | under a long window, with over 211 stakes, a verifier had to stay past the window | partly fixed |
 | [D19](D19-stakers-filled-the-defenders-room.md) | idle stakers filled the room that a defender's moves need | partly fixed |
 | [GM74](GM74-a-weeks-slow-moves-passed-its-clock.md) | a week's slow moves passed its clock | partly fixed |
+| [V3](V3-stake-on-a-lost-parent.md) | a challenger staked on a parent that had already lost | partly fixed |
 | [K11](K11-user-behind-a-forgers-proxy.md) | an overloaded cluster served under 90% of its capacity, and a forger slows those on its connection | partly fixed |
 | [K7](K7-state-that-can-be-filled.md) | state could be filled, and then nobody could replace a key | partly fixed |
 | [K8](K8-thin-links.md) | on thin links, full blocks cost honest proposers their turns | partly fixed |
@@ -58,6 +59,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PR2](PR2-an-upgrade-closes-the-inbox.md) | an upgrade's pause closes the inbox | open |
 | [PR3](PR3-wrong-clocks-halt-the-ledger.md) | wrong clocks can halt the ledger | partly fixed |
 | [PR4](PR4-retrials-lengthen-disputes.md) | retrials pass the promised bounds of a dispute | open |
+| [GM421](GM421-a-crowd-lengthens-windows-for-free.md) | a crowd on true roots lengthens every window for free | open |
 | [PR5](PR5-no-hold-after-a-short-outage.md) | cancels do not go first after a short outage | open |
 | [PR6](PR6-the-state-outgrows-its-memory.md) | the largest state passes the stated memory | open |
 | [PR7](PR7-a-rewritten-row-is-paid-again.md) | with no journal, a rewritten row is paid again | open |
@@ -529,7 +531,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [U19](U19-feed-gives-up-in-outage.md) | a TypeScript feed that began in an outage gave up | fixed |
 | [U20](U20-two-statements-one-file.md) | a statement's file held another's rows | fixed |
 | [V1](V1-surveys-put-off.md) | a challenger that kept pace lost on the clock, because it had put off its surveys | fixed |
-| [V3](V3-stake-on-a-lost-parent.md) | a challenger staked on a parent that had already lost | fixed |
 | [V4, OP12](V4-history-kept-the-disk.md) | history did not give the disk back when replay needed it | fixed |
 | [V5](V5-snapshots-take-the-cores.md) | a stranger's snapshot requests took the defender's cores | fixed |
 | [V6](V6-account-0-filled-the-key-table.md) | account 0 could fill the key table for nothing | fixed |

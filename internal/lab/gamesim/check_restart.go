@@ -44,7 +44,11 @@ func (c *checker) mostRestarts() int {
 
 // checkRetrial requires a crowd, and an early backer that lost on the clock after the close. If the window
 // began with a final parent, and an early backer is still in, the retrial must also have been paid for.
-func (c *checker) checkRetrial(batch uint64) error {
+func (c *checker) checkRetrial(e game.Restarted) error {
+	if c.Params.IsLong() {
+		return c.checkLongRetrial(e)
+	}
+	batch := e.Batch
 	opened, t := c.window[batch], c.Params.Tables
 	left, defended, out := false, false, 0
 	for _, b := range c.backers[batch] {
@@ -100,12 +104,8 @@ func (c *checker) restartEvent(e game.Event, now uint64) error {
 		if !c.onTrueFork(e.Stake, e.Batch) {
 			return nil
 		}
-		if e.Retrial && c.Params.IsLong() {
-			if err := c.checkLongRetrial(e); err != nil {
-				return err
-			}
-		} else if e.Retrial {
-			if err := c.checkRetrial(e.Batch); err != nil {
+		if e.Retrial {
+			if err := c.checkRetrial(e); err != nil {
 				return err
 			}
 		} else if !c.owedRestart(e.Batch) {
