@@ -18,6 +18,8 @@ import (
 type Act struct {
 	Cut  Num `json:"cut"`
 	Skip Num `json:"skip,omitzero"` // the next account's number, after one that loses blocks
+	// Revoked has the keys that it revokes again, each with the key that must be left.
+	Revoked []struct{ Key, Keeper Num } `json:"revokedAgain,omitzero"`
 	// Before is the ledger's height before anything that was lost had been signed. It is below the cut if validators
 	// went back and then made blocks before they halted.
 	Before Num `json:"before,omitzero"`
@@ -47,7 +49,13 @@ func (r *Run) tryAct(signers []*Node, flags ...string) (act Act, refusal *Comman
 		}
 		act = result[Act](done)
 	}
-	return Act{Cut: act.Cut, file: readFile(file), began: began, ended: time.Now()}, nil
+	act = Act{Cut: act.Cut, file: readFile(file), began: began, ended: time.Now()}
+	var draft struct {
+		Acts []struct{ Revoked []struct{ Key, Keeper Num } }
+	}
+	must(json.Unmarshal([]byte(act.file), &draft))
+	act.Revoked = draft.Acts[len(draft.Acts)-1].Revoked
+	return act, nil
 }
 
 func (r *Run) act(promise string, signers []*Node, flags ...string) Act {

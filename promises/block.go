@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-const chunkKind, referenceKind = 3, 11
+const inboxKind, chunkKind, referenceKind = 2, 3, 11
 
 type ledgerBlock struct {
 	header []byte

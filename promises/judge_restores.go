@@ -35,12 +35,12 @@ func (j *Judge) judgeRestores(lostSigners map[Num]Act) {
 	}
 }
 
-// skipAt is the next number that the last restore before a block gave.
-func (j *Judge) skipAt(height Num) (skip Num) {
+// restoreBefore is the last act that lost blocks before this one.
+func (j *Judge) restoreBefore(height Num) (act Act) {
 	for _, e := range j.events {
 		if e.Skipped != nil && e.Skipped.Cut < height {
-			skip = e.Skipped.Skip
+			act = *e.Skipped
 		}
 	}
-	return skip
+	return act
 }

@@ -175,12 +175,26 @@ func (j *Judge) upgradeFrame(tx *Tx) []byte {
 	}
 	frame := binary.LittleEndian.AppendUint64(image[:], uint64(tx.Height+2*j.start.InboxBlocks))
 	frame = append(frame, make([]byte, 8)...)
-	skip := j.skipAt(tx.Height)
-	if skip == 0 {
-		return frame
+	change := func(tag byte, value Num) { frame = binary.LittleEndian.AppendUint64(append(frame, tag), uint64(value)) }
+	const nextNumberTag, revokedTag, keeperTag = 1, 10, 11
+	act := j.restoreBefore(tx.Height)
+	// A restore's own frame is followed by one for each key that it revokes again.
+	if earlier := j.ownFramesBetween(j.postedBy(act.Cut), tx.Number); 0 < earlier && earlier <= len(act.Revoked) {
+		change(revokedTag, 1+act.Revoked[earlier-1].Key)
+		change(keeperTag, 1+act.Revoked[earlier-1].Keeper)
+	} else if act.Skip > 0 {
+		change(nextNumberTag, act.Skip)
 	}
-	const nextNumberTag = 1
-	return binary.LittleEndian.AppendUint64(append(frame, nextNumberTag), uint64(skip))
+	return frame
+}
+
+func (j *Judge) ownFramesBetween(from, to Num) (count int) {
+	for _, tx := range j.posted[from:to] {
+		if tx.Route == upgraded {
+			count++
+		}
+	}
+	return count
 }
 
 // effects is what a transaction did, in a form that the model and the chain both give.

@@ -51,11 +51,10 @@ func playMoved(r *Run) {
 	r.oweByExit("EXIT-1", exit, Payment{Kind: "withdraw", Account: carrier, Amount: cents})
 	r.check("DATA-6", "the chain has edition 1", r.chain.RulesEdition == 1, lazy{r.chain})
 	r.askKeepsake("DATA-6", "under edition 1", kept)
-	r.attack(Gang{Lie: "invented-withdrawal", Count: 2, Styles: "prompt", After: time.Second})
-	r.upgradeRules()
-	r.check("DATA-6", "the chain has edition 2", r.chain.RulesEdition == 2, lazy{r.chain})
-	r.askKeepsake("DATA-6", "under edition 2", kept)
-	r.healthy("DATA-6", "the act and the decree")
+	gang := Gang{Lie: "invented-withdrawal", Count: 2, Styles: "prompt", After: time.Second}
+	r.attack(gang)
+	r.takeEachEdition("DATA-6", kept, gang)
+	r.healthy("DATA-6", "the act and the decrees")
 	r.finish()
 }
 

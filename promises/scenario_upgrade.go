@@ -1,6 +1,6 @@
 package main
 
-// A loaded chain of the last release goes all the way to this build's rules, by docs/operators/operating.md and the changelog's steps.
+// A loaded chain of an earlier release goes all the way to this build's rules, by docs/operators/operating.md and the changelog's steps.
 
 import (
 	"fmt"
@@ -13,13 +13,27 @@ import (
 // shortWindow is for scenarios with a decree, which takes three windows.
 var shortWindow = []string{"--set", "game.window=100"}
 
-// playUpgrade keeps the earlier release for the users' commands and the liar, whose duel spans the change, until every node has this build.
-func playUpgrade(r *Run) {
-	if r.options.Released == "" {
-		r.note("give -released, the binary of the last release, to check DATA-1")
+// newForms has, for each edition, some operations that the one before cannot read.
+var newForms = map[Num][]Order{
+	2: {
+		{Kind: "transfer", To: 81, Amount: 1, Reference: "INV-7", Aliases: [3]Num{1}},
+		{Kind: "replace", Price: 1, Lots: 1}, {Kind: "sweep"}, {Kind: "grant", Price: 1},
+	},
+	3: {{Kind: "revoke_public_key", PublicKey: address(deriveKey(0, "nobody"))}, {Kind: "revoke_grants"}, {Kind: "revoke_other_keys"}},
+}
+
+const latestEdition = 3
+
+func playUpgrade(r *Run)      { r.upgradeFrom("-released", r.options.Released) }
+func playUpgradeTwice(r *Run) { r.upgradeFrom("-older", r.options.Older) }
+
+// upgradeFrom keeps the earlier release for the users' commands and the liar, whose duel spans the change, until every node has this build.
+func (r *Run) upgradeFrom(flag, release string) {
+	if release == "" {
+		r.note("give %s to check DATA-1 on that release", flag)
 		return
 	}
-	r.commands.Store(&r.options.Released)
+	r.commands.Store(&release)
 	founding := quickish
 	founding.Flags = shortWindow
 	r.begin(founding)
@@ -40,15 +54,23 @@ func playUpgrade(r *Run) {
 	r.keepProof(kept)
 	r.commands.Store(&r.options.Binary)
 	r.askKeepsake("DATA-1", "on this build", kept)
-	pay := Order{Kind: "transfer", To: 81, Amount: 1, Reference: "INV-7", Aliases: [3]Num{1}}
-	r.refuseNewForms("DATA-1", pay, Order{Kind: "replace", Price: 1, Lots: 1}, Order{Kind: "sweep"}, Order{Kind: "grant", Price: 1})
-	r.upgradeRules()
-	r.check("DATA-1", "the chain has edition 2", r.chain.RulesEdition == 2, lazy{r.chain})
-	r.attack(Gang{Lie: "moved-cent", Count: 2, Styles: "prompt", After: time.Second})
-	r.askKeepsake("DATA-1", "under edition 2", kept)
-	r.useOldCommands(kept)
+	r.takeEachEdition("DATA-1", kept, Gang{Lie: "moved-cent", Count: 2, Styles: "prompt", After: time.Second})
+	r.useOldCommands(release, kept)
 	r.healthy("DATA-1", "the upgrade")
 	r.finish()
+}
+
+// takeEachEdition passes one decree after another. The gang attacks under each new edition.
+func (r *Run) takeEachEdition(promise string, kept keepsake, gang Gang) {
+	for edition := r.chain.RulesEdition + 1; edition <= latestEdition; edition++ {
+		for later := edition; later <= latestEdition; later++ {
+			r.refuseNewForms(promise, newForms[later]...)
+		}
+		r.upgradeRules()
+		r.check(promise, fmt.Sprint("the chain has edition ", edition), r.chain.RulesEdition == edition, lazy{r.chain})
+		r.attack(gang)
+		r.askKeepsake(promise, fmt.Sprint("under edition ", edition), kept)
+	}
 }
 
 // refuseNewForms sends what only a later edition can read.
@@ -130,7 +152,7 @@ func (r *Run) askKeepsake(promise, when string, k keepsake) {
 }
 
 // useOldCommands is a user who has not installed this build.
-func (r *Run) useOldCommands(k keepsake) {
+func (r *Run) useOldCommands(release string, k keepsake) {
 	const user = 19
 	f, proof := r.payFile("old/invoice.csv", user, rows(40, 3, "old")), filepath.Join(r.dir, "old/proof.json")
 	for _, args := range [][]string{
@@ -144,8 +166,8 @@ func (r *Run) useOldCommands(k keepsake) {
 		{"proof", "get", "--account", "12", "--out", proof},
 		{"proof", "check", proof, "--genesis", filepath.Join(r.Dir, "genesis.json")},
 	} {
-		done := r.execute(r.options.Released, nil, commandLimit, syscall.SIGKILL, args)
-		r.check("DATA-7", "the last release's command works", done.Exit == 0, done)
+		done := r.execute(release, nil, commandLimit, syscall.SIGKILL, args)
+		r.check("DATA-7", "the earlier release's command works", done.Exit == 0, done)
 	}
-	r.owe("DATA-7", "the last release paid a file twice over", 1, 1, f.payments...)
+	r.owe("DATA-7", "the earlier release paid a file twice over", 1, 1, f.payments...)
 }
