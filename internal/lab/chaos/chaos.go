@@ -153,6 +153,8 @@ func (c *Config) plan(random *rand.Rand) ([]round, error) {
 		return nil, errors.New("the count of gateways cannot be negative, and an earlier release has none")
 	case c.Ledgers < 4:
 		return nil, fmt.Errorf("a ledger of %d nodes halts when one fails: faults need at least 4", c.Ledgers)
+	case c.Ledgers < 7 && c.names(besideDeadFault+":"+string(aLedger)):
+		return nil, fmt.Errorf("a ledger of %d nodes halts when two fail: %s needs at least 7", c.Ledgers, besideDeadFault)
 	case c.Hold < time.Second || c.Rounds < 1:
 		return nil, errors.New("a run needs at least one round, and faults of at least a second")
 	}
@@ -171,6 +173,14 @@ func (c *Config) plan(random *rand.Rand) ([]round, error) {
 	c.Duration = time.Duration(len(rounds)) * (c.Hold + calm)
 	c.Duration += time.Duration(strings.Count(strings.Join(c.Faults, "+"), floodFault)) * c.floodExtra()
 	return rounds, errors.Join(err, load.CheckSchedule(c.Rate, c.Duration, 1))
+}
+
+// sequencers is how many bear the faults that are named.
+func (c *Config) sequencers() int {
+	if c.names(besideDeadFault+":"+string(theLeader)) || c.names(besideDeadFault+":"+string(aFollower)) {
+		return 5
+	}
+	return 3
 }
 
 // Run makes one run. An error means that it could not start: see [Result.Err] for the verdict.
@@ -236,7 +246,7 @@ func (r *run) start(ctx context.Context) (*devnet.Cluster, error) {
 	challengers := 1 + int(r.Seed%2)
 	options := devnet.Options{
 		Dir: r.Dir, Binary: r.Binary,
-		Ledgers: r.Ledgers, Sequencers: 3, Verifiers: challengers, Watchers: 3 - challengers, Gateways: r.Gateways,
+		Ledgers: r.Ledgers, Sequencers: r.sequencers(), Verifiers: challengers, Watchers: 3 - challengers, Gateways: r.Gateways,
 		Genesis: g, Accounts: r.population.Opening(), Via: r.links.via, TLS: r.stormClients() > 0,
 		Command: func(node *devnet.Node, cmd *exec.Cmd) {
 			cmd.Path = r.binaryFor(node, cmd.Path)
@@ -369,7 +379,7 @@ func (r *run) strikeRound(ctx context.Context, random *rand.Rand, faults round) 
 	report := Round{From: r.record.Now().Seconds(), Faults: make([]Struck, len(faults))}
 	var group errgroup.Group
 	for i, f := range faults {
-		s := &strike{run: r, ctx: ctx, random: rand.New(rand.NewPCG(random.Uint64(), 0)), hold: r.Hold}
+		s := &strike{run: r, ctx: ctx, target: f.target, random: rand.New(rand.NewPCG(random.Uint64(), 0)), hold: r.Hold}
 		if len(r.Faults) == 0 {
 			s.hold = s.between(r.Hold/4, r.Hold)
 		}
@@ -384,7 +394,9 @@ func (r *run) strikeRound(ctx context.Context, random *rand.Rand, faults round) 
 			}
 			r.Progress("%4.0f s: %s %s", r.record.Now().Seconds(), f.name, struck.Node)
 			err = f.strike(s)
-			struck.Note = s.note
+			if struck.Note = s.note; s.node != nil {
+				struck.Node = s.node.Name
+			}
 			return err
 		})
 	}

@@ -98,6 +98,7 @@ func TestABadPlanIsRefusedBeforeAnythingStarts(t *testing.T) {
 		"a cluster to attach to":        func(c *Config) { c.StallAt = time.Now() },
 		"a run of its own":              func(c *Config) { c.Faults = []string{"overload", "storm"} },
 		"at least 4":                    func(c *Config) { c.Ledgers = 3 },
+		"at least 7":                    func(c *Config) { c.Faults = []string{"frozen-beside-dead:ledger"} },
 		"at least one round":            func(c *Config) { c.Rounds = 0 },
 		"at least 100 accounts":         func(c *Config) { c.Accounts = 5 },
 		"not empty":                     func(c *Config) { c.Dir = "." },

@@ -36,7 +36,8 @@ type strike struct {
 	*run
 	ctx    context.Context
 	random *rand.Rand
-	node   *devnet.Node // the target, if the fault has one
+	target target
+	node   *devnet.Node // the one that was chosen, if the fault has a target
 	hold   time.Duration
 	note   string
 }
@@ -166,6 +167,16 @@ func (s *strike) harm(h harm, match func(from, to string) bool) error {
 	defer s.links.impose(h, match)()
 	clock.Sleep(s.ctx, s.hold)
 	return nil
+}
+
+// vanish loses the connections that a node has open, or with no target every node's.
+func (s *strike) vanish() error {
+	lost, err := s.links.vanish(func(dialler, listener string) bool {
+		return s.node == nil || dialler == s.node.Name || listener == s.node.Name
+	})
+	s.note = fmt.Sprint(lost, " connections")
+	clock.Sleep(s.ctx, s.hold)
+	return err
 }
 
 func isLedger(name string) bool { return strings.HasPrefix(name, string(deploy.Ledger)) }

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"strings"
@@ -25,6 +26,14 @@ type harm struct {
 	cut   bool // they wait until the link heals, as TCP would send them again
 	delay time.Duration
 	lossy bool
+	// byDialler has it match the node that made a connection and the one that took it, whichever way the bytes go.
+	byDialler bool
+}
+
+// connection is one that a node has made to another, with the proxy's socket towards each.
+type connection struct {
+	dialler, listener string
+	near, far         net.Conn
 }
 
 // rule harms the traffic between the nodes that it matches.
@@ -41,10 +50,11 @@ type links struct {
 
 	mu    sync.Mutex
 	rules map[*rule]bool
+	open  map[*connection]bool
 }
 
 func newLinks(ctx context.Context) *links {
-	l := &links{rules: map[*rule]bool{}}
+	l := &links{rules: map[*rule]bool{}, open: map[*connection]bool{}}
 	l.ctx, l.fail = context.WithCancelCause(ctx)
 	return l
 }
@@ -67,12 +77,37 @@ func (l *links) impose(h harm, match func(from, to string) bool) (heal func()) {
 	}
 }
 
-func (l *links) harm(from, to string) (h harm) {
+// vanish loses the open connections that match, as a firewall that has restarted does. Neither end is told, and new ones work.
+func (l *links) vanish(match func(dialler, listener string) bool) (lost int, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for c := range l.open {
+		if match(c.dialler, c.listener) {
+			delete(l.open, c)
+			lost, err = lost+1, errors.Join(err, ignorePackets(c.near), ignorePackets(c.far))
+		}
+	}
+	return lost, err
+}
+
+// track lists a connection as open, until forget is called.
+func (l *links) track(c *connection) (forget func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.open[c] = true
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		delete(l.open, c)
+	}
+}
+
+func (l *links) harm(c *connection, from, to string) (h harm) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for r := range l.rules {
-		if r.match(from, to) {
-			h = harm{h.cut || r.cut, h.delay + r.delay, h.lossy || r.lossy}
+		if r.byDialler && r.match(c.dialler, c.listener) || !r.byDialler && r.match(from, to) {
+			h = harm{cut: h.cut || r.cut, delay: h.delay + r.delay, lossy: h.lossy || r.lossy}
 		}
 	}
 	return h
@@ -109,15 +144,17 @@ func (l *links) connect(near net.Conn, from, to, address string) {
 		return
 	}
 	defer far.Close()
+	c := &connection{from, to, near, far}
+	defer l.track(c)()
 	ctx, hangUp := context.WithCancel(l.ctx)
 	defer hangUp()
-	l.copies.Go(func() { l.carry(ctx, hangUp, near, far, from, to) })
-	l.copies.Go(func() { l.carry(ctx, hangUp, far, near, to, from) })
+	l.copies.Go(func() { l.carry(ctx, hangUp, near, far, func() harm { return l.harm(c, from, to) }) })
+	l.copies.Go(func() { l.carry(ctx, hangUp, far, near, func() harm { return l.harm(c, to, from) }) })
 	<-ctx.Done()
 }
 
 // carry moves bytes one way. The end of the stream crosses the link as they do.
-func (l *links) carry(ctx context.Context, hangUp func(), source, sink net.Conn, from, to string) {
+func (l *links) carry(ctx context.Context, hangUp func(), source, sink net.Conn, harmNow func() harm) {
 	defer hangUp()
 	type piece struct {
 		data []byte // nil at the end
@@ -142,9 +179,9 @@ func (l *links) carry(ctx context.Context, hangUp func(), source, sink net.Conn,
 		case <-ctx.Done():
 			return
 		}
-		h := l.harm(from, to)
+		h := harmNow()
 		for h.cut && clock.Sleep(ctx, linkPoll) {
-			h = l.harm(from, to)
+			h = harmNow()
 		}
 		if luck := rand.Float64(); h.lossy && luck < dropShare {
 			return

@@ -46,6 +46,7 @@ func catalogue() []fault {
 		{name: "restart-beside-dead", halts: true, strike: needsThisRelease((*strike).restartBesideTheDead)},
 		{name: "shifting-cut", halts: true, strike: (*strike).shiftingCut},
 		{name: "leader-without-ledger", strike: (*strike).leaderWithoutLedger},
+		{name: "vanish-all", strike: needsThisRelease((*strike).vanish)},
 		{name: "withheld-chunks", strike: (*strike).withheldChunks},
 		{name: "rival-chunks", strike: (*strike).rivalChunks},
 		{name: "lost-copies", strike: (*strike).lostCopies},
@@ -62,6 +63,9 @@ func catalogue() []fault {
 		{name: "cut", strike: onLinks(harm{cut: true}, true, true)},
 		{name: "deaf", strike: onLinks(harm{cut: true}, true, false)},
 		{name: "mute", strike: onLinks(harm{cut: true}, false, true)},
+		{name: "undialled", strike: needsThisRelease(onLinks(harm{cut: true, byDialler: true}, true, false))},
+		{name: "no-dialling", strike: needsThisRelease(onLinks(harm{cut: true, byDialler: true}, false, true))},
+		{name: "vanish", strike: needsThisRelease((*strike).vanish)},
 		{name: "slow", strike: onLinks(harm{delay: slowLink}, true, true)},
 		{name: "lossy", strike: onLinks(harm{lossy: true}, true, true)},
 		{name: "full-disk", strike: (*strike).fullDisk},
@@ -76,6 +80,9 @@ func catalogue() []fault {
 			all = append(all, fault{name: kind.name + ":" + string(t), target: t, heavy: kind.heavy, strike: kind.strike})
 		}
 	}
+	for _, t := range []target{aLedger, theLeader, aFollower} {
+		all = append(all, fault{name: besideDeadFault + ":" + string(t), target: t, heavy: true, strike: needsThisRelease((*strike).frozenBesideTheDead)})
+	}
 	return all
 }
 
@@ -84,7 +91,7 @@ func gatewayFaults() []fault {
 	all := []fault{{name: "kill-gateways", strike: (*strike).killGateways}}
 	for _, f := range catalogue() {
 		kind, _, _ := strings.Cut(f.name, ":")
-		if f.target == aFollower && !strings.HasSuffix(kind, "-disk") && kind != "damage" {
+		if f.target == aFollower && !strings.HasSuffix(kind, "-disk") && kind != "damage" && kind != besideDeadFault {
 			all = append(all, fault{name: kind + ":" + string(aGateway), target: aGateway, strike: f.strike})
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet"
 	"github.com/tidewell/quayside/internal/ops/health"
 	"github.com/tidewell/quayside/internal/sys/clock"
@@ -75,22 +76,67 @@ func (s *strike) noFiles() error {
 	return Crash(s.ctx, s.hold/2, s.node)
 }
 
-// frozenDisk moves a node's data to a file system of its own, and freezes that. It needs root.
-func (s *strike) frozenDisk() (err error) {
-	data, image := s.node.DataDir(), filepath.Join(s.node.Home, "disk.img")
-	s.node.Kill()
+const besideDeadFault = "frozen-beside-dead"
+
+// frozenDisk needs root.
+func (s *strike) frozenDisk() error { return s.withOwnDisk(s.freeze) }
+
+// frozenBesideTheDead first kills another node of the same role, which is not the leader. The rest are still a majority.
+func (s *strike) frozenBesideTheDead() error {
+	return s.withOwnDisk(func() error {
+		leader, err := Leader(s.ctx, s.cluster)
+		if err != nil {
+			return err
+		}
+		dead := slices.DeleteFunc(s.shuffled(s.target.role()), func(n *devnet.Node) bool { return n == s.node || n == leader })[0]
+		s.note = "with " + dead.Name + " dead"
+		dead.Kill()
+		return errors.Join(s.freeze(), dead.Start(), Rejoin(s.ctx, dead))
+	})
+}
+
+// withOwnDisk gives the target a file system of its own. That takes a restart, which a leader
+// does not outlast. So then every sequencer gets one, and the target is chosen anew.
+func (s *strike) withOwnDisk(do func() error) error {
+	if s.target != theLeader {
+		return s.onImages([]*devnet.Node{s.node}, do)
+	}
+	return s.onImages(s.cluster.Of(deploy.Sequencer), func() (err error) {
+		if s.node, err = s.choose(theLeader); err != nil {
+			return err
+		}
+		return do()
+	})
+}
+
+// onImages moves each node's data to an image in turn, and afterwards back.
+func (s *strike) onImages(nodes []*devnet.Node, do func() error) (err error) {
+	if len(nodes) == 0 {
+		return do()
+	}
+	node := nodes[0]
+	data, image := node.DataDir(), filepath.Join(node.Home, "disk.img")
+	node.Kill()
 	if err := shell(`mkfs.ext4 -q -d "$1" "$2" 4G && rm -r "$1" && mkdir "$1" && mount -o loop "$2" "$1"`, data, image); err != nil {
 		return fmt.Errorf("the frozen-disk fault needs root and a loop device: %w", err)
 	}
 	defer func() {
-		s.node.Kill()
+		node.Kill()
 		back := shell(`cp -a "$1" "$1.back" && umount "$1" && rm -r "$1" "$2" && mv "$1.back" "$1"`, data, image)
-		err = errors.Join(err, back, s.node.Start())
+		err = errors.Join(err, back, node.Start(), Rejoin(s.ctx, node))
 	}()
-	if err := errors.Join(s.node.Start(), Rejoin(s.ctx, s.node), shell(`fsfreeze -f "$1"`, data)); err != nil {
+	if err := errors.Join(node.Start(), Rejoin(s.ctx, node)); err != nil {
+		return err
+	}
+	return s.onImages(nodes[1:], do)
+}
+
+func (s *strike) freeze() error {
+	data := s.node.DataDir()
+	if err := shell(`fsfreeze -f "$1"`, data); err != nil {
 		return errors.Join(err, shell(`fsfreeze -u "$1" || true`, data))
 	}
-	err = s.statusNames("its disk is frozen")
+	err := s.statusNames("its disk is frozen")
 	clock.Sleep(s.ctx, s.hold)
 	return errors.Join(err, shell(`fsfreeze -u "$1"`, data), Rejoin(s.ctx, s.node))
 }
