@@ -57,6 +57,7 @@ func playLinks(r *Run) {
 		}
 	}
 	r.holdFault(vanishing, r.Nodes)
+	r.awaitLiars()
 	r.healthy("NODE-1", "every fault of the links")
 	r.finish()
 }

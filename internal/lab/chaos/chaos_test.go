@@ -53,11 +53,14 @@ func TestNothingIsLostWhenASecondNodeForgets(t *testing.T) {
 	}
 }
 
+// Its last two rounds are faults of the links that make no call fail either.
 func TestNoBlockedLogOrFrozenDiskStopsTheCluster(t *testing.T) {
 	devnettest.Parallel(t)
 	faults := []string{
 		"blocked-log:leader+blocked-log:ledger+blocked-log:verifier",
 		"no-files:leader+no-files:ledger+no-files:verifier",
+		"undialled:leader+no-dialling:ledger+undialled:verifier",
+		"vanish:leader+vanish:ledger+vanish:verifier",
 	}
 	if os.Geteuid() == 0 {
 		faults = slices.Insert(faults, 0, "frozen-disk:leader+frozen-disk:ledger+frozen-disk:verifier")
