@@ -33,11 +33,11 @@ func payPlainAndAliased(r *Run) {
 func payNumberOfTwoPayees(r *Run) {
 	const payer = 102
 	f := r.payFile("two-payees.csv", payer, []row{{20, 3_00, "1001"}, {21, 4_00, "1001"}})
-	story := r.command(f.args()...).String()
+	runs := []*Command{r.command(f.args()...)}
 	for _, p := range f.payments {
-		story += "; " + r.command(r.as(payer, "transfer", "--to", fmt.Sprint(p.To), dollars(p.Amount), "USD", "--reference", "1001")...).String()
+		runs = append(runs, r.command(r.as(payer, "transfer", "--to", fmt.Sprint(p.To), dollars(p.Amount), "USD", "--reference", "1001")...))
 	}
-	r.owe("PAY-14", story, 1, 1, f.payments...)
+	r.owe("PAY-14", fmt.Sprint(runs), 1, 1, f.payments...)
 }
 
 // payTwoFilesAlike has two clerks each owe a carrier the same, with no reference.
