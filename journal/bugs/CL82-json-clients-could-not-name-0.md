@@ -11,4 +11,9 @@ Status: partly fixed
 
 **Second reading,** on real processes of 86ce690. Each of the verifier's 18 single reads took `{}` as zeros or named what was missing. A null subject, a null in a list, an empty string, a repeated field and one in capitals were refused.
 
-**Left:** a request with no account answers for account 0 (`serve.TestARequestThatNamesNoAccountIsRefused`).
+**Second fix.** JSON that names no account, key or withdrawal is refused, unless it comes with `Connect-Protocol-Version`, `connect=v1` or over gRPC. Generated clients send those, and `curl` and `fetch` do not.
+In a generated client the field's own value is 0, so nothing is misread. The test is `serve.TestARequestThatNamesNoAccountIsRefused`.
+
+**Cost.** A hand-written program that leaves out a zero there must write it, or send the header. The promise checker was one.
+
+**Left:** a missing market or asset is still 0 (`serve.TestARequestThatNamesNoMarketIsRefused`). JSON answers leave out the id of market 0 and asset 0, so a right program that passes one back sends just that request, as 0.3.0's manual allows. Nearly every chain's busiest market has that number.

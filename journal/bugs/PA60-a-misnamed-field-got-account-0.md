@@ -1,6 +1,6 @@
 # PA60: a misnamed JSON field got another account's or market's data
 
-Status: partly fixed
+Status: fixed
 
 - **Found by** a tester who used the API with `curl`.
 - **Showed:** `GetAccount {"account_id": 2}` gave account 0's balances, and `GetBook {"symbol": "RTM-USD"}` market 0's book. A misspelt `at_least` was dropped.
@@ -11,6 +11,7 @@ Status: partly fixed
 - **Tests:** `serve.TestEveryMethodRefusesAMisnamedField`, `TestNoPartOfAJSONRequestIsPassedOver`, `genesis.TestBadFilesNameTheCause` and `sheet.TestAMisspeltOptionalHeadingIsNotPassedOver`.
 - **Failed attempt:** it also refused a request that left out its account or market, which stopped generated clients ([CL82](CL82-json-clients-could-not-name-0.md)).
 - **Not chosen:** making the fields `optional` and requiring them in binary too. Every earlier client reads account 0 by sending nothing, and would have stopped.
-  Unknown binary fields still pass, so that a new client can talk to an old node during an upgrade.
 - **Second reading:** on real processes, a field in another case, one under both its names, and misnamed ones on three feeds and through a gateway were all refused.
-- **Left:** an unknown binary field is passed over (`serve.TestAnUnknownBinaryFieldIsRefused`).
+- **Binary requests** were at first left alone, so that a new client could talk to an old node. Now an unknown field, or one of another type, is refused at any depth (`serve.TestAnUnknownBinaryFieldIsRefused`).
+  Encoders write no field that is unset, so a newer client that uses no new one still works. Reserved numbers pass, and so do those from 10,000, which are for later fields that a node may ignore.
+- **Cost:** a later release must number such hints so, also between nodes. Nodes before 0.4.0 still pass over everything.

@@ -22,7 +22,7 @@ var errTooManyFields = fmt.Errorf("the request has over %d fields and elements o
 // far past their size when they are decoded. So it also turns compression off,
 // which loses little: messages are mostly hashes and signatures.
 func HandlerOptions(maxRequestBytes int) connect.HandlerOption {
-	return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil), connect.WithInterceptors(strictQuery{}),
+	return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil), connect.WithInterceptors(strictRequest{}),
 		connect.WithCodec(binaryCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
 }
 
@@ -60,7 +60,7 @@ func (binaryCodec) Unmarshal(data []byte, m any) error {
 		}
 		rest = rest[size:]
 	}
-	return proto.Unmarshal(data, m.(proto.Message))
+	return decodeBinary(data, m.(proto.Message))
 }
 
 type jsonCodec string

@@ -13,6 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
@@ -20,16 +21,89 @@ import (
 // subjects are the fields that say what a request is about. For each, 0 names a real one.
 var subjects = []protoreflect.Name{"account", "market", "index", "number", "batch", "key", "sequence"}
 
+// owners are the subjects that say whose money a request is about.
+var owners = []protoreflect.Name{"account", "index", "number"}
+
+// firstHint is the number from which a later release adds fields that a node may pass over with no harm.
+const firstHint = 10_000
+
+// decodeBinary refuses a field that is unknown or of another type, since the answer would be to another question than was meant.
+func decodeBinary(data []byte, m proto.Message) error {
+	if err := proto.Unmarshal(data, m); err != nil {
+		return err
+	}
+	return checkKnown(m.ProtoReflect())
+}
+
+func checkKnown(m protoreflect.Message) (err error) {
+	for rest := m.GetUnknown(); len(rest) > 0; {
+		number, _, size := protowire.ConsumeField(rest)
+		if number < firstHint && !m.Descriptor().ReservedRanges().Has(number) {
+			return fmt.Errorf("field %d of %s is unknown to this node, or has another type; the node may need an upgrade", number, m.Descriptor().Name())
+		}
+		rest = rest[size:]
+	}
+	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		switch {
+		case field.Message() == nil || field.IsMap():
+		case field.IsList():
+			for i := 0; i < value.List().Len() && err == nil; i++ {
+				err = checkKnown(value.List().Get(i).Message())
+			}
+		default:
+			err = checkKnown(value.Message())
+		}
+		return err == nil
+	})
+	return err
+}
+
 // decodeJSON refuses a field that is unknown or repeated, or a null subject, which would answer another question than was meant.
-// One that is left out is 0, since that is how protobuf's encoders write it.
+// A codec sees no headers, so it leaves an owner that is missing among the message's unknown fields, for [checkOwner].
 func decodeJSON(data []byte, m proto.Message) error {
+	message := m.ProtoReflect()
 	err := protojson.Unmarshal(data, m)
 	if err != nil {
-		return fmt.Errorf("%.200s; %s", err.Error(), listFields(m.ProtoReflect().Descriptor()))
-	} else if !bytes.Contains(data, []byte("null")) {
+		return fmt.Errorf("%.200s; %s", err.Error(), listFields(message.Descriptor()))
+	}
+	if owner := missingOwner(data, message); owner != nil {
+		message.SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, owner.Number(), protowire.VarintType), 0))
+	}
+	if !bytes.Contains(data, []byte("null")) {
 		return nil
 	}
-	return checkNulls(data, m.ProtoReflect().Descriptor())
+	return checkNulls(data, message.Descriptor())
+}
+
+func missingOwner(data []byte, m protoreflect.Message) protoreflect.FieldDescriptor {
+	fields := m.Descriptor().Fields()
+	if references := fields.ByName("references"); references != nil && !m.Has(references) { // it asks only for the rules' figures
+		return nil
+	}
+	for _, name := range owners {
+		if field := fields.ByName(name); field != nil && !field.HasPresence() && !m.Has(field) {
+			var given map[string]json.RawMessage
+			if json.Unmarshal(data, &given) == nil && given[string(name)] == nil {
+				return field
+			}
+		}
+	}
+	return nil
+}
+
+// checkOwner refuses hand-written JSON that names no owner. A generated client leaves out every zero, and says that it is one.
+func checkOwner(request any, peer connect.Peer, header http.Header) error {
+	m := request.(proto.Message).ProtoReflect()
+	number, _, _ := protowire.ConsumeTag(m.GetUnknown())
+	field := m.Descriptor().Fields().ByNumber(number)
+	if field == nil {
+		return nil
+	}
+	m.SetUnknown(nil)
+	if peer.Protocol != connect.ProtocolConnect || header.Get("Connect-Protocol-Version") != "" || peer.Query.Has("connect") {
+		return nil
+	}
+	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the field %q is missing; give it a number, even if that is 0", field.Name()))
 }
 
 // checkNulls looks at a valid message, and at those within it. A null subject is most likely a variable that was never set.
@@ -63,8 +137,8 @@ func listFields(message protoreflect.MessageDescriptor) string {
 // getParameters are all that the Connect protocol puts in a URL.
 var getParameters = []string{"message", "encoding", "base64", "compression", "connect"}
 
-// strictQuery refuses a field that was put in the URL, where it would be passed over.
-type strictQuery struct{}
+// strictRequest refuses a field that was put in the URL, where it would be passed over, and a missing owner.
+type strictRequest struct{}
 
 func checkQuery(query url.Values, allowed []string) error {
 	for name, values := range query {
@@ -76,28 +150,37 @@ func checkQuery(query url.Values, allowed []string) error {
 	return nil
 }
 
-func (strictQuery) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+func (strictRequest) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		var allowed []string
 		if request.HTTPMethod() == http.MethodGet {
 			allowed = getParameters
 		}
-		if err := checkQuery(request.Peer().Query, allowed); err != nil {
+		if err := cmp.Or(checkQuery(request.Peer().Query, allowed), checkOwner(request.Any(), request.Peer(), request.Header())); err != nil {
 			return nil, err
 		}
 		return next(ctx, request)
 	}
 }
 
-func (strictQuery) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+func (strictRequest) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
 		if err := checkQuery(conn.Peer().Query, nil); err != nil {
 			return err
 		}
-		return next(ctx, conn)
+		return next(ctx, strictStream{conn})
 	}
 }
 
-func (strictQuery) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+type strictStream struct{ connect.StreamingHandlerConn }
+
+func (s strictStream) Receive(request any) error {
+	if err := s.StreamingHandlerConn.Receive(request); err != nil {
+		return err
+	}
+	return checkOwner(request, s.Peer(), s.RequestHeader())
+}
+
+func (strictRequest) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
 	return next
 }

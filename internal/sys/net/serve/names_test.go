@@ -82,22 +82,52 @@ func TestAGeneratedJSONClientCanAskAboutNumber0(t *testing.T) {
 	_, account := verifier.GetAccount(t.Context(), &api.GetAccountRequest{})
 	_, book := verifier.GetBook(t.Context(), &api.GetBookRequest{Depth: 5})
 	_, withdrawal := verifier.GetWithdrawal(t.Context(), &api.GetWithdrawalRequest{})
-	for _, err := range []error{account, book, withdrawal} {
+	payments, err := verifier.WatchPayments(t.Context(), &api.WatchPaymentsRequest{})
+	require.NoError(t, err)
+	defer payments.Close()
+	payments.Receive()
+	for _, err := range []error{account, book, withdrawal, payments.Err()} {
 		require.Equal(t, connect.CodeUnimplemented, connect.CodeOf(err), err)
 	}
 }
 
-func TestARequestThatNamesNoAccountIsRefused(t *testing.T) {
-	const symptom = "it is taken for account 0"
+func TestARequestThatNamesNoAccountIsRefused(t *testing.T) { // CL82
+	const taken = "unimplemented"
+	for request, want := range map[string]string{
+		`GetAccount {}`:                        `\"account\" is missing`,
+		`GetStatement {"limit": 3}`:            `\"account\" is missing`,
+		`FindReferences {"references": ["a"]}`: `\"account\" is missing`,
+		`GetKey {}`:                            `\"index\" is missing`,
+		`GetWithdrawal {}`:                     `\"number\" is missing`,
+		`GetWithdrawal {"number": "0"}`:        taken,
+		`FindReferences {}`:                    taken,
+		`ListTrades {"market": 1}`:             taken,
+	} {
+		method, body, _ := strings.Cut(request, " ")
+		require.Contains(t, askJSON(http.MethodPost, "VerifierService/"+method, "application/json", body), want, request)
+	}
+	require.Contains(t, askJSON(http.MethodPost, "VerifierService/WatchPayments", "application/connect+json", "\x00\x00\x00\x00\x02{}"), "is missing")
+	const get = "VerifierService/GetAccount?encoding=json&message=%7B%7D"
+	require.Contains(t, askJSON(http.MethodGet, get, "", ""), "is missing")
+	require.Contains(t, askJSON(http.MethodGet, get+"&connect=v1", "", ""), taken)
+}
+
+func TestARequestThatNamesNoMarketIsRefused(t *testing.T) {
+	const symptom = "it is taken for market 0"
 	knownbug.Expect(t, knownbug.Bug{ID: "CL82", Symptom: symptom}, func(t *testing.T) {
-		require.Contains(t, askJSON(http.MethodPost, "VerifierService/GetAccount", "application/json", "{}"), "invalid_argument", symptom)
+		require.Contains(t, askJSON(http.MethodPost, "VerifierService/GetBook", "application/json", "{}"), "invalid_argument", symptom)
 	})
 }
 
-func TestAnUnknownBinaryFieldIsRefused(t *testing.T) {
-	const symptom = "the field is passed over"
-	knownbug.Expect(t, knownbug.Bug{ID: "PA60", Symptom: symptom}, func(t *testing.T) {
-		const field1000 = "\xc0\x3e\x01"
-		require.Contains(t, askJSON(http.MethodPost, "VerifierService/GetAccount", "application/proto", field1000), "invalid_argument", symptom)
-	})
+func TestAnUnknownBinaryFieldIsRefused(t *testing.T) { // PA60
+	const field1000, field10000 = "\xc0\x3e\x01", "\x80\xf1\x04\x01"
+	for body, want := range map[string]string{
+		field1000:              "field 1000 of GetAccountRequest",
+		"\x12\x03" + field1000: "field 1000 of Position",
+		"\x0a\x011":            "field 1 of GetAccountRequest", // the account, as text
+		field10000:             "unimplemented",
+		"\x08\x07":             "unimplemented",
+	} {
+		require.Contains(t, askJSON(http.MethodPost, "VerifierService/GetAccount", "application/proto", body), want, "%q", body)
+	}
 }
