@@ -51,7 +51,7 @@ func (f Feeds) TransactionNumbered(ctx context.Context, number uint64) (*api.Get
 // Withdrawal returns the state of the withdrawal with this number.
 func (f Feeds) Withdrawal(ctx context.Context, number uint64) (*api.GetWithdrawalResponse, error) {
 	found, err := read(ctx, f.client, verifier.GetWithdrawal, &api.GetWithdrawalRequest{
-		Number: number, SigningId: f.signingID, Partial: true, AtLeast: f.client.atLeast(),
+		Number: number, SigningId: cmp.Or(f.signingID, f.client.chain.String()), Partial: true, AtLeast: f.client.atLeast(),
 	})
 	return inHistory(f, found, err)
 }

@@ -1,9 +1,12 @@
 # CL301: on a restored chain, clients of 0.3.0 cannot follow a deposit or a withdrawal
 
-Status: open
+Status: partly fixed
 
 - **Found by** the second reading of [LV114](LV114-a-look-up-by-number-names-no-history.md), whose cost it is.
 - **Showed:** on real processes, 80eb7e1's `deposit`, `withdraw --wait` and `withdraw --fast` each sent their transaction, and exited with 4. Each said not to send it again. The fast withdrawal was not sold.
 - **Cause:** their look-ups name no history, so a verifier cannot tell a new number from a lost one.
-- **Not taken:** answering them, which would again call a lost withdrawal paid.
-- **Test:** `verifier.TestAnEarlierClientLooksUpItsNewDepositOnARestoredChain`, which is expected to fail.
+- **Fix:** a deposit's look-up is answered if it names a height, as those clients do only for one that they have just sent. A verifier remembers the last 256 withdrawals that it has told each connection in the present history, and answers for those. To a caller that has read before it says `out_of_range` of any other, so that the client asks the verifier which knows.
+- **Not taken:** answering every caller that has read before, which would again call a lost withdrawal paid. Remembering by IP address would do that to neighbours.
+- **Cost:** up to 4 kB for a connection, on a restored chain. A proxy that shares connections shares this memory too.
+- **Test:** `verifier.TestAnEarlierClientFollowsWhatItHasJustSentOnARestoredChain`.
+- **Left:** a new connection cannot follow it (`TestAnEarlierClientFollowsItsWithdrawalOnANewConnection`). Its request has the same bytes as one for a lost number, so no verifier can answer one and refuse the other.

@@ -9,17 +9,21 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/lab/liar"
 	"github.com/tidewell/quayside/internal/lab/liar/cast"
 	"github.com/tidewell/quayside/internal/lab/workload"
+	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
 	"github.com/tidewell/quayside/internal/sys/knownbug"
+	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
 // restore has the ledger go on from its last block under a new signing id.
@@ -210,18 +214,41 @@ func TestALookUpRefusesANumberThatARestoreDropped(t *testing.T) { // LV114
 	requireCode(t, "not_found", second(p.GetWithdrawal(t.Context(), &api.GetWithdrawalRequest{Number: 1 << 40, SigningId: since.SigningId})))
 }
 
-func TestAnEarlierClientLooksUpItsNewDepositOnARestoredChain(t *testing.T) {
+// withdrawnSinceARestore returns a verifier, and the request for the transaction of withdrawal 0, whose number a lost one had too.
+func withdrawnSinceARestore(t *testing.T) (*peer, *api.GetTransactionRequest) {
+	w := newWorld(t, setup{})
+	loseAllSince := w.backUp()
+	w.trade(1)
+	loseAllSince()
+	p := w.watcher().start()
+	ask := &api.GetTransactionRequest{By: &api.GetTransactionRequest_KeySequence{KeySequence: &api.KeySequence{Key: maker, Forced: true}}}
+	ask.AtLeast = p.reach(w.force(frame.Op{Kind: frame.Withdraw, PublicKey: keyfile.Public(validatortest.Key("payee")), Amount: 1}))
+	return p, ask
+}
+
+func TestAnEarlierClientFollowsWhatItHasJustSentOnARestoredChain(t *testing.T) { // CL301
 	t.Parallel()
-	const symptom = "a deposit from after the restore is refused"
+	p, ask := withdrawnSinceARestore(t)
+	ctx, at := t.Context(), ask.AtLeast
+	requireCode(t, "not_found", second(p.GetTransaction(ctx, &api.GetTransactionRequest{By: &api.GetTransactionRequest_Deposit{Deposit: 9}, AfterHeight: at.Height})))
+
+	bare := &api.GetWithdrawalRequest{AtLeast: at}
+	requireCode(t, "out_of_range", second(p.GetWithdrawal(ctx, bare)))
+	made := must(p.GetTransaction(ctx, ask)).Transaction.Operations[0].Withdrawal
+	require.Equal(t, made.To, must(p.GetWithdrawal(ctx, bare)).Withdrawal.To)
+
+	requireCode(t, "out_of_range", second(p.GetWithdrawal(ctx, &api.GetWithdrawalRequest{Number: 1, AtLeast: at})))
+	requireCode(t, "failed_precondition", second(p.GetWithdrawal(ctx, &api.GetWithdrawalRequest{})))
+	requireCode(t, "failed_precondition", second(p.GetWithdrawal(ctx, &api.GetWithdrawalRequest{AtLeast: at, SigningId: p.w.ledger.Genesis.ID().String()})))
+}
+
+func TestAnEarlierClientFollowsItsWithdrawalOnANewConnection(t *testing.T) {
+	t.Parallel()
+	const symptom = "a withdrawal from after the restore is refused"
 	knownbug.Expect(t, knownbug.Bug{ID: "CL301", Symptom: symptom}, func(t *testing.T) {
-		w := newWorld(t, setup{})
-		loseAllSince := w.backUp()
-		w.trade(1)
-		loseAllSince()
-		p := w.watcher().start()
-		now := w.trade(1)
-		p.reach(now)
-		_, err := p.GetTransaction(t.Context(), &api.GetTransactionRequest{By: &api.GetTransactionRequest_Deposit{Deposit: 1}, AfterHeight: now.Height})
-		require.NotEqual(t, connect.CodeFailedPrecondition, connect.CodeOf(err), symptom)
+		p, ask := withdrawnSinceARestore(t)
+		must(p.GetTransaction(t.Context(), ask))
+		again := apiconnect.NewVerifierServiceClient(serve.NewClient(), serve.URL(p.config.Listen))
+		require.NoError(t, second(again.GetWithdrawal(t.Context(), &api.GetWithdrawalRequest{AtLeast: ask.AtLeast})), symptom)
 	})
 }

@@ -60,7 +60,7 @@ func (s *Service) GetTransaction(ctx context.Context, r *api.GetTransactionReque
 		return nil, malformed("give one of id, key_sequence, number and deposit")
 	}
 	h, err := s.awaitHead(ctx, r.AtLeast)
-	if err == nil && r.GetId() == "" && r.GetKeySequence() == nil {
+	if err == nil && isBySavedNumber(r) {
 		err = s.checkNumber(r.SigningId)
 	}
 	if err != nil {
@@ -76,6 +76,9 @@ func (s *Service) GetTransaction(ctx context.Context, r *api.GetTransactionReque
 			return s.notFound(view.End().Height, "no such transaction is posted as of block %d", view.End().Height)
 		} else if err != nil {
 			return err
+		}
+		if r.SigningId == "" {
+			s.noteTold(ctx, out.Transaction)
 		}
 		out.State, out.BlocksToFinal = s.stateOf(out.Transaction.Batch)
 		out.Position, out.Freshness = s.stamp(view.End())
@@ -208,7 +211,7 @@ func (s *Service) GetWithdrawal(ctx context.Context, r *api.GetWithdrawalRequest
 			out.Withdrawal = describePayout(r.Number, w.Withdrawal)
 		}
 	})
-	if err = cmp.Or(err, s.checkNumber(r.SigningId)); err != nil {
+	if err = cmp.Or(err, s.checkWithdrawal(ctx, r)); err != nil {
 		return nil, err
 	} else if r.Number >= count {
 		return nil, s.noWithdrawal(r.Number, count, h)

@@ -270,7 +270,8 @@ class Reader:
         `signing_id` is the client's when the number was told: by default, the chain's id. A restore gives
         the numbers of lost withdrawals to others, so this raises `RestoredError` if one has come since.
         """
-        request = v.GetWithdrawalRequest(number=whole("number", number), signing_id=signing_id, partial=True)
+        named = signing_id or self.chain.chain_id
+        request = v.GetWithdrawalRequest(number=whole("number", number), signing_id=named, partial=True)
         return await self._verifiers.look_up("GetWithdrawal", request, v.GetWithdrawalResponse, timeout)
 
     async def wait_until_paid(
