@@ -1037,7 +1037,7 @@ type ProvisionalTransaction struct {
 	Key      uint64                 `protobuf:"varint,2,opt,name=key,proto3" json:"key,omitempty"`
 	Sequence uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Account  uint64                 `protobuf:"varint,4,opt,name=account,proto3" json:"account,omitempty"`
-	// One for each operation, such as "ok" or "insufficient funds".
+	// One for each operation, such as "ok" or "insufficient_funds".
 	Outcomes []string           `protobuf:"bytes,5,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	Fills    []*ProvisionalFill `protobuf:"bytes,6,rep,name=fills,proto3" json:"fills,omitempty"`
 	// What it did to orders, of any account, in order.

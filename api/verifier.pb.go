@@ -2088,7 +2088,7 @@ type Key struct {
 	Index     uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	PublicKey string `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	Account   uint64 `protobuf:"varint,3,opt,name=account,proto3" json:"account,omitempty"`
-	// The key can place and cancel orders, and nothing else.
+	// The key can place, cancel and sweep orders, and set the dead man's switch. It can do nothing else.
 	TradeOnly bool `protobuf:"varint,4,opt,name=trade_only,json=tradeOnly,proto3" json:"trade_only,omitempty"`
 	Revoked   bool `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// The next sequence number, counting posted transactions only.
@@ -3321,7 +3321,7 @@ type OrderEvent struct {
 	// rested, filled, reduced (by a replace, in place), cancelled or dropped (it neither traded nor rests).
 	// `WatchOrders` also has `ended`, with no transaction: the order can no longer trade, and is `cancelled` once it is removed.
 	Kind string `protobuf:"bytes,10,opt,name=kind,proto3" json:"kind,omitempty"`
-	// Why it was cancelled: cancel, cancel_all, self_trade, replaced, revoked, new_grant, expired or cancel_after.
+	// Why it was cancelled: cancel, cancel_all, self_trade, replaced, revoked, new_grant, expired, cancel_after or closed.
 	Reason string `protobuf:"bytes,11,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The order was arriving, so these lots were never in the book.
 	Incoming bool `protobuf:"varint,12,opt,name=incoming,proto3" json:"incoming,omitempty"`

@@ -42,6 +42,6 @@ The stronger statement is the promise. These were settled by reading, and none w
 | 26 | A true stake comes back whole. | Kept if it plays on time and does not throttle. ROOT-6 and BRAKE-2 promise those two charges, without which delay would be free. |
 | 27 | Any withdrawal can be sold, for good. | Open: GM91. The page now tells of that, and of a restore. |
 | 28 | A feed fails only on a bad request or lost history. | CLIENT-112 makes it fail on a restore too. The page is mended. |
-| 29 | The schemas say what the pages do. | The product follows the pages. Three comments in `proto/` are still to mend: `OrderEvent.reason` lacks `closed`, `trade_only` omits sweeps and the switch, and `outcomes` misspells `insufficient_funds`. |
+| 29 | The schemas say what the pages do. | The product follows the pages. Three comments in `proto/` were out of date, and are mended. |
 | 30 | A turn changes no outcome. | Fixed since: only unposted credits were allowed for, and not an unposted cancel (`core/exchange/unposted`). See [PR8](bugs/PR8-an-expired-cancel-spoils-a-turn.md). |
 | 31 | The stated memory holds any state that fees can buy. | Open: `WorstCells` leaves out what passes a full outbox (`core/genesis/room.go`). The README and the page on sizing give the conditions. See [PR6](bugs/PR6-the-state-outgrows-its-memory.md). |

@@ -628,7 +628,7 @@ export type ProvisionalTransaction = Message<"quayside.v1.ProvisionalTransaction
   account: bigint;
 
   /**
-   * One for each operation, such as "ok" or "insufficient funds".
+   * One for each operation, such as "ok" or "insufficient_funds".
    *
    * @generated from field: repeated string outcomes = 5;
    */

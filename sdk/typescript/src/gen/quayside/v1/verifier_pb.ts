@@ -993,7 +993,7 @@ export type Key = Message<"quayside.v1.Key"> & {
   account: bigint;
 
   /**
-   * The key can place and cancel orders, and nothing else.
+   * The key can place, cancel and sweep orders, and set the dead man's switch. It can do nothing else.
    *
    * @generated from field: bool trade_only = 4;
    */
@@ -1709,7 +1709,7 @@ export type OrderEvent = Message<"quayside.v1.OrderEvent"> & {
   kind: string;
 
   /**
-   * Why it was cancelled: cancel, cancel_all, self_trade, replaced, revoked, new_grant, expired or cancel_after.
+   * Why it was cancelled: cancel, cancel_all, self_trade, replaced, revoked, new_grant, expired, cancel_after or closed.
    *
    * @generated from field: string reason = 11;
    */
