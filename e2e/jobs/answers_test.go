@@ -78,6 +78,19 @@ func TestAMonthOfNewInvoicesNeedsNoAnswer(t *testing.T) {
 	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 4 * 850, 22: 3 * 450, 23: 3 * 700, 24: 250, 25: 300})
 }
 
+func TestARewrittenRowIsADoubtWithNoJournal(t *testing.T) { // PR7
+	t.Parallel()
+	w := smallChain(t, exchange.Edition)
+	const kept = heading + "20,1,USD,A-1\n"
+	w.payFile(t, 0, "march.csv", kept+"21,2,USD,B-1\n22,3,USD,C-1\n")
+	w.payFile(t, 2, "renamed.csv", kept+"21,2,USD,rent\n22,3,USD,C-1\n", `row 3:`, `under "B-1"`, "All 1 are in")
+	w.payFile(t, 2, "moved.csv", kept+"21,2,USD,B-1\n23,4,USD,C-1\n", `row 4:`, `under "C-1"`, "All 1 are in")
+	w.payFile(t, 0, "grown.csv", kept+"21,2,USD,B-1\n22,3,USD,C-1\n21,2,USD,B-2\n24,5,USD,C-1\n", "5 of 5 rows are paid, 3 of them before")
+	w.answer(t, "renamed.csv")
+	w.payFile(t, 0, "renamed.csv", w.read(t, "renamed.csv"), "3 of 3 rows are paid, 2 of them before")
+	w.wantPaidOnce(t, 0, map[uint64]uint64{20: 100, 21: 600, 22: 300, 24: 500})
+}
+
 func TestEveryDoubtIsListedAndAnsweredForItsOwnRow(t *testing.T) {
 	t.Parallel()
 	const rows = 30

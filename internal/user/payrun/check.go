@@ -134,6 +134,7 @@ func (r *Run) reopenOthers(ctx context.Context, rows []*Row) error {
 // checkDoubts compares the rows with each other and with the chain's payments, and reports all that are in doubt.
 func (r *Run) checkDoubts(ctx context.Context, due []*Row) error {
 	wanted := reading{client: r.Client, payer: r.Signer.Account, rules: r.rules, due: due, ours: r.journal.sent()}
+	wanted.paid = r.File.rows(func(row *Row) bool { return row.Result == Paid && row.tx == nil })
 	if r.continues || r.Accepted {
 		wanted.begun = &r.journal.NextTransaction
 	}

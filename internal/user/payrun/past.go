@@ -22,6 +22,8 @@ type past struct {
 	// The state has every payment with a reference, however short history is. These are oldest first.
 	referenced []*earlier
 	parts      parts
+	// together has the transactions that paid rows of this file, and that its journal lacks.
+	together map[uint64]bool
 	// Only a statement has those with none. This is the latest of each, from transaction plainFrom on.
 	plain     map[Payment]*api.StatementLine
 	plainFrom uint64
@@ -68,6 +70,7 @@ type reading struct {
 	payer  uint64
 	rules  *api.FindReferencesResponse
 	due    []*Row
+	paid   []*Row          // those of which the journal has no transaction
 	ours   map[string]bool // the ids of transactions that are accounted for
 	// begun, if the run goes on, is the first transaction that its earlier checks may not have seen.
 	begun *uint64
@@ -107,6 +110,7 @@ func (r reading) read(ctx context.Context) (*past, error) {
 	}
 	take(latest)
 	p.readTexts(latest.Lines)
+	p.together = transactionsOf(r.paid, latest.Lines)
 	if len(wanted) == 0 || from >= latest.From {
 		return p, nil
 	}
@@ -125,13 +129,15 @@ func (r reading) read(ctx context.Context) (*past, error) {
 	return p, nil
 }
 
-// readReferenced keeps the payments that equal a row. For a row whose reference another payee has, it keeps those of its amount to anybody.
+// readReferenced keeps the payments that equal a row. For a row whose reference another payee has, it keeps those of its amount to anybody,
+// and the one under that reference.
 func (r reading) readReferenced(ctx context.Context, p *past) error {
 	equal, toAnybody, payees := map[Payment]bool{}, map[Payment]bool{}, map[uint64]bool{}
+	names := map[string]bool{}
 	for _, row := range r.due {
 		equal[row.money()], payees[row.Account] = true, true
 		if row.shared() {
-			toAnybody[row.sum()] = true
+			toAnybody[row.sum()], names[nameOf(row.reference)] = true, true
 		}
 	}
 	if len(toAnybody) > 0 {
@@ -143,7 +149,7 @@ func (r reading) readReferenced(ctx context.Context, p *past) error {
 			return err
 		}
 		e := earlier{Account: used.To, Asset: uint16(used.Asset), Amount: used.Amount, name: used.Name, number: used.Number, aliases: used.Aliases}
-		if equal[e.Payment] || toAnybody[e.sum()] {
+		if equal[e.Payment] || toAnybody[e.sum()] || names[e.name] {
 			p.referenced = append(p.referenced, new(e))
 		}
 		p.parts.add(e)
@@ -186,12 +192,30 @@ func (p *past) firstUnknown(row *Row, begun *uint64) (first uint64, bounded bool
 	return first, p.unguarded || row.answer != nil || begun != nil
 }
 
+// named is a payment's money, and the name of its reference.
+type named struct {
+	Payment
+	name string
+}
+
+// transactionsOf returns the transactions in which a statement shows some rows paid.
+func transactionsOf(rows []*Row, lines []*api.StatementLine) map[uint64]bool {
+	paid, found := map[named]bool{}, map[uint64]bool{}
+	for _, row := range rows {
+		for _, spelling := range row.spellings(nil, nil) {
+			paid[named{row.money(), nameOf(spelling)}] = true
+		}
+	}
+	for _, line := range lines {
+		if payment, ok := paymentIn(line); ok && len(paid) > 0 && line.Reference != "" && paid[named{payment, nameOf(line.Reference)}] {
+			found[line.Transaction] = true
+		}
+	}
+	return found
+}
+
 // dropOwn leaves out the payments that a file's rows account for.
 func (p *past) dropOwn(f *File) {
-	type named struct {
-		Payment
-		name string
-	}
 	among, own := map[Payment]bool{}, map[named]bool{}
 	for _, e := range p.referenced {
 		among[e.Payment] = true

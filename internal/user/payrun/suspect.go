@@ -102,6 +102,7 @@ func (f *File) suspectPast(due []*Row, p *past, begun *uint64) {
 	p.dropOwn(f)
 	p.suspectEqual(due)
 	p.parts.suspect(due)
+	p.suspectFellows(due)
 	f.suspectOtherPayees(due, p)
 	for _, row := range due {
 		p.suspectPlain(row, begun)
@@ -179,6 +180,26 @@ func (p *past) suspectEqual(due []*Row) {
 		found := alike.find(money, looks)
 		slices.SortFunc(found, func(a, b *earlier) int { return cmp.Compare(a.number, b.number) })
 		row.suspectPayments(found, "the same was paid with a reference like this one,")
+	}
+}
+
+// suspectFellows does with no journal what [File.suspectEdits] does with one. A payment that shares
+// a transaction with a paid row came from the same file, so if no row asks for it, its row has changed or gone.
+func (p *past) suspectFellows(due []*Row) {
+	byMoney, byName := map[Payment][]*earlier{}, map[string][]*earlier{}
+	for _, e := range p.referenced {
+		if e.line != nil && p.together[e.line.Transaction] {
+			byMoney[e.Payment], byName[e.name] = append(byMoney[e.Payment], e), append(byName[e.name], e)
+		}
+	}
+	if len(byMoney) == 0 {
+		return
+	}
+	for _, row := range due {
+		if row.reference != "" { // the others are asked about any equal payment
+			row.suspectPayments(byMoney[row.money()], "along with other rows of this file, the same was paid")
+			row.suspectPayments(byName[nameOf(row.reference)], "along with other rows of this file, another payment was made")
+		}
 	}
 }
 

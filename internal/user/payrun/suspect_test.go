@@ -237,7 +237,7 @@ func FuzzRewritings(f *testing.F) {
 	})
 }
 
-func TestAReplacedReferenceIsADoubtWithNoJournal(t *testing.T) {
+func TestALoneRowWithAReplacedReferenceIsADoubtWithNoJournal(t *testing.T) {
 	const symptom = "it passes for a new invoice"
 	knownbug.Expect(t, knownbug.Bug{ID: "PR7", Symptom: symptom}, func(t *testing.T) {
 		answer := doubts(rowUnder(t, "rent"), pastOf(shown{aliases: true, line: true}, "INV-7"))
