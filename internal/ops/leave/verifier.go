@@ -118,8 +118,8 @@ func (r *run) watchdog(ctx context.Context) error {
 	var height uint64
 	for moved, told := time.Now(), time.Now(); clock.Sleep(ctx, r.Network.Genesis.BlockTime()); {
 		status, _ := r.verifier.GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{}) // no answer is no progress
-		if now := status.GetPosition().GetHeight(); now > height {
-			height, moved = now, time.Now()
+		if now := status.GetPosition(); now != nil && now.Height != height {            // a restore takes it back
+			height, moved = now.Height, time.Now()
 		}
 		trouble := cmp.Or(status.GetNotReady(), "no ledger node answers")
 		switch {
