@@ -12,10 +12,20 @@ import (
 // Window is the most request data that HTTP/2 may buffer for one connection. The server must be set to it.
 const Window = 1 << 20
 
+// HTTP/2 queues an answer to each ping or bad frame that comes while it cannot write, up to 10,000.
+// Those take about three times the bytes that asked for them.
+const (
+	queuedFactor = 3
+	mostQueued   = 10_000 * 17
+	freeQueued   = 16 << 10 // a large answer's acknowledgements
+)
+
 // conn is a client's connection. The budget's lock guards its fields.
 type conn struct {
 	net.Conn
 	out     atomic.Pointer[io.Writer] // set by [Upgrade]
+	writing atomic.Bool
+	queued  atomic.Int64 // read since a write began to wait, less what has been written; changed under the lock
 	budget  *Budget
 	client  *client
 	pass    Pass
@@ -117,6 +127,11 @@ func (c *conn) Read(p []byte) (int, error) {
 		c.heard = now
 		if !c.upgraded {
 			c.setUnread(c.unread + int64(n))
+			if c.writing.Load() {
+				c.setQueued(c.queued.Load() + int64(n))
+			} else {
+				c.setQueued(0)
+			}
 		}
 	}
 	return n, err
@@ -126,7 +141,20 @@ func (c *conn) Write(p []byte) (int, error) {
 	if out := c.out.Load(); out != nil {
 		return (*out).Write(p)
 	}
-	return c.Conn.Write(p)
+	c.writing.Store(true)
+	n, err := c.Conn.Write(p)
+	c.writing.Store(false)
+	if c.queued.Load() > 0 {
+		c.budget.mu.Lock()
+		defer c.budget.mu.Unlock()
+		c.setQueued(c.queued.Load() - int64(n))
+	}
+	return n, err
+}
+
+func (c *conn) setQueued(bytes int64) {
+	bytes = min(max(bytes, 0), mostQueued)
+	c.charge(queuedFactor * (max(bytes, freeQueued) - max(c.queued.Swap(bytes), freeQueued)))
 }
 
 func (c *conn) Close() error {
