@@ -91,6 +91,7 @@ type Client struct {
 	sequencers ring[apiconnect.SequencerServiceClient] // any gateways come first
 	previews   ring[apiconnect.SequencerServiceClient] // only with gateways: see WatchProvisional
 	verifiers  ring[apiconnect.VerifierServiceClient]
+	witnesses  witnesses
 	relays     []string
 	relayTLS   *tls.Config
 
@@ -101,7 +102,7 @@ type Client struct {
 	close context.CancelCauseFunc
 
 	height atomic.Uint64 // the highest ledger block that a verifier or the ledger has named
-	// sure is the highest that rests on more than one answer to a read.
+	// sure is the highest that the ledger or two verifiers have named.
 	sure atomic.Uint64
 	// fed counts the transactions that feeds have covered. A message can hold part of a block, which height does not show.
 	fed atomic.Uint64
@@ -151,6 +152,7 @@ func New(n *Network) (*Client, error) {
 	if len(n.Gateways) > 0 {
 		c.previews.fill("sequencer", c.sequencersPin.Hold(pinned), slices.Concat(n.Sequencers, n.Gateways), maxAnswerBytes, apiconnect.NewSequencerServiceClient)
 	}
+	c.witnesses.fill("verifier", pinned, n.Verifiers, maxAnswerBytes, apiconnect.NewVerifierServiceClient)
 	c.verifiers.fill("verifier", c.readPin.Hold(pinned), n.Verifiers, maxAnswerBytes, apiconnect.NewVerifierServiceClient)
 	return c, nil
 }

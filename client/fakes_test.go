@@ -124,6 +124,7 @@ func among(t *testing.T, nodes ...http.Handler) *Client {
 	c.Feeds = c.Under("")
 	c.life, c.close = context.WithCancelCause(t.Context())
 	c.sequencers.fill("sequencer", c.http, addresses, maxAnswerBytes, apiconnect.NewSequencerServiceClient)
+	c.witnesses.fill("verifier", c.http, addresses, maxAnswerBytes, apiconnect.NewVerifierServiceClient)
 	c.verifiers.fill("verifier", c.http, addresses, maxAnswerBytes, apiconnect.NewVerifierServiceClient)
 	c.sequencers.turn.Store(0)
 	c.verifiers.turn.Store(0)

@@ -132,8 +132,8 @@ func posted[Request, T any, Message feedMessage[T]](ctx context.Context, f Feeds
 				if advanced || m.GetHeight() == height {
 					next, height = max(next, m.GetNext()), max(height, m.GetHeight())
 					signingID = cmp.Or(m.GetSigningId(), signingID)
-					if c.saw(height); next > from { // which is the caller's, and may not be posted yet
-						raise(&c.fed, next)
+					if c.named(m.GetHeight()); m.GetNext() > from { // which is the caller's, and may not be posted yet
+						raise(&c.fed, m.GetNext())
 					}
 					if !yield(received, nil) {
 						return false, nil

@@ -117,7 +117,7 @@ func (c *Client) askMerged(m *mergedRead) {
 	if err != nil || got.Freshness.GetStale() || len(got.Accounts) == 0 {
 		return
 	}
-	floor.answered(got.Position.GetHeight())
+	floor.answered(got.Position)
 	for place, account := range m.accounts {
 		if len(got.Accounts) > 0 && got.Accounts[0].Account == account {
 			m.answers[place], got.Accounts = got.Accounts[0], got.Accounts[1:]

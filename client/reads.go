@@ -34,7 +34,7 @@ func read[Request any, Response answer](ctx context.Context, c *Client, method f
 		return response, response.GetFreshness().GetStale() || short != nil && short.GetPartial(), err
 	})
 	if err == nil {
-		floor.answered(response.GetPosition().GetHeight())
+		floor.answered(response.GetPosition())
 	}
 	return response, err
 }

@@ -3,7 +3,7 @@
 import asyncio
 import random
 import ssl
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from datetime import datetime
 from functools import partial
 
@@ -347,6 +347,56 @@ async def test_one_false_height_from_a_verifier_stops_no_read(stage):
     assert await read_after_false_heights(stage, 1) == (9, 9)
 
 
-@pytest.mark.xfail(strict=True, reason="known bug CL111")
-async def test_nor_do_two(stage):
-    assert await read_after_false_heights(stage, 2) == (9, 9)
+async def tellers(stage, heights):
+    """Returns a client of verifiers at these heights, which the test may change. At 0 one is down."""
+
+    def answers(place):
+        def read(request):
+            at = request.at_least
+            floor = at.verified_height if at.HasField("verified_height") else at.height
+            behind = heights[place] < max(floor, 1) or at.transactions > heights[place]
+            return failure("unavailable") if behind else v.GetAccountResponse(position={"height": heights[place]})
+
+        return {
+            "GetAccount": read,
+            "GetVerifierStatus": lambda _: v.GetVerifierStatusResponse(position={"height": heights[place]}),
+            "WatchTrades": lambda _: [v.WatchTradesResponse(height=heights[place], next=10**12)],
+        }
+
+    nodes = [await stage.node(**answers(place)) for place in range(len(heights))]
+    return await stage.client(*nodes), nodes
+
+
+async def test_a_verifier_that_keeps_naming_false_heights_stops_no_read_at_another(stage):  # CL111
+    heights = [10**9, 9]
+    client, _ = await tellers(stage, heights)
+    for _ in range(4):
+        heights[0] += 5
+        await client.account(3)
+    heights[0] = 0
+    await client.account(3, timeout=20)
+    assert (client.height, client.verified_height) == (9, 9)
+
+
+@pytest.mark.parametrize("height", [9, 10**9])
+async def test_a_feeds_false_position_stops_no_read_at_another(stage, height):  # CL111
+    heights = [height, 9]
+    client, _ = await tellers(stage, heights)
+    async with aclosing(client.watch_trades(start=0)) as feed:
+        await anext(feed)
+    heights[0] = 0
+    await client.account(3, timeout=20)
+    assert client.height == 9
+
+
+async def test_a_read_waits_for_a_height_that_two_verifiers_had_reached(stage):
+    heights = [100, 110]
+    client, nodes = await tellers(stage, heights)
+    for heights[0] in (100, 100, 110, 110):
+        await client.account(3)
+    await client._verifiers._floor._asking
+    heights[:] = 0, 9
+    read = asyncio.create_task(client.account(3))
+    await asyncio.wait([read, asyncio.create_task(nodes[1].asked("GetAccount", 3))], return_when="FIRST_COMPLETED")
+    heights[1] = 111
+    assert (await read).position.height == 111

@@ -6,6 +6,7 @@ import { type Amount, Catalog } from "./catalog.js";
 import { type CallOptions, Life, sleep, toError } from "./deadline.js";
 import { referenceOf, whole } from "./encoding.js";
 import { ClosedError, InputError, isDropped, NoQuoteError, RestoredError } from "./errors.js";
+import { type AtLeast, Floor, max, min } from "./floor.js";
 import {
   type Freshness,
   FreshnessSchema,
@@ -80,8 +81,7 @@ export interface NumberOptions extends CallOptions {
 }
 
 type Verifier = Client<typeof VerifierService>;
-type Floor = Pick<Position, "height" | "transactions" | "verifiedHeight">;
-type Ask<T> = (node: Verifier, atLeast: Floor, attempt: Attempt) => Promise<T>;
+type Ask<T> = (node: Verifier, atLeast: AtLeast, attempt: Attempt) => Promise<T>;
 
 interface Answer {
   position?: Position;
@@ -126,10 +126,10 @@ export const CLUSTER_OPTIONS = [
 ];
 
 const DEFAULT_TIMEOUT_MS = 120_000;
+const WITNESS_MS = 3000;
 /** The most orders, or levels on a side, that a verifier lists. */
 const LONGEST_LIST = 100_000;
 
-const max = (a: bigint, b: bigint) => (a > b ? a : b);
 const optional = (name: string, value?: Whole) => (value === undefined ? undefined : whole(name, value));
 const size = (name: string, value = 0) => Number(whole(name, value, 32));
 
@@ -178,18 +178,14 @@ export class Reader {
   readonly #verifiers: Ring<typeof VerifierService>;
   readonly #signing: SigningPin;
   readonly #relays: Session["relays"];
-  readonly #seen: Floor = { height: 0n, transactions: 0n };
-  /** It rests on more than one answer to a read. */
-  #sureHeight = 0n;
-  #heardHeight = 0n;
-  #gameHeight = 0n;
-  #verifiedHeight = 0n;
+  readonly #floor: Floor;
 
   protected constructor({ life, link, verifiers, relays, chain }: Session) {
     this.#relays = relays;
     this.#signing = link.signing;
     this.life = life;
     this.#verifiers = verifiers;
+    this.#floor = new Floor(verifiers.size > 1 ? () => this.#askTwo() : undefined);
     this.chain = chain;
     this.catalog = new Catalog(chain.assets, chain.markets, chain.catalogRevision);
   }
@@ -205,28 +201,22 @@ export class Reader {
   }
 
   /** Makes later reads include this much of the posted order, such as a position that another client has seen. */
-  saw({ height = 0n, transactions = 0n }: Partial<Floor> = {}): void {
-    this.#sureHeight = max(this.#sureHeight, height);
-    this.#see(height, transactions);
-  }
-
-  #see(height: bigint, transactions = 0n): void {
+  saw({ height = 0n, transactions = 0n }: Partial<AtLeast> = {}): void {
     this.#signing.keep();
-    this.#seen.height = max(this.#seen.height, height);
-    this.#seen.transactions = max(this.#seen.transactions, transactions);
+    this.#floor.saw(height, transactions);
   }
 
   /** Like {@link saw}, for a sequencer's or a relay's word. Reads do not wait for a block that proves not to exist. */
   heard(height = 0n): void {
     this.#signing.keep();
-    this.#heardHeight = max(this.#heardHeight, height);
+    this.#floor.heardHeight = max(this.#floor.heardHeight, height);
   }
 
-  #floor(least = 0n): Floor {
-    const height = max(this.#seen.height, least);
-    return this.#heardHeight > height
-      ? { ...this.#seen, height: this.#heardHeight, verifiedHeight: height }
-      : { ...this.#seen, height };
+  #askTwo(): Promise<bigint> {
+    return this.life.run({ timeoutMs: WITNESS_MS }, async (signal) => {
+      const told = await Promise.all(this.#verifiers.witnesses().map((node) => node.getVerifierStatus({}, { signal })));
+      return told.map(({ position }) => position?.height ?? 0n).reduce(min);
+    });
   }
 
   /** Returns a relay's feed of some channels, such as `trades/0` or `payments/42`. It dials nothing until it is read. */
@@ -252,18 +242,18 @@ export class Reader {
 
   /** The highest ledger block that an answer has named. */
   get height(): bigint {
-    return this.#floor().height;
+    return this.#floor.position().height;
   }
 
   /** The highest that a verifier has named. Unlike `height`, it owes nothing to the sequencers. */
   get verifiedHeight(): bigint {
-    return this.#verifiedHeight;
+    return this.#floor.verifiedHeight;
   }
 
   /** One verifier's health and progress. It describes that node, so it can go back when another answers. */
   async status(options?: CallOptions) {
     checkCall(options);
-    return this.#ask(options, this.#floor(), (node, _, call) => node.getVerifierStatus({}, call));
+    return this.#ask(options, this.#floor.position(), (node, _, call) => node.getVerifierStatus({}, call));
   }
 
   /**
@@ -528,7 +518,8 @@ export class Reader {
   /** A withdrawal's state, by the number in its operation's outcome. */
   async withdrawal(number: Whole, options?: NumberOptions) {
     checkCall(options, "signingId");
-    const request = { number: whole("withdrawal", number), signingId: options?.signingId, partial: true };
+    const signingId = options?.signingId ?? this.chain.chainId;
+    const request = { number: whole("withdrawal", number), signingId, partial: true };
     const found = this.#read(options, (node, atLeast, call) => node.getWithdrawal({ ...request, atLeast }, call));
     return this.#inHistory(request.signingId, found);
   }
@@ -776,7 +767,7 @@ export class Reader {
    * Looks for a node that is current and has the whole answer. It settles for a stale or a partial one, marked so,
    * only after as many tries as nodes.
    */
-  #ask<T extends Answer>(options: CallOptions | undefined, atLeast: Floor, ask: Ask<T>): Promise<T> {
+  #ask<T extends Answer>(options: CallOptions | undefined, atLeast: AtLeast, ask: Ask<T>): Promise<T> {
     let tries = 0;
     let best: T | undefined;
     let dropped: Error | undefined;
@@ -807,31 +798,32 @@ export class Reader {
     );
   }
 
-  async #read<T extends Answer>(options: CallOptions | undefined, ask: Ask<T>): Promise<T> {
-    const [seen, sure] = [this.#seen.height, this.#sureHeight];
+  /** One verifier may have named a false position, so in every second round of tries the ledger decides. */
+  async #askFrom<T extends Answer>(options: CallOptions | undefined, floor: AtLeast, ask: Ask<T>): Promise<T> {
+    const hearsay = this.#floor.asHearsay(floor);
     let tries = 0;
-    // One answer may have been false. Once every node has refused, the ledger decides.
-    const doubts = () => tries > this.#verifiers.size && sure < seen;
-    const answer = await this.#ask(options, this.#floor(), (node, floor, call) => {
-      tries++;
-      return ask(node, doubts() ? { ...floor, transactions: 0n, verifiedHeight: sure } : floor, call);
-    });
-    const height = answer.position?.height ?? 0n;
-    if (doubts() && height < seen && seen === this.#seen.height) {
-      this.#seen.height = this.#verifiedHeight = this.#sureHeight;
-      this.#seen.transactions = 0n;
+    const answer = await this.#ask(options, floor, (node, _, call) =>
+      ask(node, Math.floor(tries++ / this.#verifiers.size) % 2 ? hearsay : floor, call),
+    );
+    if (tries > this.#verifiers.size) {
+      this.#floor.forget(floor, answer.position);
     }
-    this.#sureHeight = max(this.#sureHeight, height < this.#seen.height ? height : this.#seen.height);
-    this.#see(height, answer.position?.transactions);
+    return answer;
+  }
+
+  async #read<T extends Answer>(options: CallOptions | undefined, ask: Ask<T>): Promise<T> {
+    const answer = await this.#askFrom(options, this.#floor.position(), ask);
+    this.#signing.keep();
+    this.#floor.named(answer.position?.height, answer.position?.transactions);
     await this.#keepUp(answer, options);
-    this.#verifiedHeight = max(this.#verifiedHeight, answer.position?.height ?? 0n);
+    this.#floor.verifiedHeight = max(this.#floor.verifiedHeight, answer.position?.height ?? 0n);
     return answer;
   }
 
   /** These reads run ahead of replay. They have a floor of their own, so that the others need not wait for it. */
   async #readGame<T extends Answer>(options: CallOptions | undefined, ask: Ask<T>): Promise<T> {
-    const answer = await this.#ask(options, this.#floor(this.#gameHeight), ask);
-    this.#gameHeight = max(this.#gameHeight, answer.position?.height ?? 0n);
+    const answer = await this.#askFrom(options, this.#floor.position(this.#floor.gameHeight), ask);
+    this.#floor.gameHeight = max(this.#floor.gameHeight, answer.position?.height ?? 0n);
     return answer;
   }
 
@@ -863,11 +855,12 @@ export class Reader {
     try {
       for await (const message of messages) {
         signingId = message.signingId ||= signingId;
+        this.#signing.keep();
+        // The caller's own start may lie in the future, and must not hold up reads.
+        this.#floor.named(message.height, message.next > first ? message.next : 0n);
+        this.#floor.verifiedHeight = max(this.#floor.verifiedHeight, message.height);
         next = message.next = max(next, message.next);
         height = message.height = max(height, message.height);
-        this.#verifiedHeight = max(this.#verifiedHeight, height);
-        // The caller's own start may lie in the future, and must not hold up reads.
-        this.saw({ height, transactions: next > first ? next : 0n });
         await this.#keepUp(message, { signal, timeoutMs: Infinity });
         yield message;
       }

@@ -7,7 +7,7 @@ import { DeadlineError, InputError, isDropped, OtherChainError, RefusalError, Re
 import { Refusal_Code } from "./gen/quayside/v1/sequencer_pb.js";
 import type { Spare } from "./hedge.js";
 import { backoffMs, urlOf } from "./nodes.js";
-import type { SigningPin } from "./signing.js";
+import { SigningPin } from "./signing.js";
 import { TooOldError } from "./spans.js";
 
 /** How long one node may be silent, in a call or on a feed, before the next is asked. */
@@ -113,6 +113,7 @@ export interface Link {
 export class Ring<Service extends DescService> {
   readonly #nodes: { address: string; baseUrl: string }[];
   #turn: number;
+  #witnessTurn: number;
   #unansweredMs = 0;
 
   constructor(
@@ -122,7 +123,7 @@ export class Ring<Service extends DescService> {
     private readonly link: Link,
     firstTurn = Math.floor(Math.random() * 2 ** 30),
   ) {
-    this.#turn = firstTurn;
+    this.#turn = this.#witnessTurn = firstTurn;
     this.#nodes = addresses.map((address) => ({ address, baseUrl: urlOf(address) }));
   }
 
@@ -229,10 +230,14 @@ export class Ring<Service extends DescService> {
     }
   }
 
-  #dial({ baseUrl }: { baseUrl: string }, patience?: Patience): Client<Service> {
-    const fetch = checkedFetch(this.service, this.link.pin, this.link.signing, this.link.fetch, () =>
-      patience?.renew(),
-    );
+  /** Two nodes, and another pair at each call. They are held to no signing id, so their word can stop nothing. */
+  witnesses(): Client<Service>[] {
+    const turn = this.#witnessTurn++;
+    return [turn, turn + 1].map((at) => this.#dial(this.#node(at), undefined, new SigningPin()));
+  }
+
+  #dial({ baseUrl }: { baseUrl: string }, patience?: Patience, signing = this.link.signing): Client<Service> {
+    const fetch = checkedFetch(this.service, this.link.pin, signing, this.link.fetch, () => patience?.renew());
     return createClient(this.service, createConnectTransport({ baseUrl, useBinaryFormat: true, fetch }));
   }
 

@@ -96,6 +96,7 @@ class Client(Reader):
             signer.close()
         await self._link.close()
         await self._sequencers.close()
+        await self._verifiers.close()
 
     async def __aenter__(self) -> Self:
         return self

@@ -92,6 +92,10 @@ class Ring:
             raise InputError(f"the network lists no {self._role}")
         return self._nodes[turn % self.size]
 
+    def witnesses(self) -> list[Node]:
+        """The same nodes, whose answers tell this ring's history nothing."""
+        return [Node(self.link, History(), node.url, f"{self._role.title()}Service") for node in self._nodes]
+
     def leave(self, turn: int) -> None:
         self.turn = max(self.turn, turn + 1)
 

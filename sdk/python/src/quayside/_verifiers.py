@@ -7,6 +7,7 @@ from math import inf
 from typing import Any
 
 from ._catalog import Catalog
+from ._floor import Floor
 from ._node import Node
 from ._numbers import whole
 from ._parts import M
@@ -27,13 +28,11 @@ class Verifiers:
         self.timeout = timeout
         self.block_s = chain.block_time_ms / 1000
         self.catalog = Catalog(chain)
-        self._seen_height = 0
-        self._sure_height = 0  # it rests on more than one answer to a read
-        self._heard_height = 0
-        self.verified_height = 0
-        """It owes nothing to sequencers or relays."""
-        self._transactions = 0
-        self._game_height = 0
+        self._floor = Floor(ring.witnesses())
+
+    @property
+    def verified_height(self) -> int:
+        return self._floor.verified_height
 
     @property
     def signing_id(self) -> str:
@@ -42,25 +41,20 @@ class Verifiers:
     def deadline(self, timeout: float | None) -> float:
         return deadline_of(timeout, self.timeout)
 
-    def saw(self, height: int, transactions: int = 0) -> None:
-        self._sure_height = max(self._sure_height, height)
-        self._see(height, transactions)
+    async def close(self) -> None:
+        await self._floor.close()
 
-    def _see(self, height: int, transactions: int) -> None:
+    def saw(self, height: int, transactions: int = 0) -> None:
         self.ring.history.keep()
-        self._seen_height = max(self._seen_height, height)
-        self._transactions = max(self._transactions, transactions)
+        self._floor.saw(height, transactions)
 
     def heard(self, height: int) -> None:
         """Takes a sequencer's or a relay's word. Reads do not wait for a block that proves not to exist."""
         self.ring.history.keep()
-        self._heard_height = max(self._heard_height, height)
+        self._floor.heard_height = max(self._floor.heard_height, height)
 
-    def floor(self, height: int = 0) -> v.Position:
-        floor = v.Position(height=max(self._seen_height, height), transactions=self._transactions)
-        if self._heard_height > floor.height:
-            floor.height, floor.verified_height = self._heard_height, floor.height
-        return floor
+    def floor(self) -> v.Position:
+        return self._floor.position()
 
     async def read(
         self,
@@ -71,23 +65,31 @@ class Verifiers:
         is_old: Callable[[M], bool] = lambda _: False,
     ) -> M:
         async def call(node: Node) -> M:
-            if next(tries) >= self.ring.size and sure < seen:  # one answer may have been false, so the ledger decides
-                request.at_least.verified_height, request.at_least.transactions = sure, 0
             answer = await node.call(method, request, kind)
             if is_old(answer):
                 raise TooOldError
             return answer
 
         deadline = self.deadline(timeout)
-        request.at_least.CopyFrom(self.floor())
-        seen, sure, tries = self._seen_height, self._sure_height, count()
-        answer = await self.ask(deadline, call)
+        answer = await self._ask_from(self.floor(), request, deadline, call)
         told: Any = answer
-        if request.at_least.HasField("verified_height") and sure <= told.position.height < seen == self._seen_height:
-            self._seen_height = self.verified_height = self._sure_height
-            self._transactions = 0
-        self._sure_height = max(self._sure_height, min(told.position.height, self._seen_height))
         await self._keep_up(told.position.height, told.position.transactions, told.freshness, deadline)
+        return answer
+
+    async def _ask_from(
+        self, floor: v.Position, request: Any, deadline: float, call: Callable[[Node], Awaitable[M]]
+    ) -> M:
+        """One verifier may have named a false position, so in every second round of tries the ledger decides."""
+
+        def attempt(node: Node) -> Awaitable[M]:
+            request.at_least.CopyFrom(hearsay if next(tries) // self.ring.size % 2 else floor)
+            return call(node)
+
+        hearsay, tries = self._floor.as_hearsay(floor), count()
+        answer = await self.ask(deadline, attempt)
+        told: Any = answer
+        if next(tries) > self.ring.size:
+            self._floor.forget(floor, told.position)
         return answer
 
     async def look_up(self, method: str, request: Any, kind: type[M], timeout: float | None) -> M:
@@ -114,11 +116,11 @@ class Verifiers:
 
     async def read_game(self, method: str, request: Any, kind: type[M], timeout: float | None) -> M:
         """These reads run ahead of replay. They have a floor of their own, so that the others need not wait for it."""
-        request.at_least.CopyFrom(self.floor(self._game_height))
-        answer = await self.ask(self.deadline(timeout), lambda node: node.call(method, request, kind))
+        floor, deadline = self._floor.position(self._floor.game_height), self.deadline(timeout)
+        answer = await self._ask_from(floor, request, deadline, lambda node: node.call(method, request, kind))
         told: Any = answer
         self.ring.history.keep()
-        self._game_height = max(self._game_height, told.position.height)
+        self._floor.game_height = max(self._floor.game_height, told.position.height)
         return answer
 
     async def news(self, timeout: float | None) -> v.FindReferencesResponse:
@@ -177,11 +179,11 @@ class Verifiers:
             async with aclosing(self.ring.follow(resume, health_of)) as messages:
                 async for message in messages:
                     request.signing_id = message.signing_id = message.signing_id or request.signing_id
+                    # The caller's own start may lie in the future, and must not hold up reads.
+                    told = message.height, message.next if message.next > first else 0
                     reached = message.next = max(reached, message.next)
                     height = message.height = max(height, message.height)
-                    self.saw(height)
-                    # The caller's own start may lie in the future, and must not hold up reads.
-                    await self._keep_up(height, reached if reached > first else 0, message.freshness, inf)
+                    await self._keep_up(*told, message.freshness, inf)
                     yield message
 
     @contextmanager
@@ -200,8 +202,8 @@ class Verifiers:
             if self.catalog.revision < freshness.catalog_revision:
                 raise NodeError("its catalog is out of date")
 
-        self._see(height, transactions)
-        self.verified_height = max(self.verified_height, height)
+        self.ring.history.keep()
+        self._floor.named(height, transactions)
         if self.catalog.revision < freshness.catalog_revision:
             await self.ring.call(deadline, fetch_catalog)
 
