@@ -9,11 +9,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
-| [CL111](CL111-a-verifiers-false-height.md) | a verifier's false height stops a client's reads | open |
 | [CL200](CL200-a-cancel-ran-in-a-strangers-account.md) | a cancel ran in an account that a stranger had opened for the key | partly fixed |
 | [CL82](CL82-json-clients-could-not-name-0.md) | generated JSON clients could not ask about account 0 or market 0 | partly fixed |
-| [PA60](PA60-a-misnamed-field-got-account-0.md) | a misnamed JSON field got another account's or market's data | partly fixed |
-| [CL301](CL301-earlier-clients-on-a-restored-chain.md) | on a restored chain, clients of 0.3.0 cannot follow a deposit or a withdrawal | open |
+| [CL301](CL301-earlier-clients-on-a-restored-chain.md) | on a restored chain, clients of 0.3.0 cannot follow a deposit or a withdrawal | partly fixed |
 | [CL112](CL112-a-liar-under-two-names.md) | a lying ledger node that is listed under two names can be believed | partly fixed |
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | partly fixed |
 | [LE260](LE260-a-restart-beside-two-absent-validators-halts-seven.md) | a restart while two of seven are down halts the ledger until all are up | open |
@@ -63,6 +61,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PR5](PR5-no-hold-after-a-short-outage.md) | cancels do not go first after a short outage | open |
 | [PR6](PR6-the-state-outgrows-its-memory.md) | the largest state passes the stated memory | open |
 | [PR7](PR7-a-rewritten-row-is-paid-again.md) | with no journal, a rewritten row is paid again | open |
+| [PR7](PR7-a-rewritten-row-is-paid-again.md) | with no journal, a rewritten row is paid again | partly fixed |
+| [PR8](PR8-an-expired-cancel-spoils-a-turn.md) | an expired cancel makes a turn change an outcome | open |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
 | [RU82](RU82-a-revocation-left-funds-held.md) | a revocation left its orders' funds held, and could not be finished | partly fixed |
 | [RU84](RU84-cancels-do-not-go-first-after-an-outage.md) | cancels do not go first after the sequencers were down, or the ledger halted | partly fixed |
@@ -166,6 +166,13 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [SQ130](SQ130-a-key-shares-anothers-burst.md) | a key that shares a counter is refused for another's burst | partly fixed |
 | [SQ113](SQ113-an-order-that-expired-starved-a-cancel-all.md) | a stranger's order that expired starved a maker's cancel-all | fixed |
 | [LV114](LV114-a-look-up-by-number-names-no-history.md) | a program's look-up by number names no history | fixed |
+| [AP460](AP460-a-fast-withdrawal-used-a-replaced-paper.md) | a second phone's fast withdrawals passed through a replaced paper | fixed |
+| [AP461](AP461-anothers-addition-hid-a-held-spare-key.md) | another holder's addition hid that a lost phone held the spare key | fixed |
+| [CL462](CL462-leave-gave-up-after-a-restore.md) | `leave` gave up after a restore, on a ledger that was making blocks | fixed |
+| [AP463](AP463-three-small-faults-of-the-app.md) | a delivered withdrawal had no receipt, Back lost a form, and advice misled | fixed |
+| [NT460](NT460-queued-answers-to-pings-were-not-charged.md) | unread answers to pings were hardly charged to the budget | fixed |
+| [PA60](PA60-a-misnamed-field-got-account-0.md) | a misnamed JSON field got another account's or market's data | fixed |
+| [CL111](CL111-a-verifiers-false-height.md) | a verifier's false height stops a client's reads | fixed |
 | [CL205](CL205-a-page-mixed-two-time-zones.md) | a withdrawal's page mixed two time zones | fixed |
 | [CL206](CL206-three-of-the-apps-sentences-misled.md) | three of the app's sentences misled | fixed |
 | [CL204](CL204-status-matched-sentences.md) | `status` decided by matching nodes' sentences | fixed |

@@ -55,7 +55,7 @@ var scientific = regexp.MustCompile(`^[\d.,]+[eE][-+]?\d+$`)
 func (n *Notation) Parse(text string, step Step) (uint64, error) {
 	if n.Mark == Typed {
 		if twoReadings(text) && strings.Contains(text, ".") && step.places < 3 {
-			return 0, fmt.Errorf("%q is ambiguous, since there is no third decimal here: write %s, or leave out the last digit",
+			return 0, fmt.Errorf("%q is ambiguous, since there is no third decimal here: leave out the last digit, or write %s if the point separates thousands",
 				text, strings.ReplaceAll(text, ".", ""))
 		}
 		return (&Notation{Mark: Point}).Parse(text, step)

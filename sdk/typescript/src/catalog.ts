@@ -145,7 +145,7 @@ function count(text: string, step: Step): bigint {
   if (decimals.length === 3 && whole.length <= 3 && !whole.startsWith("0") && places(step) < 3) {
     throw new InputError(
       `"${text}" is ambiguous, since ${step.symbol} has no third decimal here: ` +
-        `write ${whole}${decimals}, or leave out the last digit`,
+        `leave out the last digit, or write ${whole}${decimals} if the point separates thousands`,
     );
   }
   const over = BigInt(whole.replaceAll(",", "") + decimals) * step.under;

@@ -64,9 +64,12 @@ function signOnward(client: Client, purse: HeldKey, action: Action, fast: Fast, 
       return;
     }
     const { balance, next, fee } = await ledgerAccount(client, purse.publicKey);
-    const used = (other: Action) => withdrawalOf(other)?.to === purse.publicKey && other.fast?.send?.sequence === next;
+    const sentAt = (sequence: bigint) => (other: Action) =>
+      withdrawalOf(other)?.to === purse.publicKey && other.fast?.send?.sequence === sequence;
     const amount = (balance < arrived ? balance : arrived) - fee;
-    if (amount > 0n && !actions.some(used)) {
+    if (amount <= 0n && arrived > fee && next > 0n && !actions.some(sentAt(next - 1n))) {
+      await advance(action, { fast: { ...fast, delivered: true } }); // another phone has emptied the purse
+    } else if (amount > 0n && !actions.some(sentAt(next))) {
       const bytes = await signSend(client, purse, next, fast.to, amount);
       await advance(action, { fast: { ...fast, send: { sequence: next, amount, bytes } } });
     }

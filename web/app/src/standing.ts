@@ -61,7 +61,7 @@ export async function readStanding(client: Client): Promise<Standing> {
   const [status, known] = await Promise.all([client.status(), read(device?.account)]);
   let state = known;
   if (device && !state) {
-    client.saw(status.position); // so that having no account is as fresh as the status
+    client.heard(status.position?.height); // so that having no account is as fresh as the status
     state = (await read(device.account)) ?? (await read(await accountOpenedBy(client, device.sparePublic)));
   }
   const { signingId } = client.cursorAt(0);

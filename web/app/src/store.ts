@@ -9,6 +9,8 @@ export interface Device {
   sparePublic: string;
   /** Held only until the chain has the phone's own key, which takes a fee. A takeover only borrows it. */
   spare?: HeldKey;
+  /** This phone made the key that opens the account, so no earlier one holds that. */
+  madePaper?: boolean;
   /** The spare is never to be added again, since another may have taken its place. */
   spareEnded?: boolean;
   /** Stored by release 0.3.0. It takes the spare's place if the chain has it. */

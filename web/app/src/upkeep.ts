@@ -4,7 +4,7 @@
  * A change is one transaction, which revokes first, so that no want of a fee can leave an old key working. Afterwards
  * the phone revokes only public keys that the change ended. It asks about any other key, which may be a newer spare.
  */
-import { addKey, type Client, type Operation, revokeKey, setKeys, type verifier } from "@tidewell/quayside";
+import { addKey, type Client, type Operation, revokeKey, setKeys, sweep, type verifier } from "@tidewell/quayside";
 import { isUnderWay, LIFE_MS } from "./act.js";
 import type { Session } from "./session.js";
 import { hasHad, liveKey, readAccount } from "./standing.js";
@@ -35,6 +35,13 @@ export function strangers({ device, state }: View): verifier.Key[] {
 
 export const isSpareDue = ({ device, state }: Pick<View, "device" | "state">) =>
   !device.spareEnded && !hasHad(state, device.sparePublic);
+
+/** The phone that signed up marks its own key's addition with a sweep, which does nothing, and which no other sends with one. */
+export const endsSignUp = (operations: verifier.Operation[]) =>
+  operations
+    .map(({ kind }) => kind)
+    .slice(-2)
+    .join() === "add_key,sweep";
 
 const isFresh = ({ change }: Device) => change !== undefined && Math.abs(Date.now() - change.madeMs) < LIFE_MS;
 
@@ -86,6 +93,7 @@ function stepIn({ chain }: Client, view: View): Intent | undefined {
     .filter((_, before) => agreed && !isFull && BigInt(atOnce ? before : before + 1) * maxFee <= money);
   const revoked = oldKeys(view).filter(({ index }) => index !== entry.index);
   const hasOwn = added.includes(device.phone.publicKey) || kept.some(({ index }) => index === entry.index);
+  const letsGo = device.madePaper === true && added.includes(device.phone.publicKey) && chain.rulesEdition >= 2;
   const operations: Operation[] = atOnce
     ? setKeys([
         ...(hasOwn ? kept : [entry, ...kept]).map(({ publicKey, index }) => ({ publicKey, key: index })),
@@ -94,6 +102,7 @@ function stepIn({ chain }: Client, view: View): Intent | undefined {
     : [
         ...revoked.slice(0, MOST_REVOCATIONS).map(({ index }) => revokeKey(index)),
         ...added.map((key) => addKey(key, { tradeOnly: false, maxFee })),
+        ...(letsGo ? [sweep(entry.index)] : []),
       ];
   const title = added.includes(device.phone.publicKey)
     ? "Add this phone’s key"
@@ -112,7 +121,7 @@ export async function keepKeys(session: Session): Promise<void> {
   }
   const { device, actions } = await load();
   const settled = actions.filter(({ signingId }) => signingId === client.chain.signingId);
-  client.saw({ height: settled.find(({ posted }) => posted)?.posted?.height ?? 0n });
+  client.heard(settled.find(({ posted }) => posted)?.posted?.height);
   const state = await readAccount(client, account);
   if (device?.phone.publicKey !== session.device.phone.publicKey || !state || state.freshness?.stale) {
     return;

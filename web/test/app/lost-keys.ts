@@ -72,6 +72,20 @@ export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
     await lost.see("This phone is signed out");
   });
 
+  test("somebody else's addition does not hide that the lost phone holds the spare key", async (t) => {
+    const [lost, next] = await Promise.all([phoneFor(t), phoneFor(t)]);
+    const { spare, account, office } = await signUpAndLose(lost, "5000", "USD");
+    const books = (await devnet.quayside("key", "new", `${office}-books.key`)).trim();
+    await devnet.quayside("key", "add", "--key", await keyFileOf(spare, `${office}-spare`), books, "--full-rights");
+    await takeOver(next, spare);
+    await next.see("Replace this spare key");
+    await next.tap("Use this phone");
+    await next.keepSpare("Finish");
+    await keysBecome(account, "false,false,true,true");
+    await lost.open();
+    await lost.see("This phone is signed out");
+  });
+
   test("a takeover ends a held spare key even if the account has credits and nothing for a fee", async (t) => {
     const [lost, next] = await Promise.all([phoneFor(t), phoneFor(t)]);
     const { spare, account } = await signUpAndLose(lost, "40", "LAX");

@@ -3,11 +3,12 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { formatAddress, generatePem, importKey } from "@tidewell/quayside";
 import { eventually } from "../../../sdk/typescript/test/devnet.js";
-import { takeOver } from "./keys.js";
+import { liveKeysOf, takeOver } from "./keys.js";
 import { debits, SUBMIT } from "./payments.js";
 import type { App, Phone } from "./stage.js";
 
 export const LEDGER_SUBMIT = "**/quayside.v1.LedgerService/Submit";
+const LEDGER_ACCOUNT = "**/quayside.v1.LedgerService/GetAccount";
 
 export const newAddress = async () => formatAddress((await importKey(await generatePem())).publicKey);
 
@@ -133,6 +134,47 @@ export function withdrawalJobs(app: App): void {
     assert.equal(await eventually(() => ledgerBalance(app, second)), stranded);
     assert.equal(await ledgerBalance(app, first), promised);
     assert.deepEqual(await debits(client, account, "withdrawal"), [40_000n, 60_000n]);
+    await next.see("Arrived.", client.catalog.formatAmount(0, stranded));
     await next.close();
+  });
+
+  test("a second phone's fast withdrawal passes through the present paper, and it learns who sent that on", async (t) => {
+    const [first, second, heir] = await Promise.all([app.newPhone(), app.newPhone(), app.newPhone()]);
+    t.after(() => Promise.all([first.close(), second.close(), heir.close()]));
+    const [{ account, spare, number }, to] = await Promise.all([first.signUp(), newAddress()]);
+    const keysBecome = (live: string) => eventually(async () => (await liveKeysOf(client, account)) === live);
+    await takeOver(second, spare);
+    await second.page.getByLabel("Revoke key").uncheck();
+    await second.tap("Use this phone");
+    await first.tap("Account");
+    await first.tap("It is mine");
+    await first.tap("Replace the spare key");
+    const newer = await first.keepSpare("Replace the spare key");
+    await keysBecome("false,true,true,true");
+    await second.see("Another key can use your account");
+
+    await providerIsUp(app);
+    await second.page.route(LEDGER_ACCOUNT, (route) => route.abort()); // so it signs no send
+    await reviewWithdrawal(second, "Fast", "300.00", to);
+    await second.fill("Spare key", spare);
+    await second.tap("Review");
+    await second.see("not this account’s present spare key");
+    await second.fill("Spare key", newer);
+    await second.tap("Review");
+    await second.tap("Withdraw 300.00 USD");
+    await second.see("is being sent on");
+
+    await takeOver(heir, newer, number);
+    await heir.tap("Use this phone");
+    await heir.fill("Ledger address", to);
+    await heir.tap(/^Send /);
+    await eventually(() => ledgerBalance(app, to));
+
+    await second.page.unrouteAll({ behavior: "ignoreErrors" });
+    await second.tap("Start again");
+    await takeOver(second, newer, number);
+    await second.tap("Use this phone");
+    await second.tap(/Withdraw 300.00 USD, fast/);
+    await second.see("Another phone has sent it on");
   });
 }

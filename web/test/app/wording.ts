@@ -19,6 +19,9 @@ export function wordingJob({ newPhone }: App): void {
     await payee.card("Received lately").getByText("Счёт-7").waitFor();
 
     await reviewWithdrawal(payer, "Standard", "30", await newAddress());
+    await payer.see("Check and confirm");
+    await payer.page.evaluate("history.back()"); // which keeps the form
+    await payer.tap("Review");
     await payer.tap("Withdraw 30.00 USD");
     await payer.reach("Posted");
     await reviewWithdrawal(payer, "Standard", "30", await newAddress());

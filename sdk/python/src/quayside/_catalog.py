@@ -62,7 +62,7 @@ class _Step(NamedTuple):
         if re.fullmatch(r"[1-9]\d{0,2}\.\d{3}", text) and self.places() < 3:
             raise InputError(
                 f"{text!r} is ambiguous, since {self.symbol} has no third decimal here: "
-                f"write {match[1]}{match[2]}, or leave out the last digit"
+                f"leave out the last digit, or write {match[1]}{match[2]} if the point separates thousands"
             )
         count = Fraction(text.replace(",", "")) / self.worth
         if count.denominator != 1:

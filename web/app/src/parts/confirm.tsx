@@ -1,5 +1,5 @@
 import type { ComponentChildren } from "preact";
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { moment } from "../../../src/format.js";
 import { Notice } from "../../../src/parts/states.js";
 import { usePoll } from "../../../src/poll.js";
@@ -24,6 +24,24 @@ function destination({ operations: [op], fast }: Pick<Props, "operations" | "fas
   return (fast?.to ?? (op?.kind === "withdraw" ? op.address : undefined))?.toLowerCase();
 }
 
+/** Has the browser's Back do what the screen's arrow does, where the browser lets a page do that. */
+function useBrowserBack(onBack: (() => void) | undefined): void {
+  useEffect(() => {
+    if (!onBack || !("navigation" in window)) {
+      return undefined;
+    }
+    const leaving = (event: NavigateEvent) => {
+      const goesBack = event.destination.index < (navigation.currentEntry?.index ?? 0);
+      if (event.navigationType === "traverse" && goesBack && event.cancelable) {
+        event.preventDefault();
+        onBack();
+      }
+    };
+    navigation.addEventListener("navigate", leaving);
+    return () => navigation.removeEventListener("navigate", leaving);
+  }, [onBack]);
+}
+
 /** The last look before signing. However often its button is pressed, it signs once. */
 export function Confirm({ title, operations, fast, label, onBack, onSent, children }: Props) {
   const session = useSession();
@@ -37,6 +55,7 @@ export function Confirm({ title, operations, fast, label, onBack, onSent, childr
   const [twin, setTwin] = useState<Action>();
   const [besides, setBesides] = useState<string>();
   const [signing, setSigning] = useState(false);
+  useBrowserBack(signing ? undefined : onBack);
   const send = async () => {
     setSigning(true); // going back would look like calling it off
     try {

@@ -1,7 +1,9 @@
 /** Money that a fast withdrawal left in a purse, as when its phone was lost before it could send it on. */
+import { formatAddress } from "@tidewell/quayside";
 import { useState } from "preact/hooks";
 import { useChain } from "../../../src/chain.js";
-import { Card } from "../../../src/parts/layout.js";
+import { Card, Hash } from "../../../src/parts/layout.js";
+import { Notice } from "../../../src/parts/states.js";
 import { usePoll } from "../../../src/poll.js";
 import { failureOf, isUnderWay } from "../act.js";
 import type { HeldKey } from "../keys.js";
@@ -13,7 +15,15 @@ import { readAddress } from "./withdraw.js";
 
 const LOOK_MS = 600_000;
 
-function Leftover({ purse, balance, next, fee }: LedgerAccount & { purse: HeldKey }) {
+interface Send {
+  purse: string;
+  to: string;
+  amount: bigint;
+}
+
+type Props = LedgerAccount & { purse: HeldKey; onSend: (send: Send) => void };
+
+function Leftover({ purse, balance, next, fee, onSend }: Props) {
   const chain = useChain();
   const session = useSession();
   const { client } = session;
@@ -21,13 +31,12 @@ function Leftover({ purse, balance, next, fee }: LedgerAccount & { purse: HeldKe
   const amount = balance - fee;
   // It sends all that there is, under the nonce that came with the balance, so a second try cannot pay again.
   const send = async () => {
-    const refusal = await submitSend(
-      client,
-      await signSend(client, purse, next, await readAddress(session, to), amount),
-    );
+    const address = await readAddress(session, to);
+    const refusal = await submitSend(client, await signSend(client, purse, next, address, amount));
     if (refusal) {
       throw new Error(refusal);
     }
+    onSend({ purse: purse.publicKey, to: address, amount });
   };
   return (
     <Card title="A withdrawal is waiting for you">
@@ -40,7 +49,12 @@ function Leftover({ purse, balance, next, fee }: LedgerAccount & { purse: HeldKe
 }
 
 export function Leftovers() {
+  const chain = useChain();
   const { client, device, actions, state } = useSession();
+  const [sends, setSends] = useState<Send[]>([]);
+  // Of two sends from a purse, the ledger takes the first.
+  const note = (send: Send) =>
+    setSends((old) => (old.some(({ purse }) => purse === send.purse) ? old : [...old, send]));
   const open = actions.filter(
     (action) => action.fast && !action.fast.delivered && (isUnderWay(action) || (action.posted && !failureOf(action))),
   );
@@ -60,8 +74,15 @@ export function Leftovers() {
   return (
     <>
       {data.map((found) => (
-        <Leftover key={found.purse.publicKey} {...found} />
+        <Leftover key={found.purse.publicKey} {...found} onSend={note} />
       ))}
+      {sends
+        .filter((send) => !data.some(({ purse }) => purse.publicKey === send.purse))
+        .map(({ purse, to, amount }) => (
+          <Notice key={purse} tone="good" title="Arrived.">
+            {chain.amount(0, amount)} has been paid to <Hash of={formatAddress(to)} />.
+          </Notice>
+        ))}
     </>
   );
 }

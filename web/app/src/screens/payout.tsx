@@ -43,6 +43,13 @@ export function Payout({ action, payout }: Props) {
   const chain = useChain();
   const { device } = useSession();
   const { fast, paid } = action;
+  if (fast?.delivered && !fast.send) {
+    return (
+      <Notice tone="good" title="Arrived.">
+        Another phone has sent it on, to the address which you gave there.
+      </Notice>
+    );
+  }
   if (fast ? fast.delivered : paid) {
     return (
       <Notice tone="good" title="Arrived.">

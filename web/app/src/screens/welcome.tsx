@@ -10,7 +10,7 @@ import { NewSpare } from "../parts/paper.js";
 import { useTicks } from "../parts/ticks.js";
 import { accountOpenedBy, connect, liveKey, readAccount } from "../standing.js";
 import { createDevice, type Device } from "../store.js";
-import { newChange } from "../upkeep.js";
+import { endsSignUp, newChange } from "../upkeep.js";
 
 /** A phone that signs with `spare` at first, and whose spare key is then `paper`. */
 async function newDevice(spare: Spare, paper = spare): Promise<Device> {
@@ -18,7 +18,7 @@ async function newDevice(spare: Spare, paper = spare): Promise<Device> {
   return { phone, spare: key, sparePublic: publicKey, purses: [await paper.purse(phone.publicKey)], unwanted: [] };
 }
 
-const signUp = async (spare: Spare) => createDevice(await newDevice(spare));
+const signUp = async (spare: Spare, madePaper = true) => createDevice({ ...(await newDevice(spare)), madePaper });
 
 function KeyFee({ client, twice }: { client?: Client; twice?: boolean }) {
   return client?.chain.addKeyFee ? (
@@ -37,14 +37,31 @@ interface Found {
   held: boolean;
 }
 
-/** A phone holds the spare key until it has added its own, so it has let go only if the key last signed an addition. */
+/** How many of a spare key's last transactions are searched. */
+const SEARCHED = 16n;
+
+/**
+ * A phone holds the spare key until it has added its own, so it has let go only if the key last signed an addition.
+ * Any holder can sign one, so that of the phone which signed up must be found too.
+ */
 async function mayBeHeld(client: Client, { index, nextSequence, openedAccount }: verifier.Key): Promise<boolean> {
   if (nextSequence === 0n) {
     return openedAccount;
   }
+  const signedAt = async (sequence: bigint) =>
+    (await client.transaction({ key: index, sequence })).transaction?.operations ?? [];
   try {
-    const { transaction } = await client.transaction({ key: index, sequence: nextSequence - 1n });
-    return !transaction?.operations.some(({ newKey }) => newKey !== undefined);
+    for (let back = 1n; back <= nextSequence && back <= SEARCHED; back++) {
+      const operations = await signedAt(nextSequence - back);
+      const adds = operations.some(({ newKey }) => newKey !== undefined);
+      if (back === 1n && !adds) {
+        return true;
+      }
+      if (adds && (!openedAccount || endsSignUp(operations))) {
+        return false;
+      }
+    }
+    return true;
   } catch (error) {
     if (isDropped(error)) {
       return true;
@@ -59,7 +76,7 @@ async function find(code: string, number: string): Promise<Found> {
   const client = await connect();
   try {
     const { position, freshness } = await client.references(0, []);
-    client.saw({ height: (position?.height ?? 0n) + (freshness?.blocksBehind ?? 0n) }); // or a new key could be missed
+    client.heard((position?.height ?? 0n) + (freshness?.blocksBehind ?? 0n)); // or a new key could be missed
     const account = number ? parseAccount(number) : await accountOpenedBy(client, publicKey);
     const state = account === undefined ? undefined : await readAccount(client, account);
     const entry = state && liveKey(state, publicKey);
@@ -94,7 +111,7 @@ function TakeOver({
     return (
       <Screen title="No account found" back={onBack}>
         <p>If your paper shows an account number, go back and enter it. Otherwise this key has no account yet.</p>
-        <Form label="Sign up with this key" kind="secondary" onSubmit={() => signUp(spare)} />
+        <Form label="Sign up with this key" kind="secondary" onSubmit={() => signUp(spare, false)} />
       </Screen>
     );
   }
@@ -124,7 +141,7 @@ function TakeOver({
           {held && (
             <label class="tick">
               <input type="checkbox" checked={replaces} onChange={() => setReplaces(!replaces)} />
-              Replace this spare key. Your old phone may still hold it, since it had no key of its own.
+              Replace this spare key. Your old phone may still hold it, unless it got a key of its own.
             </label>
           )}
         </Card>

@@ -4,10 +4,13 @@ import { useChain } from "../../../src/chain.js";
 import { Facts, Hash } from "../../../src/parts/layout.js";
 import { Notice } from "../../../src/parts/states.js";
 import { href } from "../../../src/route.js";
+import { Spare } from "../keys.js";
 import { Confirm } from "../parts/confirm.js";
 import { Choice, Field, Form, Screen, useAmount } from "../parts/form.js";
 import { type Session, useSession } from "../session.js";
-import type { Action } from "../store.js";
+import { liveKey } from "../standing.js";
+import { type Action, changeDevice } from "../store.js";
+import { isSpareDue } from "../upkeep.js";
 import { inDays } from "../words.js";
 
 type Money = Amount & { units: bigint };
@@ -73,6 +76,16 @@ function feeFor({ client, available }: Session, { asset, units }: Money): bigint
   return fee;
 }
 
+/** Takes a purse from the paper that another phone has made. The old paper opens the old purse, and the new one does not. */
+async function adoptPaper({ device, state }: Session, code: string): Promise<void> {
+  const paper = Spare.parse(code);
+  const [{ publicKey }, purse] = await Promise.all([paper.key(), paper.purse(device.phone.publicKey)]);
+  if (!liveKey(state, publicKey) || device.unwanted.includes(publicKey)) {
+    throw new Error("that is not this account’s present spare key");
+  }
+  await changeDevice((old) => ({ sparePublic: publicKey, spareEnded: false, purses: [purse, ...old.purses] }));
+}
+
 function Review({ plan: { to, amount, fee, maxFee }, wait, onBack }: { plan: Plan; wait: string; onBack: () => void }) {
   const chain = useChain();
   const { device } = useSession();
@@ -118,6 +131,9 @@ export function Withdraw() {
   const [to, setTo] = useState(last ? formatAddress(last) : "");
   const [fast, setFast] = useState(false);
   const [plan, setPlan] = useState<Plan>();
+  const [paper, setPaper] = useState("");
+  const { device, state } = session;
+  const needsPaper = fast && !device.spare && !liveKey(state, device.sparePublic) && !isSpareDue(session);
   // Under a long window, the wait starts only at the end of a period.
   const { windowBlocks, periodBlocks } = chain.params;
   const blocks = windowBlocks + (periodBlocks && periodBlocks - (session.client.verifiedHeight % periodBlocks));
@@ -134,8 +150,15 @@ export function Withdraw() {
       throw new Error(`only ${chain.catalog.asset(0).symbol} can be withdrawn fast`);
     }
     // A new phone finds a purse by the old phone's key on the chain.
-    if (fast && session.device.spare) {
+    if (fast && device.spare) {
       throw new Error("a fast withdrawal needs this phone’s own key. See Account");
+    }
+    if (fast && isSpareDue(session)) {
+      throw new Error("a fast withdrawal needs your new spare key, which does not work yet");
+    }
+    if (needsPaper) {
+      await adoptPaper(session, paper);
+      setPaper("");
     }
     setPlan({ ...planned, maxFee: fast ? await quoteFee(session, money) : undefined });
   };
@@ -159,6 +182,15 @@ export function Withdraw() {
           code
           hint="Where the money goes, outside the exchange. Paste it with its capitals, which catch typing errors."
         />
+        {needsPaper && (
+          <Field
+            label="Spare key"
+            value={paper}
+            onInput={setPaper}
+            code
+            hint="It has been replaced. Type the present one once, so that only it can find this money if you lose the phone."
+          />
+        )}
       </Form>
     </Screen>
   );
