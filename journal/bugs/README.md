@@ -502,6 +502,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [SE1](SE1-second-disk-lost-during-catch-up.md) | a false `posted` when a second disk was lost while the first was catching up | fixed |
 | [SE2](SE2-false-state-full.md) | the leader's preview foresaw `state_full` for withdrawals that had room | fixed |
 | [SE3](SE3-accepting-without-the-posting-key.md) | a sequencer that could not post was ready, and accepted transactions | fixed |
+| [SQ520](SQ520-gateways-could-not-dial-a-new-leader.md) | a leader that gateways could not dial kept the lead | fixed |
+| [SQ521](SQ521-a-change-of-leader-hid-part-of-an-outage.md) | a change of leader hid 3 s of an outage of the gateways | fixed |
 | [SE10](SE10-dropped-log-beside-a-dead-peer.md) | a sequencer that dropped its log waited for a dead peer | fixed |
 | [SE11](SE11-refused-for-a-number-accepted-elsewhere.md) | a node went on refusing a key whose refused number another node had accepted | fixed |
 | [SE12](SE12-forgeries-count-as-backlog.md) | bad signatures that waited for their check got everybody refused | fixed |

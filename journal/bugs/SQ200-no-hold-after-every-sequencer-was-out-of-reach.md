@@ -22,8 +22,17 @@ Until then forced orders, and the items behind them, wait in the inbox, at most 
 **Tests.** `sequencer.TestCancelsGoFirstOnceAfterNobodyCouldReachAnySequencer` and `leader.TestASilenceIsAnOutageFromItsStartAndIsHeldAtItsEnd`.
 In both of the tester's cases the taker now gets `reopening`, and the maker's cancel works.
 
-**What remains.** A sequencer misses only gateways that it has heard since it started. So a leader that was quickly restarted during the cut
-holds nothing: `TestCancelsGoFirstIfTheSequencersRestartWhileEveryGatewayIsLost` is expected to fail. The log could carry the loss, which was
-not tried. A cut of clients alone looks just like an idle chain.
-
 **Second reading.** Nothing was found in the change. It was not run again.
+
+**What that left.** A sequencer missed only gateways that it had heard since it started. So a leader that was restarted during the cut held
+nothing when the cut ended.
+
+**Second fix.** A sequencer that lists gateways misses them from its start, and counts the silence from what the log last shows.
+`TestCancelsGoFirstIfEveryGatewayWasLostBeforeTheSequencersStarted` waits out the hold that a slow restart gets, so it fails for certain
+without the fix. Every test cluster used to list a gateway, and now only those that run one do.
+
+**Its cost.** The needless hold also comes if gateways are listed and none has ever run.
+
+**What remains.** A cut of clients alone looks just like an idle chain. The only rule that covers it is a hold after any 10 s with no
+transaction, which would refuse every taker on a quiet chain. Clients' open feeds are no sign either, since a command's ends with it.
+`leader.TestACutOfClientsAloneIsHeldToo` is expected to fail.

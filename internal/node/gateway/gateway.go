@@ -158,20 +158,23 @@ func (n *node) knownSigningID() (frame.ChainID, bool) {
 
 // listenTo keeps a link for news to one sequencer, until ctx ends.
 func (n *node) listenTo(ctx context.Context, name string) {
-	for ; ctx.Err() == nil; clock.Sleep(ctx, redialAfter) {
+	for ctx.Err() == nil {
 		conn, err := n.network.Dial(ctx, name, news.Protocol)
 		if err == nil {
 			err = news.Follow(ctx, conn, n.ask, func(asked news.Ask, r *news.Report) { n.hear(name, asked, r) })
 		}
-		n.failures.Store(name, err)
-		n.gate.Spread.Forget(name)
+		if err != nil {
+			n.failures.Store(name, err)
+			n.gate.Spread.Forget(name)
+			clock.Sleep(ctx, redialAfter)
+		}
 	}
 }
 
 func (n *node) ask() news.Ask {
 	o := n.outlook.Load()
 	ask := o.ask()
-	ask.Room = o.room(time.Now())
+	ask.Room, ask.Unlinked = o.room(time.Now()), !n.router.Connected()
 	if n.Closed() == job.NoRefusal {
 		ask.Room = max(ask.Room, n.gate.Spread.Room())
 	}

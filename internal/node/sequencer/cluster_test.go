@@ -75,31 +75,46 @@ func check(err error) {
 	}
 }
 
+// layout is what differs between the clusters' sequencers.
+type layout struct {
+	leastTimeout time.Duration
+	gated        bool // they list the key "gateway"
+}
+
+var (
+	shipped, steadily           = layout{}, layout{leastTimeout: 3 * time.Second}
+	shippedGated, steadilyGated = layout{gated: true}, layout{steadily.leastTimeout, true}
+)
+
 // startCluster returns a cluster that is ready, and audits its record when the test ends.
 func startCluster(t *testing.T, adjust ...func(*genesis.Genesis)) *cluster {
 	t.Helper()
-	return startClusterWith(t, 0, adjust...)
+	return startClusterWith(t, shipped, adjust...)
 }
 
 // startSteadyCluster is for a test that an election would spoil. A pause of a busy machine causes none.
 func startSteadyCluster(t *testing.T, adjust ...func(*genesis.Genesis)) *cluster {
 	t.Helper()
-	return startClusterWith(t, 3*time.Second, adjust...)
+	return startClusterWith(t, steadily, adjust...)
 }
 
 // atBothTimeouts runs a fault test on a steady cluster, and with the product's timeouts, where an election may come at any time.
 func atBothTimeouts(t *testing.T, test func(t *testing.T, c *cluster, steady bool)) {
+	onBoth(t, steadily, shipped, test)
+}
+
+func onBoth(t *testing.T, steady, asShipped layout, test func(t *testing.T, c *cluster, steady bool)) {
 	t.Run("steady", func(t *testing.T) {
 		t.Parallel()
-		test(t, startSteadyCluster(t), true)
+		test(t, startClusterWith(t, steady), true)
 	})
 	t.Run("as shipped", func(t *testing.T) {
 		t.Parallel()
-		test(t, startCluster(t), false)
+		test(t, startClusterWith(t, asShipped), false)
 	})
 }
 
-func startClusterWith(t *testing.T, leastTimeout time.Duration, adjust ...func(*genesis.Genesis)) *cluster {
+func startClusterWith(t *testing.T, l layout, adjust ...func(*genesis.Genesis)) *cluster {
 	t.Helper()
 	c := &cluster{t: t, population: workload.NewPopulation(1, accounts)}
 	var opening bytes.Buffer
@@ -127,8 +142,10 @@ func startClusterWith(t *testing.T, leastTimeout time.Duration, adjust ...func(*
 		m := &member{home: t.TempDir(), toPeer: map[int]*proxy{}, toLedger: newProxy(t, c.ledger.Addresses[0])}
 		m.cfg = Config{Listen: must(serve.FreeAddress()), Name: fmt.Sprint("s", i),
 			PeerListen: must(serve.FreeAddress()), Ledger: []string{m.toLedger.address}, keptEntries: 256,
-			abrupt: true, leastTimeout: leastTimeout, saves: follow.Saves{Transactions: 20_000, Blocks: 20}}
-		m.cfg.GatewayKeys = []genesis.Address{keyfile.Public(validatortest.Key("gateway"))}
+			abrupt: true, leastTimeout: l.leastTimeout, saves: follow.Saves{Transactions: 20_000, Blocks: 20}}
+		if l.gated {
+			m.cfg.GatewayKeys = []genesis.Address{keyfile.Public(validatortest.Key("gateway"))}
+		}
 		m.SequencerServiceClient, m.disk = c.dial(m), disktest.Mount(t, filepath.Join(m.home, home.DataDir))
 		check(os.Mkdir(filepath.Join(m.home, home.DataDir), 0o700))
 		check(os.WriteFile(filepath.Join(m.home, genesis.FileName), must(g.Marshal()), 0o600))

@@ -23,7 +23,7 @@ func (n *node) admitGateways() {
 func (n *node) serveNews(ctx context.Context, conn net.Conn) {
 	defer n.gate.Spread.Forget(conn)
 	news.Serve(ctx, conn, func(ask news.Ask) *news.Report {
-		n.reach.hear(anyGateway)
+		n.reach.hearGateway(!ask.Unlinked)
 		n.gate.Spread.Hear(conn, ask.Room)
 		return n.report(ask)
 	})

@@ -23,7 +23,7 @@ import (
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
-// startGateway runs one with the named key, and returns its place among the members. The sequencers list "gateway".
+// startGateway runs one with the named key, and returns its place among the members. A gated cluster lists "gateway".
 func (c *cluster) startGateway(key string) int {
 	m := &member{home: c.t.TempDir(), toPeer: map[int]*proxy{}, done: make(chan error, 1)}
 	m.cfg.Listen = must(serve.FreeAddress())
@@ -56,7 +56,7 @@ func (c *cluster) refusalOf(node int, tx []byte) api.Refusal_Code {
 
 func TestAGatewayAnswersAsASequencerDoes(t *testing.T) {
 	t.Parallel()
-	c := startSteadyCluster(t)
+	c := startClusterWith(t, steadilyGated)
 	g := c.startGateway("gateway")
 	c.awaitReady(g)
 	feed := c.openFeed(g, &api.WatchProvisionalRequest{Accounts: []uint64{1}})
@@ -99,7 +99,7 @@ func TestAGatewayAnswersAsASequencerDoes(t *testing.T) {
 
 func TestAGatewayLearnsNewKeysAndIsNeverBehindOnRevocations(t *testing.T) {
 	t.Parallel()
-	c := startSteadyCluster(t)
+	c := startClusterWith(t, steadilyGated)
 	g, key := c.startGateway("gateway"), validatortest.Key("new")
 	signed := func(sequence uint64) []byte {
 		return frame.Sign(key, c.record.chain, frame.DomainSequenced, accounts, sequence, []frame.Op{{Kind: frame.CancelAll}})
@@ -122,7 +122,7 @@ func TestAGatewayLearnsNewKeysAndIsNeverBehindOnRevocations(t *testing.T) {
 
 func TestAGatewayThatIsCutOffOrLosesItsLeaderCostsOnlyTime(t *testing.T) {
 	t.Parallel()
-	atBothTimeouts(t, cutOffAGatewayAndThenItsLeader)
+	onBoth(t, steadilyGated, shippedGated, cutOffAGatewayAndThenItsLeader)
 }
 
 func cutOffAGatewayAndThenItsLeader(t *testing.T, c *cluster, steady bool) {
@@ -165,7 +165,7 @@ func cutOffAGatewayAndThenItsLeader(t *testing.T, c *cluster, steady bool) {
 
 func TestAGatewayThatIsNotListedSaysSo(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startClusterWith(t, shippedGated)
 	g := c.startGateway("unlisted")
 	c.await("it names the cause", func() bool { return strings.Count(strings.Join(c.status(g).Problems, " "), "gateway_keys") == 3 })
 	if code := c.refusalOf(g, c.pay(1, 0)); code != api.Refusal_UNAVAILABLE || c.status(g).Ready {
@@ -177,7 +177,7 @@ func TestAGatewayThatIsNotListedSaysSo(t *testing.T) {
 // requires that nothing refused is posted, and that no ticket has two owners.
 func TestAGatewayThatLosesAnswersAndLeadersRefusesNothingThatItPassedOn(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startClusterWith(t, shippedGated)
 	g := c.startGateway("gateway")
 	c.awaitReady(g)
 	through := c.members[g]

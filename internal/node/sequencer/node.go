@@ -74,7 +74,7 @@ type node struct {
 	router  *forward.Router
 	gate    *intake.Gate
 	desk    *front.Desk
-	reach   reach
+	reach   *reach
 
 	bookFeeds *budget.Seats
 
@@ -191,7 +191,7 @@ func open(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, sto
 	}
 	n := &node{cfg: cfg, genesis: g, chain: g.ID(), log: log,
 		replica: backlog.NewReplica(stop), router: forward.NewRouter(),
-		reach: reach{quiet: map[string]int{}}, bookFeeds: budget.NewSeats(maxBookFeeds, "feeds of books")}
+		reach: newReach(&cfg), bookFeeds: budget.NewSeats(maxBookFeeds, "feeds of books")}
 	data := filepath.Join(homeDir, home.DataDir)
 	members := make([]peer.Member, len(cfg.Peers))
 	for i, p := range cfg.Peers {

@@ -27,6 +27,7 @@ const (
 	knockProtocol peer.Protocol = "knock"
 
 	knockEvery, knockRounds = 400 * time.Millisecond, 8
+	lostAfter               = knockRounds * knockEvery
 	knockTimeout            = 2 * time.Second
 	maxProgressBytes        = 1 << 10
 )
@@ -53,7 +54,7 @@ type reach struct {
 
 	mu    sync.Mutex
 	quiet map[string]int // for how many rounds each caller has been, if that is under knockRounds
-	// When a gateway last called, and when anybody did.
+	// When a gateway last called that could pass on jobs, and when anybody did.
 	lastGateway, lastCall time.Time
 	// steady counts the rounds in a row in which a gateway has called. One that is starting or stopping reaches some nodes before others.
 	steady atomic.Int64
@@ -62,24 +63,39 @@ type reach struct {
 // anyGateway is a caller's name that no peer has.
 const anyGateway = ""
 
-func (r *reach) hear(caller string) {
+func newReach(cfg *Config) *reach {
+	r := &reach{quiet: map[string]int{}}
+	if len(cfg.GatewayKeys) > 0 { // they may have been lost before this process began
+		r.lastGateway = time.Unix(0, 0)
+	}
+	return r
+}
+
+func (r *reach) hear(peer string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.quiet[caller], r.lastCall = 0, time.Now()
-	if caller == anyGateway {
+	r.quiet[peer], r.lastCall = 0, time.Now()
+}
+
+func (r *reach) hearGateway(linked bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.quiet[anyGateway] = 0
+	if linked {
+		r.lastCall = time.Now()
 		r.lastGateway = r.lastCall
 	}
 }
 
-// lost returns since when every gateway has been gone, or every knock has failed, or else zero. Those who never called are not missed.
+// lost returns since when every gateway has been gone, or every knock has failed, or else zero.
 // It goes by time, since rounds are slow while knocks time out.
 func (r *reach) lost() time.Time {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if time.Since(r.lastGateway) < knockRounds*knockEvery {
+	if time.Since(r.lastGateway) < lostAfter {
 		return time.Time{}
 	}
-	if time.Since(r.lastCall) >= knockRounds*knockEvery && r.unanswered.Load() {
+	if time.Since(r.lastCall) >= lostAfter && r.unanswered.Load() {
 		return r.lastCall
 	}
 	return r.lastGateway

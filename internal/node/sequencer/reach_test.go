@@ -10,8 +10,8 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/sys/disk/disktest"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 func TestALeaderThatNoPeerCanDialHandsOver(t *testing.T) { // SQ105
@@ -26,11 +26,34 @@ func TestALeaderThatNoPeerCanDialHandsOver(t *testing.T) { // SQ105
 
 func TestALeaderThatNoGatewayCanDialHandsOver(t *testing.T) { // SQ105
 	t.Parallel()
-	c := startSteadyCluster(t)
+	c := startClusterWith(t, steadilyGated)
 	g := c.startGateway("gateway")
 	leader, _, _ := c.roles()
 	c.members[g].toPeer[leader].set(severed)
 	c.post(g, c.pay(1, 0))
+}
+
+func TestALeaderThatGatewaysReachOnlyByOldConnectionsHandsOver(t *testing.T) { // SQ520
+	t.Parallel()
+	c := startClusterWith(t, steadilyGated)
+	g := c.startGateway("gateway")
+	c.post(g, c.pay(1, 0))
+	c.await("it hears every sequencer", func() bool { return len(c.status(g).Problems) == 0 })
+	leader, a, b := c.roles()
+	c.members[g].toPeer[a].set(exclusive)
+	c.members[g].toPeer[b].set(exclusive)
+	c.isolate(leader, severed)
+	c.roles(a, b)
+	c.isolate(leader, passing)
+	c.post(g, c.pay(1, 1))
+}
+
+func TestAGatewayThatCannotPassOnJobsIsLost(t *testing.T) { // SQ520
+	r := newReach(&Config{GatewayKeys: make([]genesis.Address, 1)})
+	r.hearGateway(false)
+	require.NotZero(t, r.lost())
+	r.hearGateway(true)
+	require.Zero(t, r.lost())
 }
 
 func TestAFollowerWithAFrozenLogSendsItsClientsElsewhere(t *testing.T) { // SQ106
@@ -77,7 +100,7 @@ func TestTradeGoesOnWhileOnlyNewConnectionsToTheLeaderFail(t *testing.T) { // SQ
 	c.post(a, c.sign(maker, 0, ask(1, 100)))
 	c.stop(b)
 	c.members[a].toPeer[leader].set(exclusive)
-	c.awaitHeight(leader, c.height()+uint64((minPatience+2*knockRounds*knockEvery)/c.genesis.BlockTime()))
+	c.awaitHeight(leader, c.height()+uint64((minPatience+2*lostAfter)/c.genesis.BlockTime()))
 	taking := c.sign(taker, 0, take(100))
 	c.post(a, taking)
 	require.Equal(t, []exchange.Outcome{exchange.OK}, c.outcomesOf(taking))
@@ -97,36 +120,34 @@ func TestCancelsGoFirstOnceAfterNobodyCouldReachAnySequencer(t *testing.T) { // 
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startSteadyCluster(t)
+			c := startClusterWith(t, layout{steadily.leastTimeout, name == "every gateway is lost"})
 			leader, _, _ := c.roles()
 			c.post(leader, c.sign(maker, 0, ask(1, 100)))
-			c.idle(leader, knockRounds*knockEvery)
+			c.idle(leader, lostAfter)
 			cut(c)
-			c.idle(leader, minPatience+knockRounds*knockEvery)
+			c.idle(leader, minPatience+lostAfter)
 			stale, later := c.sign(taker, 0, take(100)), c.sign(taker, 1, take(100))
 			c.post(leader, stale)
 			require.Equal(t, []exchange.Outcome{exchange.Reopening}, c.outcomesOf(stale))
-			c.idle(leader, minPatience+knockRounds*knockEvery)
+			c.idle(leader, minPatience+lostAfter)
 			c.post(leader, later)
 			require.Equal(t, []exchange.Outcome{exchange.OK}, c.outcomesOf(later), "the cut lasts, but clients have a way round it")
 		})
 	}
 }
 
-func TestCancelsGoFirstIfTheSequencersRestartWhileEveryGatewayIsLost(t *testing.T) {
+// The sequencers have heard no gateway since they began, as after a restart.
+func TestCancelsGoFirstIfEveryGatewayWasLostBeforeTheSequencersStarted(t *testing.T) { // SQ200
 	t.Parallel()
-	knownbug.Expect(t, knownbug.Bug{ID: "SQ200", Symptom: staleQuoteTraded, Race: true}, func(t *testing.T) { // a slow restart is an outage itself
-		c := startCluster(t)
-		c.post(0, c.sign(maker, 0, ask(1, 100)))
-		c.loseGateway()
-		c.stop(0, 1, 2)
-		c.start(0, 1, 2)
-		c.awaitReady(0, 1, 2)
-		c.idle(0, minPatience+knockRounds*knockEvery)
-		stale := c.sign(taker, 0, take(100))
-		c.post(0, stale)
-		require.Equal(t, []exchange.Outcome{exchange.Reopening}, c.outcomesOf(stale), staleQuoteTraded)
-	})
+	c := startClusterWith(t, steadilyGated)
+	c.post(0, c.sign(maker, 0, ask(1, 100)))
+	c.stop(0, 1, 2)
+	c.start(0, 1, 2)
+	c.awaitReady(0, 1, 2)
+	c.idle(0, minPatience+lostAfter) // longer than the hold that a slow restart gets
+	g, stale := c.startGateway("gateway"), c.sign(taker, 0, take(100))
+	c.post(g, stale)
+	require.Equal(t, []exchange.Outcome{exchange.Reopening}, c.outcomesOf(stale), staleQuoteTraded)
 }
 
 // loseGateway starts one, and cuts it off once it has worked.

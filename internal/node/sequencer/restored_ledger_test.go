@@ -112,7 +112,7 @@ func TestNothingIsPostedToALedgerThatLacksBlocksWhichWereSeen(t *testing.T) { //
 // The ledger stands still after its restore, as it does while the verifiers replay, so no block can show the loss.
 func TestSequencersLeftRunningVouchForNothingThatTheLedgerLacks(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startClusterWith(t, shippedGated)
 	sequencers, gateway := c.members[:3], c.startGateway("gateway")
 	lost := c.pay(1, 0)
 	c.post(gateway, lost)

@@ -12,7 +12,7 @@ import (
 
 func TestEveryNodeHearsOfRoomUntilTheGatewayIsGone(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startClusterWith(t, shippedGated)
 	hears := func(node int) bool {
 		response, err := http.Get("http://" + c.members[node].cfg.Listen + "/metrics")
 		check(err)

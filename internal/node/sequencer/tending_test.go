@@ -3,7 +3,6 @@ package sequencer
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -121,7 +120,7 @@ func cancelsGoFirst(t *testing.T, edition func(*genesis.Genesis), lastCancel exc
 
 func TestACancelThatIsForcedBehindAnOrderGoesBeforeTradeResumes(t *testing.T) { // SQ108
 	t.Parallel()
-	c := startClusterWith(t, 3*time.Second, func(g *genesis.Genesis) { g.BlockMillis, g.Limits.InboxBlocks = 500, 100 })
+	c := startSteadyCluster(t, func(g *genesis.Genesis) { g.BlockMillis, g.Limits.InboxBlocks = 500, 100 })
 	force := func(key, sequence uint64, op frame.Op) []byte {
 		return frame.Sign(c.population.PrivateKey(key), c.record.chain, frame.DomainForced, key, sequence, []frame.Op{op})
 	}
@@ -229,7 +228,7 @@ const wallStops = "the wall stopped the taker"
 // takeBehindWall posts one batch: an operation that ends 1,280 orders, and a taker behind it. Some decoys come first, each a revocation and an order.
 func takeBehindWall(t *testing.T, decoys uint64, ending frame.Op) {
 	const bot, decoy = accounts, 4
-	c := startClusterWith(t, 3*time.Second, func(g *genesis.Genesis) { g.BlockMillis = 500 }) // searches get an eighth of that
+	c := startSteadyCluster(t, func(g *genesis.Genesis) { g.BlockMillis = 500 }) // searches get an eighth of that
 	c.post(0, c.sign(maker, 0, frame.Op{Kind: frame.AddKey, PublicKey: keyfile.Public(c.population.PrivateKey(0))}), c.sign(bystander, 0, ask(1, 101)))
 	var wall, batch [][]byte
 	for sequence := range uint64(5) {
@@ -304,7 +303,7 @@ func TestTheProvisionalFeedTellsOfARemovalAndOpensAfterOne(t *testing.T) {
 
 func TestTheProvisionalFeedTellsOfTheOrdersThatACloseCancels(t *testing.T) { // TR1
 	t.Parallel()
-	c := startClusterWith(t, 3*time.Second, func(g *genesis.Genesis) { g.Admin = keyfile.Public(validatortest.Key("rich")) })
+	c := startSteadyCluster(t, func(g *genesis.Genesis) { g.Admin = keyfile.Public(validatortest.Key("rich")) })
 	c.post(0, c.sign(maker, 0, ask(1, 100)))
 	f := c.openFeed(0, &api.WatchProvisionalRequest{Accounts: []uint64{maker}})
 	c.sendToLedger("rich", &ledger.List{Changes: []genesis.Listing{{Action: frame.CloseMarket}}})

@@ -99,7 +99,7 @@ func newBuilder(o *Options, w *writer, pen *preview.Pen, pace *pace, flights cha
 		margins: margins{fading{span: blockTime}}, head: head, room: head.Room, blockTime: blockTime,
 		// A forced order can be kept waiting for no longer than the inbox's blocks.
 		outage: outage{patience: o.Patience, grace: min(o.Patience, time.Duration(limits.InboxBlocks)*blockTime),
-			blockTime: blockTime, lastOpen: time.UnixMilli(log.Open)},
+			blockTime: blockTime, lastOpen: time.UnixMilli(log.Open), logged: time.UnixMilli(log.Open)},
 		sweeper: sweeper{blockTime: blockTime, batchBlocks: limits.BatchBlocks},
 	}
 }

@@ -56,6 +56,8 @@ type Options struct {
 	Reached func() bool
 	// Lost returns since when a usual way for transactions to come has been gone, or zero. Clients may have another.
 	Lost func() time.Time
+	// LostAfter is how long that takes to notice.
+	LostAfter time.Duration
 	// Patience is the longest that transactions may have been refused, or had nowhere to go, before cancels must go first.
 	Patience time.Duration
 	// Ready is called once the session takes jobs. It ends when session does.

@@ -15,7 +15,7 @@ import (
 //  1. The grace, in which owners can cancel. It lasts for some time and as many new blocks, and forced orders wait.
 //  2. All that is in the inbox by then is placed, since it may hold cancels that were forced meanwhile.
 //
-// It writes no time during a hold. So a leader that takes over then sees the same gap, and holds afresh.
+// It writes no later time during a hold. So a leader that takes over then sees the same gap, and holds afresh.
 //
 // A leader that has lost its gateways or its peers' knocks, and gets no job, may be cut off or only idle. That silence is a gap too,
 // but its hold begins when it ends, since nothing else would end the hold on an idle chain.
@@ -29,6 +29,7 @@ type outage struct {
 	blockTime time.Duration
 
 	lastOpen, noted time.Time
+	logged          time.Time // the lastOpen that the next leader would read
 	inGrace         bool
 	began           time.Time // the grace
 	through         uint64    // the block that it waits for
@@ -67,6 +68,15 @@ func (o *outage) holds(m moment) bool {
 		o.inGrace, o.awaited = false, m.added
 	}
 	return o.inGrace || m.ahead < o.awaited
+}
+
+// notes reports whether lastOpen must be written now. It must also when a loss has taken back a time that the log has.
+func (o *outage) notes(now time.Time, open bool) bool {
+	due := open && now.Sub(o.noted) >= openEvery || o.lastOpen.Before(o.logged)
+	if due {
+		o.noted, o.logged = now, o.lastOpen
+	}
+	return due
 }
 
 // stranded takes a clock that is far behind the last leader's for an outage too, since it could hide one.
@@ -120,8 +130,7 @@ func (b *builder) reopen(now time.Time, reached bool, silent time.Time) {
 	case held && !holding:
 		b.own(frame.Op{Kind: frame.ResumeTrading})
 	}
-	if !holding && reached && silent.IsZero() && now.Sub(o.noted) >= openEvery {
+	if o.notes(now, !holding && reached && silent.IsZero()) {
 		b.entry.Open(o.lastOpen)
-		o.noted = now
 	}
 }

@@ -78,6 +78,49 @@ func TestASilenceIsAnOutageFromItsStartAndIsHeldAtItsEnd(t *testing.T) { // SQ20
 	}
 }
 
+// term is a leader's time in office, with a turn each second and no job.
+type term struct{ from, to int }
+
+// holdsAfter reports whether the last turn is held, if clients' usual way was gone between two seconds.
+func holdsAfter(gone, back int, terms ...term) (holds bool) {
+	const lostAfter = 3
+	start := time.Now().Add(-time.Hour).Truncate(time.Second)
+	at := func(second int) time.Time { return start.Add(time.Duration(second) * time.Second) }
+	logged := start
+	for _, term := range terms {
+		var lost time.Time
+		leading := session{Lost: func() time.Time { return lost }, lastJob: surelyOpen(logged, lostAfter*time.Second)}
+		o := outage{patience: 10 * time.Second, grace: 10 * time.Second, blockTime: time.Second, lastOpen: logged, logged: logged}
+		for second := term.from; second <= term.to; second++ {
+			if lost = (time.Time{}); second > gone+lostAfter && second < back {
+				lost = at(gone)
+			}
+			now := at(second)
+			silent := leading.silentSince(false, now)
+			holds = o.holds(moment{now: now, seen: now, reached: true, silent: silent, quoted: true, height: uint64(second)})
+			if o.notes(now, !holds && silent.IsZero()) {
+				logged = o.lastOpen
+			}
+		}
+	}
+	return holds
+}
+
+func TestAChangeOfLeaderHidesNoneOfASilence(t *testing.T) { // SQ521
+	for change := 5; change < 16; change++ {
+		require.True(t, holdsAfter(5, 16, term{0, change}, term{change + 1, 16}), "after second %d", change)
+		require.False(t, holdsAfter(7, 16, term{0, change}, term{change + 1, 16}), "after second %d", change)
+	}
+}
+
+func TestACutOfClientsAloneIsHeldToo(t *testing.T) {
+	const symptom = "no hold follows"
+	knownbug.Expect(t, knownbug.Bug{ID: "SQ200", Symptom: symptom}, func(t *testing.T) {
+		const never = 100 // is a gateway or a knock missed
+		require.True(t, holdsAfter(never, never, term{0, 30}), symptom)
+	})
+}
+
 func TestAKeyThatStartsAgainAfterAGapGetsItsWait(t *testing.T) { // SQ110
 	var p parking
 	now, early := time.Now(), &job.Tx{Key: 1, Sequence: 1}

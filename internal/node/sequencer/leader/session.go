@@ -47,7 +47,7 @@ type session struct {
 	lastTicket uint64       // that it may give, which bounds the backlog with the entries in flight
 	decided    []*job.Job   // in this turn
 	lacking    []uint64     // keys, in this turn
-	lastJob    time.Time    // or when the session began
+	lastJob    time.Time    // or when the log last shows that one could have come
 	bypassed   time.Time    // the latest loss during which a job has come
 
 	next    batch // in progress
@@ -67,8 +67,9 @@ type session struct {
 }
 
 func newSession(options Options, known *sequences) *session {
-	return &session{Options: options, logID: options.Replica.Log().ID, sequences: known, arrived: make(chan struct{}, 1), lastJob: time.Now(),
-		ripe: make(chan struct{}, 1), pace: newPace(&options), doubts: doubts{blockTime: options.Genesis.BlockTime()},
+	return &session{Options: options, logID: options.Replica.Log().ID, sequences: known, arrived: make(chan struct{}, 1),
+		lastJob: surelyOpen(time.UnixMilli(options.Replica.Log().Open), options.LostAfter),
+		ripe:    make(chan struct{}, 1), pace: newPace(&options), doubts: doubts{blockTime: options.Genesis.BlockTime()},
 		batches: make(chan batch, maxDrafted), weights: make(chan weighed, maxDrafted+2), dispatched: known.tickets.next - 1, weighed: known.tickets.next - 1}
 }
 
@@ -206,6 +207,11 @@ func (s *session) turn(next *batch, jobs []*job.Job, full bool, now time.Time) {
 	}
 	s.expire(now)
 	next.jobs, next.oldest, s.decided = s.decided, s.parking.oldest(s.sequences.tickets.first), nil
+}
+
+// surelyOpen leaves out the last of the time that the log has, in which its leader may have had yet to notice a loss.
+func surelyOpen(logged time.Time, lostAfter time.Duration) time.Time {
+	return slices.MinFunc([]time.Time{logged, time.Now()}, time.Time.Compare).Add(-lostAfter)
 }
 
 // silentSince returns since when clients may have had no way in, or zero. One job during a loss shows that they have one.

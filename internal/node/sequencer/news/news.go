@@ -26,6 +26,8 @@ const (
 	MaxKeys = 1 << 14
 	// patience is how long either side waits for the other before it hangs up.
 	patience = 2 * time.Second
+	// renewAfter is longer than an election.
+	renewAfter = time.Second
 )
 
 // Ask says what a gateway has.
@@ -35,6 +37,8 @@ type Ask struct {
 	Posted uint64 // the last ticket of that log
 	// Room is the most that the gateway or any sequencer has for clients. See package spread.
 	Room float64
+	// Unlinked says that the gateway has no link to a leader for jobs. An earlier release never does.
+	Unlinked bool
 }
 
 // Report is one sequencer's view.
@@ -78,10 +82,13 @@ func Serve(ctx context.Context, conn net.Conn, report func(Ask) *Report) {
 }
 
 // Follow passes each of a sequencer's reports to take, until the link fails or ctx ends. It closes conn.
+//
+// It returns nil once the gateway has been unlinked for renewAfter, and the caller must then dial again. Jobs need a new
+// connection, so an old one must not have a sequencer think that gateways can reach it.
 func Follow(ctx context.Context, conn net.Conn, ask func() Ask, take func(Ask, *Report)) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	for in, out := gob.NewDecoder(conn), gob.NewEncoder(conn); ; {
+	for in, out, proven := gob.NewDecoder(conn), gob.NewEncoder(conn), time.Now(); time.Since(proven) < renewAfter; {
 		asked, report := ask(), new(Report)
 		_ = conn.SetDeadline(time.Now().Add(patience))
 		if err := out.Encode(asked); err != nil {
@@ -91,5 +98,9 @@ func Follow(ctx context.Context, conn net.Conn, ask func() Ask, take func(Ask, *
 			return err
 		}
 		take(asked, report)
+		if !asked.Unlinked {
+			proven = time.Now()
+		}
 	}
+	return nil
 }
