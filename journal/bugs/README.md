@@ -69,7 +69,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [RU85](RU85-ended-orders-stay-in-the-book.md) | ended orders stay in the book until they are swept | partly fixed |
 | [RU92](RU92-the-span-leaves-out-one-account.md) | a turn's span did not count what one account does | fixed |
 | [SQ5](SQ5-wrong-signatures-on-new-connections.md) | wrong signatures on new connections shut out every new client | partly fixed |
-| [SQ3](SQ3-one-user-spends-others-work.md) | one user voided other people's accepted transfers | partly fixed |
 | [UP84](UP84-retired-keys-forge-their-own-time.md) | retired keys can forge a proof of their own time | partly fixed |
 | [V2](V2-alarm-switched-off.md) | a thief could switch the `diverged` alarm off | partly fixed |
 | [AR3](AR3-an-idle-chain-archived-nothing.md) | an idle chain archived nothing | partly fixed |
@@ -502,6 +501,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [SE1](SE1-second-disk-lost-during-catch-up.md) | a false `posted` when a second disk was lost while the first was catching up | fixed |
 | [SE2](SE2-false-state-full.md) | the leader's preview foresaw `state_full` for withdrawals that had room | fixed |
 | [SE3](SE3-accepting-without-the-posting-key.md) | a sequencer that could not post was ready, and accepted transactions | fixed |
+| [SQ3](SQ3-one-user-spends-others-work.md) | one user voided other people's accepted transfers | fixed |
 | [SQ520](SQ520-gateways-could-not-dial-a-new-leader.md) | a leader that gateways could not dial kept the lead | fixed |
 | [SQ521](SQ521-a-change-of-leader-hid-part-of-an-outage.md) | a change of leader hid 3 s of an outage of the gateways | fixed |
 | [SE10](SE10-dropped-log-beside-a-dead-peer.md) | a sequencer that dropped its log waited for a dead peer | fixed |

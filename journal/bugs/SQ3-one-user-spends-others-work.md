@@ -1,6 +1,6 @@
 # SQ3: one user voided other people's accepted transfers
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** A user paid an account in the block that opened it. The preview took the money for gone, and the user's later buys for unfunded.
 In the block they swept the user's own orders, with the work that the frame had declared for others, whose transfers answered `out_of_work`.
@@ -44,5 +44,13 @@ Whatever misleads the preview, a transaction now gets at least the work that it 
 **Its tests.** `TestASweepThatAStallLetsThroughSpoilsNobodyElsesOrder` passes with no wrapper. It and both cases of `TestAUserWhoMisleadsThePreviewSpoilsNobodyElsesTransfer` failed with the leader's half alone.
 `exchange.TestNoSweepTakesTheWorkThatAFrameKeepsForAnother` has the rule.
 
-**What is left.** A chain keeps the stall's case until it has edition 2, and so do the frames that were accepted before, which name no extras. `TestASweepThatAStallLetsThroughSpoilsNobodyElsesOrderInEdition1` is expected to fail.
-A leader could protect edition 1 only by giving each key's trades a frame of their own at all times, since it cannot foresee a stall. That would hold a chain to `block_frames` trades a block, and was not built.
+**What that left.** A chain kept the stall's case until it had edition 2.
+
+**Fourth fix.** A leader cannot foresee a stall, so under edition 1 it now ends a frame after each key's trades at all times. The search for
+what is in doubt is gone, with its refusals and their tests. The leader counts those frames as it accepts, so a burst cannot overfill the backlog.
+
+**Its tests.** `TestASweepThatAStallLetsThroughSpoilsNobodyElsesOrderInEdition1` passes with no wrapper, and covers
+`TestAPaymentThatExpiresInAStallSpoilsNobodyElsesTransfer`. `TestEdition1AcceptsNoMoreTradesThanTheBacklogHasFramesFor` has the bound.
+
+**Its cost.** A chain under edition 1 takes at most `block_frames` trades of different keys a block: 8,192 a second at the default caps, by
+arithmetic. Payments and cancels are not limited, nor are later editions. Frames that an earlier release has accepted are posted as they are.

@@ -174,16 +174,6 @@ func (l *Log) MarksFrom(ticket uint64) []Mark {
 	return l.Marks[i:]
 }
 
-// PostedBy returns the last ticket that is known to be in a block through height, or 0.
-func (l *Log) PostedBy(height uint64) uint64 {
-	for _, mark := range slices.Backward(l.Marks) {
-		if mark.Height <= height {
-			return mark.Ticket
-		}
-	}
-	return 0
-}
-
 func (l *Log) add(step Step) {
 	step.Ticket = l.Tickets + 1
 	l.steps, l.Inbox = append(l.steps, step), max(l.Inbox, step.Inbox)

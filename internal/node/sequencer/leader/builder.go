@@ -35,7 +35,6 @@ type batch struct {
 	reached bool               // anybody's cancel can get to it, and is taken
 	silent  time.Time          // since when it cannot tell whether that is so, or zero
 	drafts  []*drafts
-	doubt   uint64     // the ticket of the last transaction whose outcome the preview cannot know, or 0
 	jobs    []*job.Job // which rest on these drafts and earlier ones
 	oldest  uint64     // the first place that a later job can name
 	hurry   bool       // the leader is behind, so the drafts may take more than one core
@@ -72,7 +71,6 @@ type builder struct {
 	entry   backlog.Entry
 	tickets uint64 // the last one framed
 	inbox   uint64 // the last marker
-	settled uint64 // the last doubt whose block the preview agrees with
 
 	surpluses []surplus // of the batch in progress
 	covered   covered

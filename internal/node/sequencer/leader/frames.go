@@ -23,9 +23,6 @@ type tried struct {
 
 // measure runs a batch's drafts and writes them: each as it is, unless its work is too much for one frame, or its trades must be kept apart.
 func (b *builder) measure(d *drafts, next batch) {
-	if marks := b.replica.Log().MarksFrom(next.doubt); len(marks) > 0 && b.pen.Agrees(marks[0].Height) {
-		b.settled = next.doubt
-	}
 	b.work, b.spread, b.keepsWork = b.work[:0], b.pen.View().Spread(), b.pen.ReadsExtras()
 	if d.wide {
 		b.tryTurns(d, next.hurry)
@@ -33,10 +30,30 @@ func (b *builder) measure(d *drafts, next batch) {
 		b.work = b.pen.Try(b.work, d.parsed, next.hurry)
 		b.weigh(d.parsed, b.work)
 		for _, f := range d.frames {
-			b.writeDraft(d, f, next.doubt > b.settled)
+			b.writeDraft(d, f, !b.keepsWork)
 		}
 	}
 	b.sweeper.due = b.sweeper.due || d.trips || d.ending && b.pen.LeftEnded(d.parsed)
+}
+
+// trades reports whether a transaction can need more work than was foreseen. Before edition 2 it takes that from those behind it in its
+// frame, and a stall can mislead the preview at any time. So there, no key's transaction follows another key's trade in a frame.
+func trades(tx *frame.Entry) bool { return tx.Orders+tx.CancelAlls > 0 }
+
+// trader foresees the frames that keeping trades apart will take.
+type trader struct {
+	key    uint64 // of the last transaction
+	traded bool   // it has, since another key's
+}
+
+// frames returns 1 for a key's first trade in a row of its transactions, and otherwise 0.
+func (t *trader) frames(key uint64, tx *frame.Entry) int {
+	before := t.traded && t.key == key
+	*t = trader{key, before || trades(tx)}
+	if t.traded && !before {
+		return 1
+	}
+	return 0
 }
 
 // writeDraft writes one that has been run. It does not read the state, on which the next may be running.
@@ -67,7 +84,7 @@ func (b *builder) nextOf(d *drafts, f draft, first int, apart bool) tried {
 			break
 		}
 		t.work, t.young, t.wanted = t.work+b.work[end]+surcharge, t.young+surcharge, t.wanted+margin
-		traded = traded || apart && d.parsed[end].Orders+d.parsed[end].CancelAlls > 0
+		traded = traded || apart && trades(&d.parsed[end].Entry)
 	}
 	t.txs, t.parsed, t.each = d.txs[first:end], d.parsed[first:end], b.work[first:end]
 	if first == f.first { // the draws of the rest were foreseen from the wrong place

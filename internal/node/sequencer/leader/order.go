@@ -188,12 +188,11 @@ func (s *session) decide(tx *job.Tx, first bool) job.Answer {
 		return job.Answer{Verdict: job.Gap, Number: next}
 	}
 	parsed, _ := frame.ParseTx(tx.Bytes) // the gate has parsed it
-	traits := s.doubts.traitsOf(parsed.LastBlock, parsed.OpReader())
-	if s.doubts.refuses(traits) {
-		return job.Answer{Verdict: job.Overloaded}
+	size := backlog.Size{Bytes: len(tx.Posted()), Signatures: 1, Work: uint64(exchange.FixedWork(&parsed.Entry))}
+	if s.apart {
+		size.Frames = s.trader.frames(tx.Key, &parsed.Entry)
 	}
-	s.doubts.note(traits, s.sequences.tickets.next)
-	s.bursts.add(tx.Key, backlog.Size{Bytes: len(tx.Posted()), Signatures: 1, Work: uint64(exchange.FixedWork(&parsed.Entry))})
+	s.bursts.add(tx.Key, size)
 	s.drafter.add(tx, &parsed)
 	return job.Answer{Verdict: job.Accepted, Number: s.sequences.accept(slot{tx.Key, tx.Sequence}, tx.Posted())}
 }

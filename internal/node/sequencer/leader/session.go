@@ -39,7 +39,8 @@ type session struct {
 	pace       *pace
 	sequences  *sequences
 	parking    parking
-	doubts     doubts
+	apart      bool // see [trades]
+	trader     trader
 	bursts     bursts
 	head       *posted.Head // the last that was acted on
 	ran        *posted.Head // when the posted state was last read
@@ -69,7 +70,7 @@ type session struct {
 func newSession(options Options, known *sequences) *session {
 	return &session{Options: options, logID: options.Replica.Log().ID, sequences: known, arrived: make(chan struct{}, 1),
 		lastJob: surelyOpen(time.UnixMilli(options.Replica.Log().Open), options.LostAfter),
-		ripe:    make(chan struct{}, 1), pace: newPace(&options), doubts: doubts{blockTime: options.Genesis.BlockTime()},
+		ripe:    make(chan struct{}, 1), pace: newPace(&options),
 		batches: make(chan batch, maxDrafted), weights: make(chan weighed, maxDrafted+2), dispatched: known.tickets.next - 1, weighed: known.tickets.next - 1}
 }
 
@@ -184,16 +185,14 @@ func (s *session) hasFullBatch() bool {
 func (s *session) turn(next *batch, jobs []*job.Job, full bool, now time.Time) {
 	s.lacking = s.sequences.lacks(s.lacking[:0], jobs)
 	log, ran := s.Replica.Log(), s.View.Ran()
-	if len(s.lacking) > 0 || ran != s.ran || len(s.doubts.makers) > 0 {
+	if len(s.lacking) > 0 || ran != s.ran {
 		s.ran = ran
 		s.View.Read(func(posted exchange.View) {
 			s.sequences.learn(s.lacking, posted)
-			s.doubts.look(log.PostedBy(ran.Height), posted)
+			s.apart = posted.Edition() < frame.ExtrasEdition
 		})
 	}
 	s.reckon()
-	s.doubts.pace(s.head.Height, log.Size, s.head.Room.Block, now)
-	s.doubts.mark(next.inbox, s.sequences.tickets.next)
 	s.refusal = s.Closed()
 	next.open = s.refusal == job.NoRefusal || s.refusal == job.Overloaded
 	next.reached = s.refusal == job.NoRefusal && (len(jobs) > 0 || s.Reached())
@@ -236,7 +235,7 @@ func (s *session) silentSince(jobCame bool, now time.Time) time.Time {
 func (s *session) dispatch() {
 	next := s.next
 	s.next, s.dispatched = batch{open: next.open, reached: next.reached, silent: next.silent}, s.sequences.tickets.next-1
-	next.drafts, next.doubt = s.drafter.take(), s.doubts.last
+	next.drafts = s.drafter.take()
 	next.hurry = slices.ContainsFunc(next.drafts, func(part *drafts) bool { return len(part.txs) > batchTxs })
 	if len(next.jobs) > 0 {
 		s.unanswered.Add(1)

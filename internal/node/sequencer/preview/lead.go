@@ -49,9 +49,6 @@ func (pen *Pen) Begin() { pen.p.mu.Lock() }
 // End unlocks the preview.
 func (pen *Pen) End() { pen.p.mu.Unlock() }
 
-// Agrees reports whether the preview is known to be true to the blocks through height.
-func (pen *Pen) Agrees(height uint64) bool { return !pen.p.run.stale && pen.p.run.height >= height }
-
 // View returns the state after all that has been run.
 func (pen *Pen) View() exchange.View { return exchange.NewView(pen.p.run.Store) }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // order has one request decided.
@@ -99,9 +98,8 @@ func mislead(t *testing.T, edition int, life uint64) (rests bool) {
 	require.Less(t, balance(user, market.Base).Held, held, "the preview was not misled")
 	require.Equal(t, before+3, balance(payee, 0).Available, "another user's transfers had no effect")
 
-	for n := uint64(0); len(r.post(t, sign(5, n, 0, frame.Op{Kind: frame.CancelAll}), sign(6, n, 0, pay))) > 1; n++ {
-		require.Less(t, n, uint64(200), "trades are kept apart for good")
-	}
+	frames := r.post(t, sign(5, 0, 0, frame.Op{Kind: frame.CancelAll}), sign(6, 0, 0, pay))
+	require.Equal(t, edition < frame.ExtrasEdition, len(frames) > 1, "trades are kept apart")
 	return balance(victim, market.Quote).Held > 0
 }
 
@@ -117,21 +115,14 @@ func TestAUserWhoMisleadsThePreviewSpoilsNobodyElsesTransfer(t *testing.T) {
 	}
 }
 
-func TestAPaymentThatExpiresInAStallSpoilsNobodyElsesTransfer(t *testing.T) {
-	t.Parallel()
-	mislead(t, 1, 10)
-}
-
 func TestASweepThatAStallLetsThroughSpoilsNobodyElsesOrder(t *testing.T) {
 	t.Parallel()
 	require.True(t, mislead(t, exchange.Edition, 10), spoiled)
 }
 
-func TestASweepThatAStallLetsThroughSpoilsNobodyElsesOrderInEdition1(t *testing.T) {
+func TestASweepThatAStallLetsThroughSpoilsNobodyElsesOrderInEdition1(t *testing.T) { // SQ3
 	t.Parallel()
-	knownbug.Expect(t, knownbug.Bug{ID: "SQ3", Symptom: spoiled}, func(t *testing.T) {
-		require.True(t, mislead(t, 1, 10), spoiled)
-	})
+	require.True(t, mislead(t, 1, 10), spoiled)
 }
 
 // The preview takes the maker's order for cancelled, and so each buy for unfilled.
@@ -151,22 +142,22 @@ func TestEveryOrderCanMeetOneThatAStallLeftInTheBook(t *testing.T) {
 	require.Equal(t, before+orders*market.Lot, after)
 }
 
-// A user must not be able to have the blocks of a busy chain filled with small frames.
-func TestWhatIsInDoubtWaitsWhileTradesAreTooManyToKeepApart(t *testing.T) {
+func TestEdition1AcceptsNoMoreTradesThanTheBacklogHasFramesFor(t *testing.T) { // SQ3
 	t.Parallel()
-	r, sign := doubtRig(t, 1, 1<<9)
-	to := func(account uint64) frame.Op { return frame.Op{Kind: frame.Transfer, Account: account, Amount: 1} }
-	var trades [][]byte
-	for sequence := range uint64(2000) {
-		trades = append(trades, sign(1, sequence, 0, frame.Op{Kind: frame.CancelAll}))
+	const blockFrames, offered = 1 << 7, 1 << 10
+	r, sign := doubtRig(t, 1, blockFrames)
+	var alone, mixed [][]byte
+	for n := range uint64(offered) {
+		alone = append(alone, sign(1, n, 0, frame.Op{Kind: frame.CancelAll}))
+		mixed = append(mixed, sign(2+n%8, n/8, 0, frame.Op{Kind: frame.CancelAll}))
 	}
-	r.inOneBlock(t, 0, func(height uint64) {
-		r.order(t, sign(2, 0, 0, openAccount))
-		got := r.order(t, slices.Concat(trades, [][]byte{
-			sign(3, 0, 0, to(doubtAccounts)), sign(4, 0, height+1, to(0)),
-			sign(5, 0, 0, to(doubtAccounts+1)), sign(6, 0, height, to(0)), sign(7, 0, height+30, to(0)),
-		})...)
-		require.Equal(t, []job.Verdict{job.Overloaded, job.Overloaded, job.Accepted, job.Accepted, job.Accepted}, got[len(trades):])
+	r.inOneBlock(t, 0, func(uint64) {
+		require.NotContains(t, r.order(t, alone...), job.Overloaded, "one key's share a frame")
 	})
-	require.Equal(t, []job.Verdict{job.Accepted}, r.order(t, sign(3, 0, 0, to(doubtAccounts))))
+	r.inOneBlock(t, 0, func(uint64) {
+		got := r.order(t, mixed...)
+		require.Contains(t, got, job.Overloaded)
+		require.NotContains(t, got[:blockFrames], job.Overloaded)
+		require.NotContains(t, got[backlog.MaxBlocks*blockFrames+1:], job.Accepted)
+	})
 }
