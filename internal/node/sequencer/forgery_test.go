@@ -42,7 +42,7 @@ func (c *cluster) passAsGateway(txs ...job.Tx) (verdicts []job.Verdict) {
 
 func TestAGatewaysForgeriesVoidNobodysPayment(t *testing.T) { // SQ102
 	t.Parallel()
-	c := startSteadyCluster(t)
+	c := startClusterWith(t, steadilyGated)
 	honest, forged := c.pay(1, 0), c.pay(2, 0)
 	forged[len(forged)-40] ^= 1
 	got := c.passAsGateway(
@@ -59,7 +59,7 @@ func TestAGatewaysForgeriesVoidNobodysPayment(t *testing.T) { // SQ102
 
 func TestANumberThatWasPostedWithNoEffectIsFreeAgain(t *testing.T) { // SQ101
 	t.Parallel()
-	c := startSteadyCluster(t)
+	c := startClusterWith(t, steadilyGated)
 	c.stop(0, 1, 2)
 	for _, m := range c.members {
 		m.cfg.TrustGateways = true
