@@ -34,7 +34,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [RU106](RU106-an-unseen-addition-outlasts-a-revocation.md) | an addition that no node reports outlasts its key's revocation | partly fixed |
 | [RU252](RU252-a-programs-equal-payments-stop-a-persons.md) | a program's equal payments stop a person's | partly fixed |
 | [RU105](RU105-a-payer-signed-no-highest-fee.md) | a payer signed no highest fee | partly fixed |
-| [SQ116](SQ116-a-lost-payment-is-called-posted-for-seconds.md) | For some seconds after a quick restore, a lost payment is still called posted | open |
 | [UP87](UP87-a-half-signed-act-blocks-finishing.md) | a half-signed act keeps its signers from finishing a block | fixed |
 | [GM91](GM91-false-deeds-stop-sales.md) | false deeds stop every sale for a window | partly fixed |
 | [CL20](CL20-a-hashed-reference-in-capitals.md) | a paid file was paid again once its references were in capitals | partly fixed |
@@ -502,6 +501,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [SE2](SE2-false-state-full.md) | the leader's preview foresaw `state_full` for withdrawals that had room | fixed |
 | [SE3](SE3-accepting-without-the-posting-key.md) | a sequencer that could not post was ready, and accepted transactions | fixed |
 | [SQ3](SQ3-one-user-spends-others-work.md) | one user voided other people's accepted transfers | fixed |
+| [SQ116](SQ116-a-lost-payment-is-called-posted-for-seconds.md) | for some seconds after a quick restore, a lost payment was still called posted | fixed |
 | [SQ520](SQ520-gateways-could-not-dial-a-new-leader.md) | a leader that gateways could not dial kept the lead | fixed |
 | [SQ521](SQ521-a-change-of-leader-hid-part-of-an-outage.md) | a change of leader hid 3 s of an outage of the gateways | fixed |
 | [SE10](SE10-dropped-log-beside-a-dead-peer.md) | a sequencer that dropped its log waited for a dead peer | fixed |

@@ -156,6 +156,7 @@ type node struct {
 	sighted  atomic.Pointer[sighting]
 	tipRose  clock.Signal // when sighted did
 
+	opened     time.Time     // its ports
 	restored   bool          // it started with [storage.restoredMark]
 	foundsLate bool          // see [node.isLateToFound]
 	held       atomic.Bool   // see [node.hold]
@@ -186,6 +187,7 @@ func (n *node) run(outer context.Context) error {
 	}
 	if err == nil {
 		defer network.Close()
+		n.opened = time.Now()
 		n.held.Store(n.mustHold())
 		err = n.beginTerm(ctx, network, nil)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/era"
@@ -53,6 +54,8 @@ func (n *node) pauseAt(e era.Era, height uint64) pause {
 		return pause{api.LedgerGetStatusResponse_AWAITS_ACT, fmt.Sprintf("this node has finished block %d, and %s", height-1, ledgerclient.AwaitsAct)}
 	case e.Number == 0 && n.app.progress.Load().mustMove:
 		return pause{api.LedgerGetStatusResponse_AWAITS_MOVE, ledgerclient.AwaitsMove}
+	case e.Kind == era.Restore && height == e.First && time.Since(n.opened) < ledgerclient.LossNotice(n.genesis.BlockTime()):
+		return pause{api.LedgerGetStatusResponse_OTHER, "the ledger was restored, and waits some seconds for running sequencers to find what is lost"}
 	case e.Kind == era.Restore && height == e.First+1 && n.guarded.Load() != e.Number && n.needsChallenger():
 		if n.disputed.Load() == e.Number {
 			return pause{api.LedgerGetStatusResponse_DISPUTED_RESTORE, ledgerclient.Disputed}

@@ -150,8 +150,10 @@ func TestARestoredLedgerMakesOneBlockAfterAnActAndTheNextAfterAChallenger(t *tes
 	c.Wipe(1) // a signer needs no block of its own
 	act := c.Act(era.Restore, nil)
 	verifier.status.Store(&api.GetVerifierStatusResponse{ChainId: c.Genesis.ID().String(), Challenger: &api.Challenger{Staked: 1}, Position: &api.Position{Height: cut + 1}})
+	started := time.Now()
 	restartAll(c) // that verifier stands at a lost block of the same height as the act's
 	tip := awaitProblem(t, c, ledgerclient.AfterRestore)
+	require.GreaterOrEqual(t, time.Since(started), ledgerclient.LossNotice(c.Genesis.BlockTime()), "running sequencers had no time to find the loss") // SQ116
 	require.Equal(t, cut+1, tip)
 	restartAll(c)
 	require.Equal(t, tip, awaitProblem(t, c, ledgerclient.AfterRestore))

@@ -7,13 +7,8 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/follow"
+	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/sys/clock"
-)
-
-const (
-	lossInterval = time.Second
-	// quietBlocks go by with no block before the ledger is asked whether it still has the last.
-	quietBlocks = 2
 )
 
 // Lost returns what this node remembers of blocks that the ledger no longer has, as after its restore
@@ -45,7 +40,7 @@ func (v *View) Suspect(head *Head) bool {
 
 // lookForHead asks the ledger nodes for a head that no block has followed. With no answer, it knows no more than before.
 func (v *View) lookForHead(ctx context.Context, head *Head) {
-	if v.Ran() == nil || time.Since(head.Seen) < max(lossInterval, quietBlocks*v.Genesis.BlockTime()) {
+	if v.Ran() == nil || time.Since(head.Seen) < ledgerclient.QuietTime(v.Genesis.BlockTime()) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, lastRollCall)
@@ -78,7 +73,7 @@ func (v *View) lookForHead(ctx context.Context, head *Head) {
 func (v *View) watchForLoss(ctx context.Context) {
 	// The log knew this chunk to be posted before the roll call that gave this height.
 	var chunk, height uint64
-	for clock.Sleep(ctx, lossInterval) {
+	for clock.Sleep(ctx, ledgerclient.LossInterval) {
 		head := v.Head()
 		if head == nil {
 			continue

@@ -17,7 +17,6 @@ import (
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // restored is a ledger that stands at its tip. Its roll calls wait for the test, and the next block is of another history.
@@ -133,14 +132,13 @@ func TestAHeadIsOrphanedWhileTheLedgerNodesThatAnswerLackIt(t *testing.T) {
 	require.NoError(t, v.Lost(), "a later block has followed it")
 }
 
-func TestAHeadThatHasJustComeIsOrphanedByARestore(t *testing.T) {
-	const symptom = "it still vouches for the lost block"
-	knownbug.Expect(t, knownbug.Bug{ID: "SQ116", Symptom: symptom}, func(t *testing.T) {
-		head := &Head{Height: 9, quorum: 4, Seen: time.Now().Add(time.Hour)} // however slowly the test runs
-		v := New(Options{Genesis: validatortest.Genesis(validatortest.Keys(5)), Ledger: &answering{heights: []uint64{3, 3, 3, 3, 3}}})
-		v.head.Store(head)
-		v.ran.Store(head)
-		v.lookForHead(t.Context(), head)
-		require.Error(t, v.Lost(), symptom)
-	})
+func TestAHeadIsOrphanedBeforeARestoredLedgerGoesOn(t *testing.T) { // SQ116
+	g := validatortest.Genesis(validatortest.Keys(5))
+	lastRound := ledgerclient.LossNotice(g.BlockTime()) - ledgerclient.LossInterval - lastRollCall // that is sure to end in time
+	head := &Head{Height: 9, quorum: 4, Seen: time.Now().Add(-lastRound)}
+	v := New(Options{Genesis: g, Ledger: &answering{heights: []uint64{3, 3, 3, 3, 3}}})
+	v.head.Store(head)
+	v.ran.Store(head)
+	v.lookForHead(t.Context(), head)
+	require.Error(t, v.Lost())
 }
