@@ -310,8 +310,8 @@ test("nor is one that a stranger opened for a trading key", async (t) => {
 test("nor one where the key has signed nothing, while it works in another", async (t) => {
   for (const { name, own, other, revoked, signs, cancels } of table.owners) {
     const keys = [
-      { index: 2n, account: 7n, openedAccount: true, nextSequence: BigInt(own) },
-      { index: 9n, account: 3n, nextSequence: BigInt(other), revoked },
+      { index: 2n, account: 3n, openedAccount: true, nextSequence: BigInt(own) },
+      { index: 9n, account: 7n, nextSequence: BigInt(other), revoked },
     ];
     const { client, fetch } = await scripted(t, { keys, verifier: { findKeys: () => ({ keys }) } });
     const taken = (made: Promise<{ account: bigint }>) =>
@@ -319,9 +319,9 @@ test("nor one where the key has signed nothing, while it works in another", asyn
         ({ account }) => account,
         (error: unknown) => (error as Error).name,
       );
-    assert.equal(await taken(client.signer(key)), signs ? 7n : "NoAccountError", name);
+    assert.equal(await taken(client.signer(key)), signs ? 3n : "NoAccountError", name);
     const canceller = Client.canceller(key, { sequencers: ["s0:1"], verifiers: ["v0:1"], fetch });
-    assert.equal(await taken(canceller), cancels ? 7n : "NoAccountError", name);
+    assert.equal(await taken(canceller), cancels ? 3n : "NoAccountError", name);
   }
 });
 
