@@ -123,6 +123,16 @@ func TestAForcedRevocationReachesAKeyBehindThousandsOfNewerOnes(t *testing.T) { 
 	require.Nil(t, must(w.FindKey(w.ctx, stolen, client.Signs(new(uint64(house)))))(t), keyStillWorks)
 }
 
+func TestABarredKeysRefusalSaysHowToAddIt(t *testing.T) { // RU541
+	t.Parallel()
+	w := chainWith(t, exchange.Edition, 10, func(*devnet.Options) {})
+	w.run(t, 0, "send --key .quayside/faucet.key 100 USD --to "+client.AddressOf(keyOf(house)).Checksummed())
+	key := " --key 3.key " + client.AddressOf(keyOf(50)).Checksummed()
+	w.run(t, 8, "key revoke --force"+key)
+	w.run(t, 5, "key add --full-rights"+key, "add it with --force")
+	w.run(t, 0, "key add --full-rights --force"+key, "has full rights")
+}
+
 func TestAnEarlierLimitDoesNotUndoALaterOne(t *testing.T) { // RU100
 	t.Parallel()
 	w := chainWith(t, exchange.Edition, 10, func(o *devnet.Options) { o.Genesis.Limits.InboxBlocks = 80 })

@@ -63,7 +63,12 @@ func (w *world) keyAddedTwice(t *testing.T) { // RU500
 	add := "key add --key 1.key --full-rights " + w.run(t, 0, "key new twice.key")
 	w.changeKeys(t, add)
 	w.changeKeys(t, add)
-	w.changeKeys(t, fmt.Sprint("key revoke --key 1.key ", w.addedSigner(t, "twice.key", 1).Key), "is revoked")
+	revoke := fmt.Sprint("key revoke --key 1.key ", w.addedSigner(t, "twice.key", 1).Key)
+	w.changeKeys(t, revoke, "is revoked")
+	w.run(t, 8, "transfer --key twice.key --account 1 --to 10 1 USD", "revoked")
+
+	w.changeKeys(t, add)
+	w.changeKeys(t, revoke, "It also worked under another number") // RU540
 	w.run(t, 8, "transfer --key twice.key --account 1 --to 10 1 USD", "revoked")
 }
 

@@ -41,7 +41,7 @@ func (k keyRevokeCmd) Run(ctx context.Context, out *Output) error {
 		}
 		defer key.release()
 		var done client.Cancelled
-		name, already := strings.TrimSpace(k.PublicKey), false
+		name, already, twins := strings.TrimSpace(k.PublicKey), false, false
 		if byNumber {
 			done, err = k.revoke(ctx, out, c, key, number)
 		} else {
@@ -63,13 +63,15 @@ func (k keyRevokeCmd) Run(ctx context.Context, out *Output) error {
 			}
 		}
 		if err == nil && byNumber {
-			done, err = k.revokeTwins(ctx, out, c, key, number, done)
+			done, twins, err = k.revokeTwins(ctx, out, c, key, number, done)
 		}
 		if err != nil {
 			return k.unconfirmed(err, "key list")
 		}
 		heading := "Key %s is revoked, in block %d."
-		if already {
+		if twins {
+			heading += " It also worked under another number, and no longer does."
+		} else if already {
 			heading = "Key %s was already revoked. The orders that ended with it are all removed, as of block %d."
 		}
 		return out.Result(done.Transaction, "%s", withEvents(c, fmt.Sprintf(heading, name, done.Transaction.Height), done.Events))
@@ -107,8 +109,8 @@ func (k keyRevokeCmd) revoke(ctx context.Context, out *Output, c *client.Client,
 	return k.seeThrough(ctx, out, c, key, client.RevokeKey(number))
 }
 
-// revokeTwins follows the revocation of a number, whose public key may have been added twice. It spares the signer's own.
-func (k keyRevokeCmd) revokeTwins(ctx context.Context, out *Output, c *client.Client, key *heldKey, number uint64, done client.Cancelled) (client.Cancelled, error) {
+// revokeTwins follows the revocation of a number, whose public key may have been added twice, and reports whether it was. It spares the signer's own.
+func (k keyRevokeCmd) revokeTwins(ctx context.Context, out *Output, c *client.Client, key *heldKey, number uint64, done client.Cancelled) (client.Cancelled, bool, error) {
 	var twins []*api.Key
 	var public client.Address
 	found, err := c.Key(ctx, number)
@@ -119,13 +121,13 @@ func (k keyRevokeCmd) revokeTwins(ctx context.Context, out *Output, c *client.Cl
 		twins, err = workingEntries(ctx, c, public, key.entry.Account)
 	}
 	if err != nil {
-		return done, fmt.Errorf("%w: number %d is revoked, but its key may have another: %s; give the command again", client.ErrUnknown, number, err.Error())
+		return done, false, fmt.Errorf("%w: number %d is revoked, but its key may have another: %s; give the command again", client.ErrUnknown, number, err.Error())
 	} else if len(twins) == 0 || public == client.AddressOf(key.private) {
-		return done, nil
+		return done, false, nil
 	}
 	rest, err := k.revokePublic(ctx, out, c, key, public)
 	rest.Events = append(done.Events, rest.Events...)
-	return rest, err
+	return rest, true, err
 }
 
 // addsKey picks the operations that can give a public key an entry.

@@ -180,7 +180,7 @@ var remedies = map[string]string{
 	"would_cross":        "a post-only or forced order may not trade at once",
 	"unfilled":           "no other account had enough on offer at that price",
 	"switch_tripped":     "the account's dead man's switch has tripped; set it again, or to never, with `quayside order cancel-after`",
-	"not_allowed":        "this key can only trade, or the key to add was revoked with --force before it had been added",
+	"not_allowed":        "this key can only trade",
 	"reopening":          "after a pause or an outage, no order may trade until everyone has had time to cancel",
 	"bad_address":        "nobody can own that address",
 	"no_grant":           "this key has no limit for that market, so it may not trade there; its owner can give it one with `quayside key limit`",
@@ -199,6 +199,9 @@ func failure(ctx context.Context, c *client.Client, tx *api.Transaction) error {
 	remedy := remedies[failed.Outcome]
 	if failed.Kind == "add_key" && failed.Outcome == "state_full" {
 		remedy = "the key table is full, and has no spare key at that fee; if there are dearer ones, the same command will now name their price"
+	}
+	if failed.Kind == "add_key" && failed.Outcome == "not_allowed" {
+		remedy += ", or the key to add was once revoked with --force while it did not work; then add it with --force, or make a new one"
 	}
 	if failed.Kind == "transfer" && failed.Outcome == "state_full" {
 		remedy = "room is short, and there is none at that fee; if there is dearer room, the same command will now name its price"

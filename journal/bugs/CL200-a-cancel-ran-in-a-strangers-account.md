@@ -15,3 +15,5 @@ Status: partly fixed
 - **Its cost:** a key that has traded only for others names its own account once. A stranger can make a new owner name it for a cancel, until the owner's first transaction is posted.
 - **Its tests:** `client.TestNoCancelGoesToAnAccountThatAStrangerOpenedFirst`, and the same shared cases in TypeScript and Python.
 - **Left:** once the key has signed in the stranger's account, by mistake, it looks just like an owner who also trades for another. `client.TestNoCancelGoesToAStrangersAccountWhereTheKeyOnceSignedByMistake` is expected to fail.
+
+Second reading: on real processes, an owner whose key had signed only for another account was refused until it named its own once, as the manual says. `balance` is refused then too.

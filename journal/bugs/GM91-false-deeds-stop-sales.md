@@ -22,3 +22,6 @@ A chain whose room is not full runs as before. The pledge goes by the count befo
 **Tests.** `ledger.TestFalseDeedsLeaveRoomForATrueSale` was the expected failure, and `pledge_test.go` has the others. All have room for two: no real node was filled.
 
 **What is left.** Edition 2 is frozen: `ledger.TestUnderEdition2FalseDeedsLeaveRoomForATrueSale` is expected to fail.
+
+Second reading: with room for five, 12 random runs of sales, payouts and restarts, across an upgrade or a rise of the fee, kept the money whole and a follower equal.
+On real processes under edition 2, two ledger nodes of release 0.3.0 and two of this one agreed through nine sales, a restart and the first six payouts.

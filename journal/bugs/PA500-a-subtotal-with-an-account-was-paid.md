@@ -8,3 +8,5 @@ Status: fixed
 - **Fix:** a row with an account and a total's label is refused, unless it also has a reference. To read it as a total would drop a payee called Total.
 - **Cost:** such a payee, or a note such as `Total due`, now needs a reference in its row.
 - **Test:** `payrun.TestARowWithAnAccountAndATotalsLabelIsNotPaid`.
+
+Second reading: `Acme Total` and `Total for Acme` were still paid, which is [PA540](PA540-a-groups-total-was-paid.md).

@@ -599,6 +599,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [Flake n](flake-n-a-slow-round-passed-for-the-stall.md) | a slow round passed for the stall that a test had arranged | fixed |
 | [Flake o](flake-o-elections-in-tests-that-assumed-none.md) | a pause cost a leader in tests that assumed one throughout | fixed |
 | [PA500](PA500-a-subtotal-with-an-account-was-paid.md) | a subtotal that repeated its account was paid | fixed |
+| [PA540](PA540-a-groups-total-was-paid.md) | a group's total was paid if its label had the group's name | fixed |
+| [RU540](RU540-an-old-number-revoked-a-new-one-in-silence.md) | revoking an old number ended the key's new one, and said that nothing had changed | fixed |
+| [RU541](RU541-a-barred-keys-refusal-named-no-remedy.md) | a barred key's refusal named the wrong cause, and no remedy | fixed |
 | [PA501](PA501-a-placeholder-passed-for-an-invoice.md) | a placeholder passed for an invoice's number | fixed |
 | [RU500](RU500-a-key-outlived-one-of-its-numbers.md) | a key that was added twice outlived its revocation by number | fixed |
 | [PA502](PA502-a-shortened-month-was-paid-again.md) | a row was paid again once a spreadsheet had shortened its month | fixed |

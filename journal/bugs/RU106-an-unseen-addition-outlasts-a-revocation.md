@@ -20,3 +20,7 @@ Status: partly fixed
 - **Its tests:** `exchange.TestARevocationOutlastsAnEarlierAdditionThatHasNotExpired`, `TestAForcedLimitOutlastsAGrantThatNeverExpires` and `machine.TestGuestNativeAndModelAgreeOnWhatForcedRevocationsBar`.
 - **Left:** edition 2, which is released. A grant with a far last block looks just like one that was signed later: `exchange.TestAForcedLimitOutlastsAGrantWithAFarLastBlock` is expected to fail.
   An account bars only two keys, and not one that worked when it was revoked, so a third key, or a second addition of a working one, has only the watch.
+
+Second reading: on real processes the bar refused every addition, and every grant with no last block, and disputes over those frames ended rightly. Release 0.3.0's `key limit` could then not even lower the limit.
+A refusal named the wrong cause, which is [RU541](RU541-a-barred-keys-refusal-named-no-remedy.md). A program that kept adding a key was never barred, since each revocation found it working:
+`exchange.TestARevocationOutlastsASecondAdditionOfAKeyThatWorked` is expected to fail.

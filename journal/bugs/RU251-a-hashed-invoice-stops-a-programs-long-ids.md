@@ -12,3 +12,7 @@ Status: fixed
   Folding hashes alike for a short time only would still refuse a program's unrelated payments.
 - **Tests:** `exchange.TestAPersonsHashedInvoiceDoesNotStopAProgramsLongIDs`, `jobs.TestAProgramIsStoppedOnlyByACommandsPaymentOfItsOwnHashedInvoice`, and the shared cases' hints in each client.
   `exchange.TestHashedSpellingsPayOnceIfOneHasAliases` now builds its payments as the clients do, and has five pairs for two.
+
+Second reading: on real processes, 20 false roots at random steps of a frame with hinted, aliased and checked transfers were all removed, and the true root became final.
+The three clients' hints were compared on 29,781 random texts. Python added a needless one to a further part whose invoice has about 32 characters, and no longer does.
+The fix also lets a program's payment with aliases repeat an earlier hashed one that has no hint: `exchange.TestAProgramsAliasesMeetAnEarlierHashThatHasNoHint` is expected to fail, as [CL20](CL20-a-hashed-reference-in-capitals.md).

@@ -13,3 +13,5 @@ Status: partly fixed
 - **Left:** if either reference is hashed, the row cannot be paid until the program pauses. The rules would need SHA-256 to compare a readable text with an alias, at about 4,000 instructions by an estimate. And the commands' own check asks about every hashed payment without aliases.
   Dropping the rule there would pay twice, which is worse.
 - **Tests:** `exchange.TestAProgramsOtherPaymentDoesNotStopACheckedTransfer`, `TestAnySpellingStopsACheckedTransfer` and `jobs.TestPayGetsPastAProgramsEqualPaymentsOrEnds`. `exchange.TestAProgramsOtherPaymentDoesNotStopACheckedTransferThatIsHashed` is expected to fail.
+
+Second reading: checked transfers ran in the dispute that [RU251](RU251-a-hashed-invoice-stops-a-programs-long-ids.md) describes. The changed tests are as strict as before, for the narrower rule.

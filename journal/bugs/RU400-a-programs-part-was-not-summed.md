@@ -8,3 +8,5 @@ Status: fixed
 - **Fix:** such a payment gets its aliases from its text in the statement. If that cannot be read, a row is in doubt when the payment is just what the known parts leave of it.
 - **Cost:** the commands read the statement whenever a program has paid a row's payee a smaller amount. Parts of which none has aliases or can be read are still found only under the row's own spellings.
 - **Tests:** `payrun.TestAnInvoicesPartsAreSummedWithAliasesOrWithout` and `jobs.TestAnInvoiceThatWasPaidInPartsIsNotPaidAgain`.
+
+Second reading: by reading and by its tests, nothing was found.

@@ -8,3 +8,5 @@ Status: fixed
 - **Fix:** after `cut_short` it revokes the key's entries by their numbers, as under earlier editions.
 - **Cost:** one wasted transaction, on such an account only.
 - **Test:** `jobs.TestAForcedRevocationReachesAKeyBehindThousandsOfNewerOnes`.
+
+Second reading: by reading, an account with over 2,048 keys cannot bar an addition, since `cut_short` comes first. The command still watches for one.

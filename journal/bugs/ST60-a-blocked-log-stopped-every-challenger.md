@@ -11,3 +11,5 @@ Status: fixed
   A kernel timer that kills a silent process would also have killed one that was only paused.
 
 Second reading: the checker's `blocked-logs` also started and stopped each role on a full pipe, and held.
+
+Second reading: the change for another user's pipe was read, and its test run. Nothing was found.

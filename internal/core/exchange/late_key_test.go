@@ -23,6 +23,19 @@ func TestARevocationOutlastsAnEarlierAdditionThatHasNotExpired(t *testing.T) { /
 	x.expect(exchange.OK, 1, about(frame.AddKey, 9)) // it worked, so no addition was on its way
 }
 
+func TestARevocationOutlastsASecondAdditionOfAKeyThatWorked(t *testing.T) {
+	const symptom = "the key works"
+	knownbug.Expect(t, knownbug.Bug{ID: "RU106", Symptom: symptom}, func(t *testing.T) {
+		x := open(t)
+		x.expect(exchange.OK, 1, about(frame.AddKey, 7))
+		held := sequenced(frame.MaxFrameWork, x.next(1, about(frame.AddKey, 7)))
+		held.First = true
+		require.Equal(t, []exchange.Outcome{exchange.OK}, x.forceOps(1, about(frame.RevokePublicKey, 7)))
+		x.apply(held)
+		require.Equal(t, []uint64{1}, x.liveKeys(1), symptom)
+	})
+}
+
 // holdOverGrant forces a key's limits, and then posts a grant with that last block.
 func holdOverGrant(t *testing.T, lastBlock uint64) exchange.Outcome {
 	x, add := open(t), about(frame.AddKey, 7)

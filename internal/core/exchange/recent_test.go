@@ -127,6 +127,15 @@ func TestUnderEdition2AnEarlierReleaseMeetsALongSharedInvoice(t *testing.T) {
 	})
 }
 
+func TestAProgramsAliasesMeetAnEarlierHashThatHasNoHint(t *testing.T) {
+	const symptom = "both spellings are paid"
+	knownbug.Expect(t, knownbug.Bug{ID: "CL20", Symptom: symptom}, func(t *testing.T) {
+		x := open(t)
+		x.expect(exchange.OK, 1, spelt("MÄRZ-1", 0))
+		require.Equal(t, []exchange.Outcome{exchange.SimilarReference}, x.do(1, asSent("märz-1", true)), symptom)
+	})
+}
+
 func TestAPersonsHashedInvoiceDoesNotStopAProgramsLongIDs(t *testing.T) { // RU251
 	const id = "order-6f1c2a4e-1111-4222-8333-123456789ab"
 	x := open(t)

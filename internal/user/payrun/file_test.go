@@ -100,11 +100,12 @@ func TestAPayeeCalledTotalIsNotTakenForOne(t *testing.T) {
 
 func TestARowWithAnAccountAndATotalsLabelIsNotPaid(t *testing.T) {
 	const above = "name," + heading + "Acme,3,5,USD,INV-1\n"
-	for _, row := range []string{"Subtotal,3,5,USD,", "Sub-total Acme,3,5,USD,", "Total due,3,5,USD,", "Acme,3,5,USD,Total:", "Acme,3,5,USD,Grand total 2027"} {
+	for _, row := range []string{"Subtotal,3,5,USD,", "Acme Total,3,5,USD,", "Total for Acme,3,5,USD,", "Total - ACME:,3,5,USD,", "Acme Sub-total,3,5,USD,",
+		"Sub-total Acme,3,5,USD,", "Total due,3,5,USD,", "Acme,3,5,USD,Total:", "Acme,3,5,USD,Grand total 2027"} {
 		_, err := tryRead(t, above+row)
 		require.ErrorContains(t, err, "row 3: it has an account, and also", row)
 	}
-	for _, row := range []string{"Total,4,5,USD,INV-2", "Total Logistics,4,5,USD,", "Acme,4,5,USD,Total for March"} {
+	for _, row := range []string{"Total,4,5,USD,INV-2", "Total Logistics,4,5,USD,", "Cargo Total,4,5,USD,", "Acme Total,4,5,USD,INV-2", "Acme,4,5,USD,Total for March"} {
 		require.Equal(t, 2, read(t, above+row).Count(NotSent), row)
 	}
 }

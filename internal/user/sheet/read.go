@@ -107,6 +107,7 @@ func (l lineFeeds) Read(p []byte) (int, error) {
 func (h *header) rows(text io.Reader, take func(Row) error, problems *RowsError) error {
 	reader := newReader(text, h.separator)
 	row := Row{Cells: make([]string, len(h.places))}
+	var above []string
 	for {
 		cells, err := reader.Read()
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -152,8 +153,9 @@ func (h *header) rows(text io.Reader, take func(Row) error, problems *RowsError)
 		}
 		row.Total, row.Label = h.totalOf(cells, row.Cells), ""
 		if row.Total == NoTotal {
-			row.Label = h.strayLabel(cells, row.Cells)
+			row.Label = h.strayLabel(cells, above, row.Cells)
 		}
+		above = append(above[:0], cells...)
 		if err := take(row); err != nil {
 			problems.Add(row.Number, withAdvice(err, cells, row))
 		}

@@ -19,8 +19,12 @@ const (
 	GrandTotal
 )
 
+const totalWord = `(?:(grand )|(sub-? ?))?(?:totals?|totaal|sum|summe|gesamt)\b`
+
 var (
-	totalLabel = regexp.MustCompile(`(?i)^(?:(grand )|(sub-? ?))?(?:totals?|totaal|sum|summe|gesamt)\b`)
+	totalLabel = regexp.MustCompile(`(?i)^` + totalWord)
+	// groupLabel is what a report adds to a group's name, as in Acme Total or Total for Acme.
+	groupLabel = regexp.MustCompile(`(?i)^` + totalWord + `[ :-]*(?:for |of )?|[ :-]+` + totalWord + `:?$`)
 	// afterLabel are the words that may follow one. Any other makes it a name, as in Total Logistics.
 	afterLabel = regexp.MustCompile(`(?i)^(total|amount|due|payable|to|pay|paid|of|for|all|(row|payment|invoice)s?|week|month|q|` +
 		`jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?|usd|eur|gbp)$`)
@@ -50,10 +54,15 @@ func (h *header) particularBeside(at int, wanted []string) bool {
 
 // strayLabel returns a cell that makes an ordinary row look like a total, as when a report repeats the account in its subtotal.
 // In a particular column that must be the bare word, since "Total for March" can name an invoice.
-func (h *header) strayLabel(cells, wanted []string) string {
+func (h *header) strayLabel(cells, above, wanted []string) string {
 	for at, cell := range cells {
+		if h.particularBeside(at, wanted) {
+			continue
+		} else if at < len(above) && !h.particularBeside(-1, wanted) && closesGroup(cell, above[at]) {
+			return cell
+		}
 		match := totalLabel.FindStringSubmatch(cell)
-		if match == nil || h.particularBeside(at, wanted) {
+		if match == nil {
 			continue
 		}
 		noName, bare := match[1] != "" || match[2] != "", strings.Trim(cell[len(match[0]):], " :") == ""
@@ -62,6 +71,12 @@ func (h *header) strayLabel(cells, wanted []string) string {
 		}
 	}
 	return ""
+}
+
+// closesGroup reports whether a cell is the one above it with a total's label.
+func closesGroup(cell, above string) bool {
+	return above != "" && len(cell) > len(above) && groupLabel.MatchString(cell) &&
+		strings.EqualFold(strings.TrimRight(groupLabel.ReplaceAllString(cell, ""), " :"), above)
 }
 
 // labelOf lets a label repeat another cell of its row, such as the asset.

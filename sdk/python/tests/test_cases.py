@@ -70,6 +70,10 @@ def test_hint(case):
         assert q.cap_fee(payment, 5).encode(last=True) == bytes.fromhex(case[sort]) + payment.encode(last=True)
 
 
+def test_a_part_with_aliases_has_no_hint_if_its_invoice_and_payee_can_be_read():
+    assert not q.transfer_unless_similar(42, q.Amount(0, 1), reference="A" * 32 + " @42/2").hint
+
+
 @pytest.mark.parametrize("key", TABLE["development_keys"])
 async def test_a_development_key_can_own_nothing_on_a_real_chain(stage, key):
     signer = await stage.signer(await stage.node())

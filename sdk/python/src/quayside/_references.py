@@ -80,7 +80,7 @@ def hint_of(reference: str, payee: int, *, with_aliases: bool) -> bytes:
         digest = digest or _DIGEST.fullmatch(reference_of(f"{invoice} @{payee}"))
     if digest:
         return bytes.fromhex(digest[1])[:8]
-    if reference_of(reference) != reference:
+    if not with_aliases and reference_of(reference) != reference:
         with suppress(InputError):  # a character that this Python lacks must not stop a plain transfer
             return aliases_of(invoice)[0].to_bytes(8, "little")
     return b""
