@@ -9,12 +9,14 @@ A model found it by reading: item 10 of [the contradictions](../one-list.md#the-
 
 No later round can change those votes, so every proposal is refused.
 
-**Fix.** Validators report their time of day. A node dates its precommit no more than 30 s past the latest time that a majority of all validators has reached. So honest votes give a date that `checkDate` takes. Who may vote, and for what, is unchanged.
+**Fix.** Validators report their time of day. A node does not date its precommit by a clock that is over 30 s past the latest time that a majority of all validators has reached. So honest votes give a date that `checkDate` takes. Who may vote, and for what, is unchanged.
 
-**Cost.** Reports have one more field; a node that sends none counts as agreeing. Where clocks that are behind and validators that are down together make half, blocks' dates stand still. The ledger halted there before.
+**Cost.** Reports have one more field; a node that sends none counts as agreeing.
 
 **Not taken.** The lower median: CometBFT's proposer always builds with the upper one, and two of seven could pick it (N8).
 
 **Tests.** `comet.TestTheLedgerGoesOnThoughHalfOfTheClocksAreAhead` runs four engines, and halted before. See also `TestOnlyAMajorityOfAllValidatorsSetsANodesDateBack`. It was not staged on real processes, which share one clock.
 
 **What is left.** If a true majority jumps ahead, and one of it stops before its precommit for that block, the others have dated theirs ahead and are no majority. Nothing tells those votes from a minority's. `comet.TestABlockIsTakenThoughHalfOfItsVotesAreDatedAhead` is expected to fail.
+
+Second reading: the fix caused a new halt, [LE560](LE560-dates-stood-still-and-then-jumped.md), which is fixed. Five real nodes, two of them of 80eb7e1, took one another's reports and dates through kills and pauses.

@@ -18,6 +18,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [LE261](LE261-a-short-list-of-released-nodes-bears-no-fault.md) | a short list of released ledger nodes bears no fault | fixed |
 | [LE262](LE262-a-false-height-holds-a-restarted-ledger.md) | a verifier's false height holds a restarted ledger without limit | fixed |
 | [LE440](LE440-busy-machines-lost-round-after-round.md) | with short blocks, busy machines lost round after round | fixed |
+| [LE560](LE560-dates-stood-still-and-then-jumped.md) | dates stood still, then jumped and halted the ledger | fixed |
 | [LE201](LE201-an-advert-aimed-readers-anywhere.md) | a validator's advert aimed readers at any address | partly fixed |
 | [PA115](PA115-a-long-shared-invoice-has-two-references.md) | a long invoice number that payees share has two references | partly fixed |
 | [AP12](AP12-a-held-spare-key-needs-a-fee-to-replace.md) | a spare key that a lost phone holds cannot be replaced without a fee | partly fixed |

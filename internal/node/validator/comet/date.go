@@ -44,14 +44,28 @@ func checkDate(block *types.Block, voters *types.ValidatorSet, now time.Time) er
 //
 // A block's date follows from those votes, and no later round can change them. If half of them were from clocks that
 // are ahead, [checkDate] would refuse every block. So a node that most validators are far behind goes by their clocks.
+//
+// But those may be the wrong ones, beside a validator that is down. Dates would then stand still, and jump at its return, with
+// too few votes behind them. So they also run on from the last that was agreed, in steps that every clock takes.
 func (e *Engine) voteDate() time.Time {
-	date := e.now()
-	if reached := e.rollCall.dateOfMost(date); date.Sub(reached) > clockTolerance/2 {
-		e.rollCall.log.Warn("this node's clock is ahead of most validators', so it dates its votes by theirs; check them", "by", date.Sub(reached).Round(time.Second))
-		date = reached
+	date, last := e.now().UTC(), e.consensus.LockedBlock.Time
+	reached := e.rollCall.dateOfMost(date)
+	if date.Sub(reached) <= clockTolerance/2 {
+		e.agreed = runningDate{date, time.Now()}
+	} else {
+		e.rollCall.log.Warn("this node's clock is ahead of most validators', so it does not date its votes by it; check them", "by", date.Sub(reached).Round(time.Second))
+		if e.agreed.date.IsZero() {
+			e.agreed = runningDate{last, time.Now()}
+		}
+		date = later(reached, slices.MinFunc([]time.Time{date, e.agreed.now(), last.Add(clockTolerance / 2)}, time.Time.Compare))
 	}
-	return later(date, e.consensus.LockedBlock.Time.Add(time.Millisecond)).UTC()
+	return later(date, last.Add(time.Millisecond)).UTC()
 }
+
+// runningDate carries a date forward by the uptime, which no change of the clock moves.
+type runningDate struct{ date, at time.Time }
+
+func (r runningDate) now() time.Time { return r.date.Add(time.Since(r.at)) }
 
 // dateOfMost returns the latest date, up to own, that the clocks of a majority of all validators have reached, if so many are heard.
 func (r *rollCall) dateOfMost(own time.Time) time.Time {

@@ -69,6 +69,29 @@ func TestTheLedgerGoesOnThoughHalfOfTheClocksAreAhead(t *testing.T) { // PR3
 	require.Contains(t, ahead[0].logged(), "clock is ahead of most")
 }
 
+// Dates that stood still would jump when the fifth came back, and the two would refuse every block from then on.
+func TestDatesRunOnThoughTwoClocksAreBehindAndAValidatorIsDown(t *testing.T) { // LE560
+	w := newCluster(t, 2)
+	for _, m := range w.honest[2:] {
+		m.lead.Store(-int64(time.Hour))
+	}
+	right := w.honest[:2]
+	w.awaitEach(right, "the others' dates", func(m *member) bool { return time.Since(m.engine.rollCall.dateOfMost(time.Now())) > clockTolerance })
+	w.liarAway.Store(true)
+	w.awaitHeight(3)
+	advance := func() time.Duration { // dates that stand still gain 1 ms a block
+		height := w.honest[0].Progress().Height + 3
+		return w.decided(height + 5).Block.Time.Sub(w.decided(height).Block.Time)
+	}
+	require.Greater(t, advance(), 5*time.Millisecond)
+	right[0].stop()
+	right[0].start(func(e *Engine) { // past the guard, which would wait for the fifth
+		e.signer.fence.Store(0)
+		must(e.signer.allow(1, noRound))
+	})
+	require.Greater(t, advance(), 5*time.Millisecond, "after a restart")
+}
+
 func TestOnlyAMajorityOfAllValidatorsSetsANodesDateBack(t *testing.T) {
 	const hour, none = time.Hour, time.Duration(math.MaxInt64)
 	for name, c := range map[string]struct {

@@ -97,6 +97,7 @@ type Engine struct {
 	floor      floor
 	evidence   *slog.Logger     // for contradicting votes
 	now        func() time.Time // the time of day
+	agreed     runningDate      // see [Engine.voteDate]
 	ingesting  chan struct{}    // holds a token while a block is ingested, and for good once the engine stops
 }
 
