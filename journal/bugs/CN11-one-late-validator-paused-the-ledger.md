@@ -36,3 +36,5 @@ The hold stays, since nobody's cancel is posted in such a pause.
 The link that an honest validator needs would be up to 3.6 times as fast, by the ratio of the waits. That trades a pause for a risk to a challenger's clock, so it was not kept.
 
 Second reading: looked for ways to make an honest validator silent for 3 s: stalls in each order, a hidden commit, a block that is itself missing. One held, and is fixed with a test: a peer that hangs while the honest ones are busy ([DP4](DP4-one-peer-that-hung-outlasted-a-refusal.md)).
+
+Second reading: by reading, a censor gains at most the 18 blocks in which a backing is not urgent, of the 73 that it has. A thin link fares a little worse: see [K8](K8-thin-links.md). No censor was staged. Five real nodes, two of them of 80eb7e1, went on with each killed and paused in turn.

@@ -7,3 +7,5 @@ Status: fixed
 - **Cause:** a draft took its list only from verifiers' states, and those had not yet run the first act's.
 - **Fix:** it adds the keys and offices of every earlier restore in its run. A rule of the ledger could do that too, but signers would not see the whole list, and `--revoke 0` could not overrule it.
 - **Test:** `act.TestASecondRestoreRevokesWhatTheFirstDid`.
+
+Second reading: the first script now passes on real processes. By reading, keys of a lost history that the cut lacks are passed over, and a pair that name each other as keepers cannot end both.

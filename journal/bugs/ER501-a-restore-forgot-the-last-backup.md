@@ -7,3 +7,5 @@ Status: fixed
 - **Cause:** a new signing id was taken to void the backup.
 - **Fix:** the witness keeps as much of it as later restores have kept.
 - **Test:** `act.TestARestoreThatKeptTheLastBackupStillGuardsIt`.
+
+Second reading: the first script now passes on real processes. By reading, after a restore that gave up part of the last backup, an earlier one needs `--give-up-backup` too, though the backup that it names can no longer be used.

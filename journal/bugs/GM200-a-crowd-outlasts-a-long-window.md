@@ -20,3 +20,5 @@ At 7 days it takes over 211 stakes. The simulator's 300 and 2,000 who stall win 
 
 **Tests.** In `game`: `TestAVerifierThatIsUpOnlyInALongWindowBeatsMoreLiarsThanOneTableSeats`, `...InLongWindowsBeatsAnyCrowd`, `TestALongWindowThatIsWatchedIsWonAgainstAnyNumberOfStakes`, `TestAVerifierThatWasLateForOneLongWindowIsHeardInTheNext` and `TestALongWindowsRetrialRefillsAllowances`.
 `gamesim.TestRandomLongWithRetrials` keeps its own books of allowances. `game.TestBeforeEdition3AVerifierThatIsUpOnlyInWindowsBeatsACrowd` is expected to fail. No retrial was run on real processes.
+
+Second reading: read only, and no way was found for a false root to win or a true one to lose. That covered the block of the close, late and restarted backers, a restart with a retrial owed, saved states and earlier editions. The referee no longer bounds how many retrials a long window has among over 211 stakes, as the protocol does not.

@@ -16,7 +16,7 @@ With seven validators and 2 s blocks, a validator must fetch seven full blocks i
 A proposer of whole chunks must send 28 MiB to six peers in 18 s, which is 80 Mbit/s, or it loses one turn. Below those speeds A2 fails, and `limits.block_bytes` must be lowered.
 Honest proposers could name less while a peer is behind, but a faulty one could then throttle the exchange by posing as behind. That was not tried.
 
-That wait is now long only [while a dispute needs the turn](CN11-one-late-validator-paused-the-ledger.md), so this bug is no wider and no narrower.
+That wait is now long only [while a dispute needs the turn](CN11-one-late-validator-paused-the-ledger.md). By reading, that widens this bug a little: outside disputes a validator has about 18 s for seven full blocks, and not 30. One between those speeds can be far behind when a dispute begins, and is not waited for until it has caught up. The README's figure covers that.
 One more rule was weighed on paper: while a move waits, refuse a block from whoever made one of the last four. That leaves at most two faulty blocks in any five, on any link. But A2 asks for two in seven, and the window's 800 blocks rest on that: 256 sound blocks would take 427, where 387 are allowed.
 
 Second reading: the first figure, 40 Mbit/s, was calculated, and left out that a waiting node asks several peers for one chunk. With mock peers behind one shared link, a full block took 11 to 15 s at 40 Mbit/s, 4.3 to 4.8 s at 84, and 1.2 s at 200. The manual now asks for 200.

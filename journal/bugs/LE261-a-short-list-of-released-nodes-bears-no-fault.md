@@ -13,3 +13,5 @@ Status: fixed
 **Not taken.** Any two unsigned answers, as before. A liar under two names of a whole list would then be believed whenever the ledger halts, since honest nodes give no balance then.
 
 **Tests.** `ledgerclient.TestAShortListOfNodesThatSignNothingBearsAFault`, whose first three cases failed before, and `web/test/two-names.test.ts`.
+
+Second reading: with one of five real nodes of 80eb7e1 down, and then with three upgraded and each killed in turn, the new command read a balance every time. The changed tests are as strict: the old cases run on an older chain, where more is believed. By reading, a chain of edition 3 loses only a list that is mostly of retired nodes which still run, with one down.

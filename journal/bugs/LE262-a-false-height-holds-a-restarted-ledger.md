@@ -13,3 +13,5 @@ Status: fixed
 **A limit.** A listed verifier can still feign a replay, by one block every 10 minutes. A slow true one looks the same, and [OP24](OP24-a-whole-restore-left-roots-undefended.md) must wait for that. Any challenger with money at the last block ends the wait.
 
 **Tests.** `validator.TestAVerifierThatNamesFalseHeightsDoesNotHaltARestartedLedgerForGood` failed before. `TestALedgerThatIsRestoredFromOldImagesWaitsForAChallenger` asked that a bare height hold for an hour, which was this bug, and now asks for 6 minutes. `TestAReaderThatOutlivesARollbackStopsTheLedger` has the signed one.
+
+Second reading: read only. The hour that the old test asked for was the bug itself, and the signed header keeps its own test. Five real nodes of mixed releases went on after all were killed.

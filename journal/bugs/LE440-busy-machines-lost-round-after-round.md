@@ -22,3 +22,5 @@ The longest gap of that run, 7 s, had another cause: the checker struck a second
 **A limit.** One round takes over a dozen syncs in a row, 3.7 s in that run. No timeout mends that, and NODE-2 is for one node at fault.
 
 **Test.** `comet.TestProposersOnBusyMachinesPauseAFastLedgerForUnderEightSeconds` failed before.
+
+Second reading: five real nodes with 500 ms blocks, two of them with the old waits of 80eb7e1, went on with each killed and paused in turn on busy cores.
