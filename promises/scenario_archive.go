@@ -38,8 +38,10 @@ func playArchive(r *Run) {
 		r.readers.Go(func() { r.readOldHistory(n) })
 	}
 	r.reach(volumeBlocks)
-	if !r.servesAll(ledgers[0]) {
-		abort("the first blocks could not be read")
+	for height := range Num(volumeBlocks) { // what later reads are compared with
+		if !until(readLimit, func() bool { return r.fetch(ledgers[0], height+1) }) {
+			abort("block %d could not be read before any fault", height+1)
+		}
 	}
 	for _, n := range ledgers {
 		r.readers.Go(func() {
