@@ -34,3 +34,4 @@ The changed tests ask as much as before, of a forger who names nine keys.
 `TestAForgerWithAPassIsBlamedOnEveryConnection` and `TestOnlyTheFirstKeysOwnPassCounts` hold the other side.
 
 Second reading of the third fix: with a pass, the test asks more than before. Its old case, with no pass, still fails, and is kept as `TestAUserWithNoPassBehindAForgersProxyIsServedAsOthersAre`.
+[SQ5](SQ5-wrong-signatures-on-new-connections.md) ends with an idea for it.

@@ -7,4 +7,7 @@ A model found it by reading: item 20 of [the contradictions](../one-list.md#the-
 
 **Cause.** The fee is waived only for an account that cannot pay it, so here it would take everything, and `emptying` plans nothing. By the manual, a smaller balance also stays once its waiver is used, which the test does not show.
 
-**Test.** `leave.TestABalanceOfExactlyTheFeeLeaves` is expected to fail. It was not staged on real processes, and no fix was tried.
+**Test.** `leave.TestABalanceOfExactlyTheFeeLeaves` is expected to fail. It was not staged on real processes, and no fix was built.
+
+**What a fix needs,** by reading. No plan helps: every withdrawal from such a balance is charged the whole of it, and a deposit that pays the fee gains nothing.
+The rules must waive it: `<` becomes `<=` in `isLeaving` for asset 0, and likewise in the model, `emptying` and the app's `feeFor`. That changes the guest, and would not help editions 1 and 2.

@@ -34,3 +34,6 @@ such a request goes to a lane of its own, which is shared out by key. A key cost
 
 Second reading of the third fix: with a pass, the test asks more than before, since the user must be accepted. Its old case, with no pass, still fails.
 It is kept as `TestReplaysFromItsOwnAddressLeaveRoomForANewUserWithNoPass`.
+
+**An idea that was not built.** A first transaction with a good signature and an unspent nonce says what a pass says, for the same one check. It would close K11 too.
+But gateways know no nonces. And a sequencer that lags would take replays of the last block for such proofs, so they would need a fifth lane, or they could fill that of the passes.
