@@ -8,4 +8,7 @@ Status: open
 
 **Why it is open.** That rule is released, and a chain that has been restored so must replay as it ran. A decree for an earlier block replaces the pending one. A fix would need a mark in the act, which readers of the earlier release could not decode.
 
+A mark that they can decode, such as a fixed prefix of the act's nonce, was weighed on paper too. Verifiers of 0.3.0 would then stop at a
+state that they cannot reach, with no notice, just when the ledger needs a challenger. That is worse than a wait which one decree ends.
+
 **Test.** `ledger.TestARestoreUnderEdition1WaitsForNoFarUpgrade`, expected to fail.

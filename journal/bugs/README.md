@@ -38,6 +38,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [UP87](UP87-a-half-signed-act-blocks-finishing.md) | a half-signed act keeps its signers from finishing a block | fixed |
 | [GM91](GM91-false-deeds-stop-sales.md) | false deeds stop every sale for a window | partly fixed |
 | [CL20](CL20-a-hashed-reference-in-capitals.md) | a paid file was paid again once its references were in capitals | partly fixed |
+| [SQ523](SQ523-a-sequencer-with-no-good-pledge-waits-for-a-dead-peer.md) | a sequencer with no good pledge waits for a dead peer | open |
 | [SQ200](SQ200-no-hold-after-every-sequencer-was-out-of-reach.md) | no hold followed a time in which every sequencer was out of reach | partly fixed |
 | [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |
 | [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | partly fixed |
@@ -505,6 +506,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [SQ116](SQ116-a-lost-payment-is-called-posted-for-seconds.md) | for some seconds after a quick restore, a lost payment was still called posted | fixed |
 | [SQ520](SQ520-gateways-could-not-dial-a-new-leader.md) | a leader that gateways could not dial kept the lead | fixed |
 | [SQ521](SQ521-a-change-of-leader-hid-part-of-an-outage.md) | a change of leader hid 3 s of an outage of the gateways | fixed |
+| [SQ522](SQ522-a-cancel-all-that-expired-starved-the-next.md) | a cancel-all that expired starved the next | fixed |
 | [SE10](SE10-dropped-log-beside-a-dead-peer.md) | a sequencer that dropped its log waited for a dead peer | fixed |
 | [SE11](SE11-refused-for-a-number-accepted-elsewhere.md) | a node went on refusing a key whose refused number another node had accepted | fixed |
 | [SE12](SE12-forgeries-count-as-backlog.md) | bad signatures that waited for their check got everybody refused | fixed |

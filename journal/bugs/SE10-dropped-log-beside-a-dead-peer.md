@@ -12,3 +12,5 @@ A log of the earlier release, on a node that was down while the others were upgr
 **Test.** `TestADiskFromBeforeAWipeRejoinsWhileAPeerIsDead`.
 
 **Cost.** One more report at such a start. If B dies between the rotation and that report, it still waits for C, and `Status` says so.
+
+What is left is [SQ523](SQ523-a-sequencer-with-no-good-pledge-waits-for-a-dead-peer.md).

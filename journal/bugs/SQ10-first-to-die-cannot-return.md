@@ -17,3 +17,5 @@ The search in package `pledge` shows that a held pledge is true. It does not mod
 **Cost.** Three optional fields in the peers' reports. If B dies again between that rotation and its next pledge, it waits for C.
 
 Second reading: the argument holds, also with a rotation to another key between its steps. With a stray log the node was stranded: SE10, whose fix also shortens the window under Cost.
+
+What is left is [SQ523](SQ523-a-sequencer-with-no-good-pledge-waits-for-a-dead-peer.md).

@@ -9,10 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 const pledged = "can now restart without it"
@@ -207,6 +210,25 @@ func TestTheFirstToDieComesBackAfterTheSecondHasDied(t *testing.T) {
 			c.start(second)
 		})
 	}
+}
+
+// The test sends the rotation that the node would have sent just before it died again.
+func TestANodeThatDiesBetweenItsRotationAndItsPledgeComesBackBesideOnePeer(t *testing.T) {
+	t.Parallel()
+	const symptom = "it waits for the dead peer"
+	knownbug.Expect(t, knownbug.Bug{ID: "SQ523", Symptom: symptom}, func(t *testing.T) {
+		const survivor, first, second = 0, 1, 2
+		c := startCluster(t)
+		c.part(first, func() { c.stop(first) })
+		c.stop(second)
+		c.sendToLedger("operator", &ledger.Rotate{Key: keyfile.Public(validatortest.Key("operator"))})
+		c.await("the epoch has ended", func() bool { return must(c.ledger.Client().Cursors(t.Context())).Rotations > 0 })
+		c.start(first)
+		c.awaitHeight(first, c.status(survivor).LedgerHeight+30)
+		role := c.status(first).Role
+		c.start(second)
+		require.NotEqual(t, "joining", role, symptom)
+	})
 }
 
 // The absent node ended its pledge, and accepted a transaction with the one that now starts on an empty disk.

@@ -117,6 +117,33 @@ func cancelBehindASweepThatExpires(t *testing.T, quotesPosted bool) {
 	})
 }
 
+func TestACancelAllThatExpiresStarvesNoLaterOne(t *testing.T) { // SQ522
+	t.Parallel()
+	const maker = 1
+	for name, quotesPosted := range map[string]bool{"posted orders": true, "unposted orders": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, sign := doubtRig(t, exchange.Edition, 1024)
+			quotes := sign(maker, 0, 0, asks(0, 200)...)
+			if quotesPosted {
+				r.post(t, quotes)
+			}
+			r.inOneBlock(t, 1, func(height uint64) {
+				r.order(t, quotes, sign(maker, 1, height+1, frame.Op{Kind: frame.CancelAll}))
+				require.Eventually(t, func() bool { // or they would share its work
+					log := r.leader.replica.Log()
+					return len(log.Chunks) > 0 && log.PostedThrough(log.Chunks[len(log.Chunks)-1].Link) == log.Tickets
+				}, time.Minute, time.Millisecond)
+				r.order(t, sign(maker, 2, height+30, frame.Op{Kind: frame.CancelAll}))
+			})
+			r.leader.view.Read(func(posted exchange.View) {
+				account, _ := posted.Account(maker)
+				require.Zero(t, account.OpenOrders, "the cancel-all has left orders")
+			})
+		})
+	}
+}
+
 func TestRepeatedCancelAllsDeclareWorkForEachOrderOnce(t *testing.T) { // SQ113
 	t.Parallel()
 	const maker, orders, repeats = 1, 200, 100
