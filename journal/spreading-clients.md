@@ -51,6 +51,7 @@ These had two gateways and the `110k` caps, on 8 cores of a machine whose load a
 
 **We have not explained the first row.** It says that the heaviest client and at least one other had a call of over a second open when the run ended. The benchmark keeps only each client's last slow call, so a stall at the end and a client that never recovered look alike.
 A compiler and another cluster shared its cores. The other rows logged every slow call, to find the cause, and none came more than 3 s after the surge.
+One more run of seed 4417, on three shared cores with 3,000 steady and 100,000 more for 30 s, did not show it either. Streams took 2 s, the heaviest client 1.4 s and the others 4.6 s.
 
 `chaos --gateways 2` passed `overload` twice with seed 148401703, once as a gateway was killed. A storm of 2,000 clients passed with seed 2773096530, and all were served 3.6 s after a stall of 20 s.
 With seed 3945650288 all were served after 5.7 s, but it failed on 2.17% of attempts that took over 2 s, with a load average over 300. That run also named `overload`, which cannot fill the real caps that a storm keeps, so `chaos` now refuses the pair.

@@ -74,3 +74,15 @@ Seed 91003 had 63.69% and 15,949, and one client was still unserved after two mi
 We did not find why those attempts got no answer. So a node whose own cores are filled by handshakes has not been shown to recover.
 
 A stalled ledger could be answered with a code that does not send clients to another node. We kept `UNAVAILABLE`: programs rely on it, and clients reconnect for other reasons too.
+
+## Again, on three shared cores
+
+Seed 91003 was run with 4,000 clients and a load of 2,000, all on three cores that other work also used. It failed likewise: 43.27% over 2 s, one attempt unanswered, and all served after 29.3 s.
+There was no election, and no promise of the audit was broken.
+
+**The nodes waited for a core, and we found nothing else.** No port's queue overflowed. In a second run each sequencer got 0.4 of a core, while three of its four threads stood in the kernel's run queue, and so did the clients' process.
+Of 2,200 to 2,600 goroutines in each, 800 to 1,100 were ready to run, at most 57 awaited the leader, and at most 25 a turn to read or to shake hands.
+In the one that we sorted, nearly all that were ready had just been woken by a socket. The pacer comes after the read, so it does not hold those back. Nothing was changed, and the storm still fails on a machine that small.
+
+Overload did the same there. With 150,000 a second offered and the load on the same cores, 4.2 million attempts ended `unknown`, which is what a node answers when a request is not done in time, and a killed sequencer took 20.8 s to be ready.
+The load found none unaccounted for. That run was stopped before its audit, and we did not measure what it waited for.

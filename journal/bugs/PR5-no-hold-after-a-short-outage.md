@@ -7,4 +7,8 @@ A model found it by reading: item 23 of [the contradictions](../one-list.md#the-
 
 **Cause.** `outage.stranded` takes only a gap longer than its patience for an outage. With less, a change of leader could stop trade for 10 s.
 
-**Test.** `leader.TestAShortOutageIsHeldToo` is expected to fail. It was not staged on real processes, and no fix was tried.
+**A shorter patience** was weighed on paper. The log's time is that of the last block, and is written once a second at most. So an ordinary
+change of leader already shows a gap of up to 3.5 s at 2 s blocks, and one late block adds to that. Below about 6 s, either would stop trade.
+Holding only after an outage that a node has itself seen, such as 3.2 s with no gateway, would narrow the bug and not end it.
+
+**Test.** `leader.TestAShortOutageIsHeldToo` is expected to fail. It was not staged on real processes, and no fix was built.
