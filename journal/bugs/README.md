@@ -568,6 +568,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [LV2](LV2-an-old-candle-was-told-as-the-latest.md) | a relay told a closed candle as the latest | fixed |
 | [LV3](LV3-a-lagging-relay-denied-a-market.md) | a lagging relay denied a new market | fixed, within a stated limit |
 | [LV4](LV4-status-gave-a-challenger-history.md) | `status` said that a challenger with no history had all of it | fixed |
+| [LV480](LV480-the-fault-tools-missed-what-they-named.md) | The fault tools missed what they named | fixed |
 | [READ-8](READ-8-a-book-feed-showed-ended-orders.md) | a book feed that was behind showed ended orders | fixed |
 | [DK90](DK90-a-damaged-version-stopped-a-node.md) | a file damaged in its version and elsewhere stopped a node | fixed |
 | [EX90](EX90-a-search-left-a-rejection-unhandled.md) | a search left a rejection unhandled | fixed |
