@@ -21,6 +21,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [LE560](LE560-dates-stood-still-and-then-jumped.md) | dates stood still, then jumped and halted the ledger | fixed |
 | [LE201](LE201-an-advert-aimed-readers-anywhere.md) | a validator's advert aimed readers at any address | partly fixed |
 | [PA115](PA115-a-long-shared-invoice-has-two-references.md) | a long invoice number that payees share has two references | partly fixed |
+| [AP580](AP580-a-second-sign-up-keeps-a-lost-phones-key.md) | a second sign-up with one paper leaves the lost phone its key | open |
 | [AP12](AP12-a-held-spare-key-needs-a-fee-to-replace.md) | a spare key that a lost phone holds cannot be replaced without a fee | partly fixed |
 | [ER116](ER116-a-restore-can-still-undo-a-change-of-rights.md) | a restore can still undo a change of rights | partly fixed |
 | [ER420](ER420-a-restore-ends-a-key-without-its-successor.md) | a restore ends a replaced key, and does not add its successor | open |
@@ -61,9 +62,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [GM421](GM421-a-crowd-lengthens-windows-for-free.md) | a crowd on true roots lengthens every window for free | open |
 | [PR5](PR5-no-hold-after-a-short-outage.md) | cancels do not go first after a short outage | open |
 | [PR6](PR6-the-state-outgrows-its-memory.md) | the largest state passes the stated memory | open |
-| [PR7](PR7-a-rewritten-row-is-paid-again.md) | with no journal, a rewritten row is paid again | open |
 | [PR7](PR7-a-rewritten-row-is-paid-again.md) | with no journal, a rewritten row is paid again | partly fixed |
-| [PR8](PR8-an-expired-cancel-spoils-a-turn.md) | an expired cancel makes a turn change an outcome | open |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
 | [RU82](RU82-a-revocation-left-funds-held.md) | a revocation left its orders' funds held, and could not be finished | partly fixed |
 | [RU84](RU84-cancels-do-not-go-first-after-an-outage.md) | cancels do not go first after the sequencers were down, or the ledger halted | partly fixed |

@@ -48,17 +48,26 @@ export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
   }
 
   /** Signs up, and closes the app before the account exists. So the phone still holds the spare key. */
-  async function signUpAndLose(phone: Phone, ...money: string[]) {
+  async function leaveSignUp(phone: Phone) {
     const asked = new Promise<string | null>(
       (tell) => void phone.page.route("**/faucet*", (route) => tell(route.request().postData())),
     );
     const [spare, code, office] = await Promise.all([phone.makeKeys(), asked, newOffice()]);
     await phone.page.goto("about:blank");
-    await writeFile(join(devnet.folder, `${office}.csv`), `public key\n${formatAddress(code ?? "")}\n`);
+    return { spare, code: code ?? "", office };
+  }
+
+  async function openFor({ code, office }: { code: string; office: string }, ...money: string[]): Promise<bigint> {
+    await writeFile(join(devnet.folder, `${office}.csv`), `public key\n${formatAddress(code)}\n`);
     await devnet.quayside("onboard", "--key", office, `${office}.csv`);
-    const { account } = await eventually(async () => (await client.findKeys(code ?? "")).keys[0]);
+    const { account } = await eventually(async () => (await client.findKeys(code)).keys[0]);
     await devnet.quayside("transfer", "--key", office, "--to", String(account), ...money);
-    return { spare, account, office };
+    return account;
+  }
+
+  async function signUpAndLose(phone: Phone, ...money: string[]) {
+    const left = await leaveSignUp(phone);
+    return { ...left, account: await openFor(left, ...money) };
   }
 
   test("a takeover replaces a spare key that the lost phone still holds", async (t) => {
@@ -84,6 +93,24 @@ export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
     await keysBecome(account, "false,false,true,true");
     await lost.open();
     await lost.see("This phone is signed out");
+  });
+
+  test("a phone that is lost before its account opens cannot spend once another has signed up", async (t) => {
+    const symptom = "the lost phone has paid";
+    const [lost, next] = await Promise.all([phoneFor(t), phoneFor(t)]);
+    const left = await leaveSignUp(lost);
+    await next.page.route("**/faucet*", () => undefined);
+    await takeOver(next, left.spare);
+    await next.tap("Sign up with this key");
+    const account = await openFor(left, "5000", "USD");
+    await keysBecome(account, "true,true");
+    await lost.open("pay/0A/4000/USD");
+    await lost.tap("Review");
+    await lost.tap(/^Pay 4,000.00 USD/);
+    await lost.reach("Posted");
+    await expectKnownBug("AP580", symptom, async () => {
+      assert.ok(((await client.account(account)).balances[0]?.available ?? 0n) > 400_000n, symptom);
+    });
   });
 
   test("a takeover ends a held spare key even if the account has credits and nothing for a fee", async (t) => {
