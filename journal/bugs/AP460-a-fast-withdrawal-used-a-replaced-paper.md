@@ -8,3 +8,5 @@ Status: fixed
 - **Fix:** a fast withdrawal needs the phone's paper to be a working key of the account. If it is not, the form asks once for the present paper, and takes a purse from that.
 - **Cost:** that phone needs the paper for its next fast withdrawal. One that is under way at a replacement stays with the old paper.
 - **Test:** "a second phone's fast withdrawal passes through the present paper", in `web/test/app/withdrawals.ts`.
+
+Second reading: in the tester's case, the form refused the old paper and took the new. A new phone then found the money, and the old paper opened nothing.

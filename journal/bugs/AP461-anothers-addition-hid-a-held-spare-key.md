@@ -9,3 +9,5 @@ Status: fixed
 - **Not chosen:** deriving the phone's key from the paper, which would let an old paper sign as the phone.
 - **Cost:** an account from before 0.4.0 or edition 2 is offered a new paper at its next takeover. The user can untick it.
 - **Test:** "somebody else's addition does not hide that the lost phone holds the spare key", in `web/test/app/lost-keys.ts`.
+
+Second reading: the tester's case now signs the lost phone out. A second sign-up with the same paper does not: see [AP580](AP580-a-second-sign-up-keeps-a-lost-phones-key.md).

@@ -12,3 +12,5 @@ A model tester found these on 80eb7e1, in Chromium.
 | For `12.500`, in a market with one decimal, the first advice was to write `12500`. | | All three clients first offer the smaller reading, and say when the other is meant. | none |
 
 A balance still shows all of its asset's decimals, and an order those of its lot. Both are exact.
+
+Second reading: nothing was found in the change. It was not run.

@@ -19,3 +19,5 @@ Those still stopped reads, since they looked like a ledger that has lost blocks 
 - **Not built:** a signed header with each answer, which only the Go client could check. Bounding heights by the clock leaves a liar all the blocks that the chain has ever missed.
 - **Cost:** two small requests every 5 blocks for a busy client. After an undeclared loss of blocks (OP24), a client holds out only for the height that it had confirmed, and for none if it read for under 5 blocks. A client with one verifier believes two answers, as before.
 - **Tests:** "a verifier that keeps naming false heights", "a feed's false position" and "a read waits for a height that two verifiers had reached", in all three clients.
+
+Second reading: nothing was found in Go's and Python's change, or in how a verifier bounds hearsay. It was not run.

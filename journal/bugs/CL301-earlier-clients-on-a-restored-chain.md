@@ -10,3 +10,5 @@ Status: partly fixed
 - **Cost:** up to 4 kB for a connection, on a restored chain. A proxy that shares connections shares this memory too.
 - **Test:** `verifier.TestAnEarlierClientFollowsWhatItHasJustSentOnARestoredChain`.
 - **Left:** a new connection cannot follow it (`TestAnEarlierClientFollowsItsWithdrawalOnANewConnection`). Its request has the same bytes as one for a lost number, so no verifier can answer one and refuse the other.
+
+Second reading: on real processes with two verifiers, after a lossy restore, 0.3.0's `deposit` and `withdraw --fast` both finished, and its `withdrawal 1` was refused. No proxy was tried.

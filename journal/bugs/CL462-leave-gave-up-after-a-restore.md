@@ -7,3 +7,5 @@ Status: fixed
 - **Cause:** its watchdog counted only a height above the highest so far as progress.
 - **Fix:** any change of height counts.
 - **Test:** `leave.TestAReplayThatARestoreHasTakenBackIsNotStandingStill`.
+
+Second reading: nothing was found in the change. It was not run.

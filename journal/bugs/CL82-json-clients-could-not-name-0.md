@@ -17,3 +17,5 @@ In a generated client the field's own value is 0, so nothing is misread. The tes
 **Cost.** A hand-written program that leaves out a zero there must write it, or send the header. The promise checker was one.
 
 **Left:** a missing market or asset is still 0 (`serve.TestARequestThatNamesNoMarketIsRefused`). JSON answers leave out the id of market 0 and asset 0, so a right program that passes one back sends just that request, as 0.3.0's manual allows. Nearly every chain's busiest market has that number.
+
+Second reading: on real processes, a missing account or index was refused, and a written 0 was taken. A `key_sequence` with no `key` still answers for key 0, and by the code so does `ListForced`. The README now says so.

@@ -8,3 +8,5 @@ Status: fixed
 - **Fix:** what a connection sends while a write to it waits is charged three times, past 16 KiB and up to 170 kB, until as much has been written.
 - **Cost:** a client that uploads while it does not read is charged up to 460 kB more.
 - **Test:** `budget.TestPingsThatComeWhileAWriteWaitsStayChargedUntilTheyAreAnswered`.
+
+Second reading: nothing was found in the change. It was not run.

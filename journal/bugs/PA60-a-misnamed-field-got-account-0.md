@@ -15,3 +15,5 @@ Status: fixed
 - **Binary requests** were at first left alone, so that a new client could talk to an old node. Now an unknown field, or one of another type, is refused at any depth (`serve.TestAnUnknownBinaryFieldIsRefused`).
   Encoders write no field that is unset, so a newer client that uses no new one still works. Reserved numbers pass, and so do those from 10,000, which are for later fields that a node may ignore.
 - **Cost:** a later release must number such hints so, also between nodes. Nodes before 0.4.0 still pass over everything.
+
+Second reading: no release's request has a field that this one lacks, by the schemas. Eleven commands of 0.3.0 worked against these nodes, on real processes, and so did its gateways.

@@ -15,3 +15,5 @@ A model found it by reading: item 22 of [the contradictions](../one-list.md#the-
 
 **Left.** With no unchanged row in its transaction, the file and the chain are just what a new invoice would give, and those must raise no question ([PA63](PA63-new-invoices-were-refused.md)).
 Nor is a transaction seen beyond the statement's last 50,000 lines. `payrun.TestALoneRowWithAReplacedReferenceIsADoubtWithNoJournal` is expected to fail.
+
+Second reading: nothing was found in the change. It was not run.

@@ -14,3 +14,5 @@ The test uses the executor alone. One attempt through a leader, with a cancel th
 Counting every cancel would have done so to all makers who use most of their funds.
 
 **Test.** `execute.TestALostCancelSpoilsNoMoveOfABid`. Its cancel now has the last block by which it is lost, and it covers both editions, on one core and on several. It was not staged on real processes.
+
+Second reading: nothing was found in the change, and the new test is as strict as the old. It was not run.

@@ -22,3 +22,5 @@ On real processes, the restored node used to say `CURRENT` for 5 s in which sequ
 the last of three sequencers and a gateway had closed 2.4 s before its block.
 
 **Cost.** A lossy restore takes 8 s longer. A sequencer that is cut off from every ledger node still cannot know of a loss, as its guide says.
+
+Second reading: on real processes with 300 ms blocks, a restore under a running sequencer was healthy after 6 s. The replaced test asked for a doubt at once, and the new ones ask only for one before the ledger goes on, which is what users were promised.

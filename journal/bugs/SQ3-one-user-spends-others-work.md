@@ -54,3 +54,5 @@ what is in doubt is gone, with its refusals and their tests. The leader counts t
 
 **Its cost.** A chain under edition 1 takes at most `block_frames` trades of different keys a block: 8,192 a second at the default caps, by
 arithmetic. Payments and cancels are not limited, nor are later editions. Frames that an earlier release has accepted are posted as they are.
+
+Second reading: on real processes, a chain that 0.2.0 had founded was offered the exchange mix for 15 s, once at each rate. At 6,000 operations a second nothing was refused. At 16,000, 21% were refused as overload, where the code before the fix refused none. No answer was wrong. A transaction took 65 posted bytes, not 42. By the code, a backlog that is full of such frames has payments and cancels refused too, and under the brake the limit is 4,608 trades a second.

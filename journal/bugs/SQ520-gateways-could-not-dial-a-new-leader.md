@@ -16,3 +16,5 @@ still hear it, and the lead goes to one of them. It also says that it has no suc
 tester's case the cancel is now taken after 3.4 s.
 
 **Cost.** One handshake a second with each sequencer, while a gateway has no leader. Gateways of earlier releases keep the bug.
+
+Second reading: in the tester's case the cancel was taken after 3.6 s. A killed leader, a rolling restart and gateways of 0.3.0 caused no needless handover.

@@ -15,3 +15,5 @@ case the last one had yet to notice. The log's format is as it was.
 **Test.** `leader.TestAChangeOfLeaderHidesNoneOfASilence`. In the tester's case the order now answers `reopening`.
 
 **Cost.** While the gateways are down and clients go round them, a new leader's needless hold takes 3.2 s less of idleness.
+
+Second reading: the tester's case answered `reopening`. No needless hold followed a killed leader, a rolling restart, or every sequencer being down for 3 s.

@@ -14,3 +14,5 @@ cancel-all took it, and the preview had no order left for the second.
 **Test.** `leader.TestACancelAllThatExpiresStarvesNoLaterOne`, with posted and unposted orders.
 
 **Cost.** Repeats with rising last blocks each declare that gas. It is charged to their key, as a `fok`'s is, so that key is refused first.
+
+Second reading: nothing was found in the change. It was not run.
