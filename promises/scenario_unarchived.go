@@ -75,14 +75,9 @@ func (n *Node) takeHalfTheReserve() (filler string) {
 }
 
 // playIdle sends nothing at all, so only the ledger's own frame can make a batch.
-// Its time goes into votes and syncs, so it has just two validators, which must agree on that frame, and disks in memory.
 func playIdle(r *Run) {
 	const idleBlocks = 10_000
-	r.prepare(Founding{Validators: 2, Verifiers: 1, BlockTime: 10 * time.Millisecond})
-	if r.isolated {
-		each(r.Nodes, (*Node).mountSmallDisk)
-	}
-	r.launch()
+	r.begin(Founding{Validators: 5, Verifiers: 1, BlockTime: 20 * time.Millisecond})
 	r.reach(idleBlocks - 100)
 	r.strike("kill", 3*time.Second, pick(r.rng, r.ledgers()), pick(r.rng, r.sequencers()), r.verifiers()[0])
 	each(r.ledgers(), func(n *Node) {

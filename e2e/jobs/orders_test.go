@@ -100,6 +100,9 @@ func (w *world) falseSigner(t *testing.T) {
 	both.Verifiers = must(network.Load(strings.Fields(slow)[1]))(t).Verifiers
 	check(t, both.Save(dir))
 	w.run(t, 4, "order cancel-all --key 3.key"+lying, "it ran in account 0")
+	w.syncVerifiers(t)
+	w.run(t, 8, "order cancel-all --key 3.key", "name the account") // the key has now signed only in the stranger's
+	w.changeKeys(t, "order cancel-all --key 3.key --account 3")
 }
 
 func (w *world) replaceByCommand(t *testing.T) {

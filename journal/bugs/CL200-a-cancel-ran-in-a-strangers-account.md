@@ -11,7 +11,7 @@ Status: partly fixed
 - **Tests:** `client.TestNothingIsSignedForAnAccountThatAStrangerOpenedLater`, and its twins in `scripted.test.ts` and `test_reading.py`.
 - **Second fix,** for a stranger's account that is the older. Refusing every key with two accounts would let any stranger stop an owner's cancels. But only a key's holder can use its nonces.
   So while a key has signed nothing in its own account, a cancel must name the account if the key works in another. That refuses no cancel that could have done anything, since such an account has no orders.
-  Other signers must name it if the key has signed in another, which no stranger can bring about.
+  Other signers must name it if the key has signed in another, which no stranger can bring about unless a sequencer lies for it.
 - **Its cost:** a key that has traded only for others names its own account once. A stranger can make a new owner name it for a cancel, until the owner's first transaction is posted.
 - **Its tests:** `client.TestNoCancelGoesToAnAccountThatAStrangerOpenedFirst`, and the same shared cases in TypeScript and Python.
 - **Left:** once the key has signed in the stranger's account, by mistake, it looks just like an owner who also trades for another. `client.TestNoCancelGoesToAStrangersAccountWhereTheKeyOnceSignedByMistake` is expected to fail.
