@@ -112,6 +112,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [users-again](users-again.md) | Which known faults came back when tried again as a user? |
 | | [failed-before](failed-before.md) | Does each known fault have a test that fails without its fix? |
 | | [fixes-after-80eb7e1](fixes-after-80eb7e1.md) | What did these fixes cost, who has tried them, and which leads are left? |
+| | [leftovers](leftovers.md) | What did earlier fixes leave over, and where does each stand? |
 | | [faults-elsewhere](faults-elsewhere.md) | Which faults have broken other systems, and which test covers each here? |
 | | [cheats](cheats.md) | What did validators that lie, and an operator's bad frames, break? |
 | | [flaky-tests](flaky-tests.md) | Why did CI never pass in one piece? |

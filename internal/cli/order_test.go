@@ -12,7 +12,9 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/merkle"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 	"github.com/tidewell/quayside/internal/sys/net/call"
 	"github.com/tidewell/quayside/internal/user/network"
 )
@@ -80,4 +82,14 @@ func TestAForcedChangeOfAKeyHasTimeToOutlastEarlierOnesByDefault(t *testing.T) {
 			require.Equal(t, want, []time.Duration{r.Key.Add.Timeout, r.Key.Limit.Timeout, r.Key.Revoke.Timeout}[i], verb+line)
 		}
 	}
+}
+
+func TestAForcedCancelThatLosesARaceHasTimeToEndByDefault(t *testing.T) {
+	knownbug.Expect(t, knownbug.Bug{ID: "CL51", Symptom: "it gives up first"}, func(t *testing.T) {
+		const longestSeen = 129 // blocks, on real processes with the sequencers down
+		r := new(root)
+		_, err := newParser(t.Context(), r).Parse(strings.Fields("order cancel --key k LAX-USD 7 --force"))
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, r.Order.Cancel.Timeout, longestSeen*genesis.Default().BlockTime(), "it gives up first")
+	})
 }

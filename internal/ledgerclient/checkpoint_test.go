@@ -18,8 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
@@ -133,4 +135,23 @@ func TestALargeAnswerIsReadWhole(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(sent[:size], got), "%d bytes", size)
 	}
+}
+
+func TestTheOnlyDisksLargeStateOfEdition1IsFetched(t *testing.T) {
+	knownbug.Expect(t, knownbug.Bug{ID: "LG-G", Symptom: "stated length"}, func(t *testing.T) {
+		keys := validatortest.Keys(4)
+		g := validatortest.Genesis(keys)
+		g.Image = machine.Editions()[1].Hash()
+		c, ctx := validatortest.Start(t, g, keys, validatortest.Opening), t.Context()
+		direct := c.Client(0)
+		must(direct.Block(ctx, 2))
+		state := must(ledger.New(g))
+		must(must(direct.Block(ctx, 1)).Apply(state))
+		only, _ := offered(t, c.Addresses[0], ledgerclient.Checkpoint{State: state}.Encode())
+		up := must(ledgerclient.New(g, []string{only}))
+		defer up.Close()
+		must(up.CheckpointWithSlack(ctx, 1<<20))
+		_, err := up.CheckpointWithSlack(ctx, 1) // which makes this state a large one
+		require.NoError(t, err)
+	})
 }

@@ -1,6 +1,6 @@
 # CL51: a forced cancel kept its key locked, so the next cancel was late
 
-Status: fixed
+Status: partly fixed
 
 - **Found by** a tester of CL44's fix.
 - **Showed:** with no fault and 2 s blocks, four `order cancel --force` used one key file. Two orders left the book, after 4 and 69 s, and the other commands gave up. A plain `cancel-all` took 69 s.
@@ -12,3 +12,5 @@ Status: fixed
   Four forced cancels of one key file, each with an order landing behind it, left none in 5 of 5 tries, with the sequencers up or down. In two of them the key also forced transfers, and all 20 were paid once.
   A lost race costs a fee: one cancel paid four, and one transfer three. With the sequencers down it also costs 30 blocks: one cancel took 129, which at 2 s would pass the default `--timeout`.
   The test fails without the fix.
+
+**What is left.** The default `--timeout` of a forced cancel is 4 minutes, or 120 blocks. `cli.TestAForcedCancelThatLosesARaceHasTimeToEndByDefault` compares it with those 129, stages nothing, and is expected to fail. No fix was tried.

@@ -1,6 +1,6 @@
 # ER85: a restore that knew nothing of a change of validators stuck, and `status` blamed the verifiers' addresses
 
-Status: fixed
+Status: fixed, within a stated limit
 
 **How it showed.** A decree replaced a validator, and all ledger machines were lost before `configure` had run. The verifiers were down during the act, so the old set signed it. They rightly refused it, the second block never came, and a further lossy act did not help.
 

@@ -1,5 +1,5 @@
 # LG-G: an unsigned checkpoint took 23 times its size in memory
-Status: fixed
+Status: partly fixed
 
 **How it showed.** Refusing 64 MiB of empty inbox items took 1,481 MiB, and a peer could send 1 GiB.
 
@@ -25,3 +25,5 @@ So such a state of over 16 MiB, which is 340,000 balances, cannot be fetched whi
 Second reading: no real inbox item is shorter than the new bound, so old checkpoints open. The test failed under the race detector, where `slices.Grow` allocates twice. The decoder now allocates once, and the test is unchanged.
 
 Second reading of the order of tries: one node of five stated a checkpoint of 2^60 bytes, and `quayside decree caps` worked in all 12 runs. Too few offers to outvote a liar were tried only in the tests.
+
+**What is left.** The state from before edition 2 is an open bug: `ledgerclient.TestTheOnlyDisksLargeStateOfEdition1IsFetched` is expected to fail. Its hash is frozen, so hearing the only disk out would bring the first fault back.

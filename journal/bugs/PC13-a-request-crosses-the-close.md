@@ -1,6 +1,6 @@
 # PC13: a request that meets a stopping sequencer's close gets no answer
 
-Status: fixed, within a stated limit
+Status: partly fixed
 
 **How it showed.** Found by the tester who checks the promises, once in 31,544 checks of `full-disks`. A sequencer failed a write, refused with `UNAVAILABLE` for 2 s and closed its port.
 A client that was still sending to it got "connection reset by peer". Nothing is lost or wrong: the client calls the attempt `unknown`, and sends the same bytes again.
@@ -52,3 +52,5 @@ The first version still lost 5. It marked a connection before it wrote the refus
 **Cost.** A stop takes 0.1 s longer, and up to 0.2 s more for a client that does not hang up. Whoever dials in that 0.1 s is refused only a second later.
 
 **The limit.** A handshake that takes over 100 ms can still be reset, and so can any on another system.
+
+**What is left.** Only sequencers and gateways set a drain, so ledger nodes and verifiers still close their connections at once. `verifier.TestAStoppingVerifierAnswersARequestThatCrossesItsClose` is expected to fail. Giving them the same drain was not tried.

@@ -5,7 +5,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 ## Not wholly fixed
 
-[The known issues](../../README.md#known-issues) say what is left of them.
+[The known issues](../../README.md#known-issues) say what is left of them. ROOT-7 is there as GM1 and GM200, and DP3 as K8.
+[Leftovers](../leftovers.md) has what other fixes left.
 
 | id | what went wrong | status |
 | --- | --- | --- |
@@ -15,14 +16,10 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL112](CL112-a-liar-under-two-names.md) | a lying ledger node that is listed under two names can be believed | partly fixed |
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | partly fixed |
 | [LE260](LE260-a-restart-beside-two-absent-validators-halts-seven.md) | a restart while two of seven are down halts the ledger until all are up | open |
-| [LE261](LE261-a-short-list-of-released-nodes-bears-no-fault.md) | a short list of released ledger nodes bears no fault | fixed |
-| [LE262](LE262-a-false-height-holds-a-restarted-ledger.md) | a verifier's false height holds a restarted ledger without limit | fixed |
-| [LE440](LE440-busy-machines-lost-round-after-round.md) | with short blocks, busy machines lost round after round | fixed |
-| [LE560](LE560-dates-stood-still-and-then-jumped.md) | dates stood still, then jumped and halted the ledger | fixed |
 | [LE201](LE201-an-advert-aimed-readers-anywhere.md) | a validator's advert aimed readers at any address | partly fixed |
 | [PA115](PA115-a-long-shared-invoice-has-two-references.md) | a long invoice number that payees share has two references | partly fixed |
 | [AP580](AP580-a-second-sign-up-keeps-a-lost-phones-key.md) | a second sign-up with one paper leaves the lost phone its key | open |
-| [AP12](AP12-a-held-spare-key-needs-a-fee-to-replace.md) | a spare key that a lost phone holds cannot be replaced without a fee | partly fixed |
+| [AP12](AP12-a-held-spare-key-needs-a-fee-to-replace.md) | a spare key that a lost phone holds cannot be replaced without a fee | fixed in edition 3 |
 | [ER116](ER116-a-restore-can-still-undo-a-change-of-rights.md) | a restore can still undo a change of rights | partly fixed |
 | [ER420](ER420-a-restore-ends-a-key-without-its-successor.md) | a restore ends a replaced key, and does not add its successor | open |
 | [ER202](ER202-a-slow-clock-gave-out-account-numbers-again.md) | a restore with slow clocks gave out lost account numbers again | partly fixed |
@@ -32,11 +29,10 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [ER112](ER112-a-deep-rollback-of-a-pruned-ledger.md) | a pruned ledger that goes back far may leave no state to rebuild the exchange from | partly fixed |
 | [ER114](ER114-homes-that-predate-the-chain.md) | Homes that were copied before the chain began can found it again | partly fixed |
 | [GM113](GM113-a-full-pool-keeps-a-forced-exit-out.md) | a full pool keeps a forced exit out cheaply, when a block takes few | open |
-| [RU104](RU104-a-market-buy-overflowed-at-its-own-price.md) | a market buy overflowed at its own price | partly fixed |
+| [RU104](RU104-a-market-buy-overflowed-at-its-own-price.md) | a market buy overflowed at its own price | fixed in edition 3 |
 | [RU106](RU106-an-unseen-addition-outlasts-a-revocation.md) | an addition that no node reports outlasts its key's revocation | partly fixed |
 | [RU252](RU252-a-programs-equal-payments-stop-a-persons.md) | a program's equal payments stop a person's | partly fixed |
-| [RU105](RU105-a-payer-signed-no-highest-fee.md) | a payer signed no highest fee | partly fixed |
-| [UP87](UP87-a-half-signed-act-blocks-finishing.md) | a half-signed act keeps its signers from finishing a block | fixed |
+| [RU105](RU105-a-payer-signed-no-highest-fee.md) | a payer signed no highest fee | fixed in edition 3 |
 | [GM91](GM91-false-deeds-stop-sales.md) | false deeds stop every sale for a window | partly fixed |
 | [CL20](CL20-a-hashed-reference-in-capitals.md) | a paid file was paid again once its references were in capitals | partly fixed |
 | [SQ523](SQ523-a-sequencer-with-no-good-pledge-waits-for-a-dead-peer.md) | a sequencer with no good pledge waits for a dead peer | open |
@@ -54,7 +50,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [K8](K8-thin-links.md) | on thin links, full blocks cost honest proposers their turns | partly fixed |
 | [OP24](OP24-a-whole-restore-left-roots-undefended.md) | the guide's whole restore let a false root become final | partly fixed |
 | [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | partly fixed |
-| [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | fixed, within a stated limit |
+| [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | partly fixed |
 | [PR1](PR1-leave-keeps-one-fee.md) | `leave` can leave one fee behind | open |
 | [PR2](PR2-an-upgrade-closes-the-inbox.md) | an upgrade's pause closes the inbox | open |
 | [PR3](PR3-wrong-clocks-halt-the-ledger.md) | wrong clocks can halt the ledger | partly fixed |
@@ -64,21 +60,30 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PR6](PR6-the-state-outgrows-its-memory.md) | the largest state passes the stated memory | open |
 | [PR7](PR7-a-rewritten-row-is-paid-again.md) | with no journal, a rewritten row is paid again | partly fixed |
 | [ROOT-7](ROOT-7-late-root-inherited-the-window.md) | a false root from a window's last block won once the verifier had left | partly fixed |
-| [RU82](RU82-a-revocation-left-funds-held.md) | a revocation left its orders' funds held, and could not be finished | partly fixed |
-| [RU84](RU84-cancels-do-not-go-first-after-an-outage.md) | cancels do not go first after the sequencers were down, or the ledger halted | partly fixed |
+| [RU82](RU82-a-revocation-left-funds-held.md) | a revocation left its orders' funds held, and could not be finished | fixed in edition 3 |
+| [RU84](RU84-cancels-do-not-go-first-after-an-outage.md) | cancels do not go first after the sequencers were down, or the ledger halted | fixed in edition 3 |
 | [RU85](RU85-ended-orders-stay-in-the-book.md) | ended orders stay in the book until they are swept | partly fixed |
-| [RU92](RU92-the-span-leaves-out-one-account.md) | a turn's span did not count what one account does | fixed |
 | [SQ5](SQ5-wrong-signatures-on-new-connections.md) | wrong signatures on new connections shut out every new client | partly fixed |
 | [UP84](UP84-retired-keys-forge-their-own-time.md) | retired keys can forge a proof of their own time | partly fixed |
 | [V2](V2-alarm-switched-off.md) | a thief could switch the `diverged` alarm off | partly fixed |
 | [AR3](AR3-an-idle-chain-archived-nothing.md) | an idle chain archived nothing | partly fixed |
 | [MK60](MK60-a-revoked-keys-orders-traded.md) | a revoked key's orders still traded | partly fixed |
 | [RU501](RU501-a-stranger-can-fill-the-outbox.md) | a stranger can fill the outbox | open |
+| [VE61](VE61-kept-history-was-not-served.md) | a verifier that recorded no more refused the history that it kept | partly fixed |
+| [LG-G](LG-G-an-unsigned-checkpoint.md) | an unsigned checkpoint took 23 times its size in memory | partly fixed |
+| [CL51](CL51-a-forced-cancel-kept-its-key-locked.md) | a forced cancel kept its key locked, so the next cancel was late | partly fixed |
+| [MK63](MK63-a-cancel-waited-for-a-verifier.md) | a cancel was not sent while the verifiers were down | partly fixed |
 
 ## Fixed
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [RU92](RU92-the-span-leaves-out-one-account.md) | a turn's span did not count what one account does | fixed |
+| [UP87](UP87-a-half-signed-act-blocks-finishing.md) | a half-signed act keeps its signers from finishing a block | fixed |
+| [LE560](LE560-dates-stood-still-and-then-jumped.md) | dates stood still, then jumped and halted the ledger | fixed |
+| [LE440](LE440-busy-machines-lost-round-after-round.md) | with short blocks, busy machines lost round after round | fixed |
+| [LE262](LE262-a-false-height-holds-a-restarted-ledger.md) | a verifier's false height holds a restarted ledger without limit | fixed |
+| [LE261](LE261-a-short-list-of-released-nodes-bears-no-fault.md) | a short list of released ledger nodes bears no fault | fixed |
 | [RU250](RU250-a-forced-limit-always-timed-out.md) | a forced limit always timed out | fixed |
 | [PR8](PR8-an-expired-cancel-spoils-a-turn.md) | an expired cancel makes a turn change an outcome | fixed |
 | [RU401](RU401-a-forced-revocation-never-reached-an-old-key.md) | a forced revocation never reached a key behind 2,048 newer ones | fixed |
@@ -162,7 +167,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL256](CL256-a-second-offline-cancel-was-dropped.md) | the app saved only the first cancel that was tapped offline | fixed |
 | [CL300](CL300-a-programs-cancel-needed-an-option.md) | a Go program's cancel in a listed market needed the ledger, or an option | fixed |
 | [CL153](CL153-a-cancel-in-a-listed-market-needs-the-ledger.md) | a cancel in a listed market needs the ledger | fixed |
-| [SQ130](SQ130-a-key-shares-anothers-burst.md) | a key that shares a counter is refused for another's burst | partly fixed |
+| [SQ130](SQ130-a-key-shares-anothers-burst.md) | a key that shares a counter is refused for another's burst | fixed |
 | [SQ113](SQ113-an-order-that-expired-starved-a-cancel-all.md) | a stranger's order that expired starved a maker's cancel-all | fixed |
 | [LV114](LV114-a-look-up-by-number-names-no-history.md) | a program's look-up by number names no history | fixed |
 | [AP460](AP460-a-fast-withdrawal-used-a-replaced-paper.md) | a second phone's fast withdrawals passed through a replaced paper | fixed |
@@ -234,7 +239,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [GM79](GM79-an-old-build-left-a-window-undefended.md) | a challenger without the next image left a window undefended | fixed, within a stated limit |
 | [UP86](UP86-configure-removed-every-challenger.md) | `configure --remove` took out every challenger | fixed |
 | [VE60](VE60-a-full-disk-dropped-unarchived-history.md) | a full disk dropped history that the archive lacked | fixed |
-| [VE61](VE61-kept-history-was-not-served.md) | a verifier that recorded no more refused the history that it kept | fixed, within a stated limit |
 | [VE62](VE62-history-was-dropped-before-the-first-pruning.md) | a challenger dropped history that the ledger was about to prune | fixed |
 | [VE63](VE63-tickers-and-feeds-that-needed-no-gap.md) | a gap in history stopped tickers and feeds that needed nothing from it | fixed |
 | [VE64](VE64-a-partial-statement-stopped-at-a-gap.md) | a partial statement began before a gap, and could not be finished | fixed |
@@ -256,7 +260,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [UP81](UP81-removing-a-node-broke-earlier-clients.md) | removing a node broke earlier clients | fixed |
 | [UP82](UP82-retired-keys-spoke-for-the-present.md) | retired keys misled readers that had the handovers | fixed, within a stated limit |
 | [UP83](UP83-two-steps-that-misled-the-operator.md) | `decree send` returned before its handover, and `status` did not name a move's notice | fixed |
-| [UP85](UP85-a-challenger-listed-only-retired-nodes.md) | a challenger that listed only retired nodes could not defend | fixed |
+| [UP85](UP85-a-challenger-listed-only-retired-nodes.md) | a challenger that listed only retired nodes could not defend | fixed, within a stated limit |
 | [OP60](OP60-a-second-restore-gave-out-the-same-numbers.md) | a second restore gave out the first one's account numbers | fixed |
 | [ER86](ER86-a-lost-decree-had-raised-the-room.md) | numbers came round past a room that a lost decree had raised | fixed |
 | [ER87](ER87-readers-were-stuck-behind-a-refused-act.md) | readers were stuck for good behind an act that they had refused | fixed |
@@ -265,12 +269,11 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [ER82](ER82-a-lost-backup-replaced-the-chain.md) | a backup of a lost history replaced the present one | fixed |
 | [ER83](ER83-an-act-stumbled-over-a-changed-set.md) | an act stumbled over nodes that had joined or left | fixed |
 | [ER84](ER84-empty-disks-gave-up-the-chain.md) | empty disks and `--lossy` gave up the whole chain, though there was a backup | fixed |
-| [ER85](ER85-a-restore-undid-a-change.md) | a restore that knew nothing of a change of validators stuck, and `status` blamed the verifiers' addresses | fixed |
+| [ER85](ER85-a-restore-undid-a-change.md) | a restore that knew nothing of a change of validators stuck, and `status` blamed the verifiers' addresses | fixed, within a stated limit |
 | [OP31](OP31-lost-backings-counted-after-a-restore.md) | after a whole restore, a verifier's lost backing made a false root final | fixed |
 | [DF10](DF10-window-behind-a-lost-parent.md) | a false root won a window that ran behind a lost parent | fixed |
 | [CL11](CL11-a-sequencer-tells-twins-both-paid.md) | a lying sequencer could tell two programs that each had paid | fixed |
 | [EX60](EX60-the-explorer-said-untrue-things.md) | the explorer said four untrue things | fixed |
-| [LG-G](LG-G-an-unsigned-checkpoint.md) | an unsigned checkpoint took 23 times its size in memory | fixed |
 | [LE200](LE200-a-crash-loop-held-the-ledger.md) | a verifier that crashed in a loop held a restarted ledger without limit | fixed |
 | [LE250](LE250-votes-of-a-later-round-reached-nobody.md) | after lost consensus logs, votes of a later round reached nobody | fixed |
 | [LE9](LE9-a-restart-in-mid-rejoin-waits-for-a-challenger.md) | a ledger that restarts while one node catches up waits for a challenger | fixed |
@@ -283,7 +286,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [M17](M17-trading-key-called-safe.md) | a stolen trading key could lose all that its account held | fixed |
 | [MK61](MK61-an-order-vanished.md) | an order left the book, and nothing said so | fixed |
 | [MK62](MK62-cancel-and-place-traded-twice.md) | the documented cancel-and-place traded twice | fixed |
-| [MK63](MK63-a-cancel-waited-for-a-verifier.md) | a cancel was not sent while the verifiers were down | fixed |
 | [SE13](SE13-two-histories-of-the-earlier-release.md) | disks from two histories of the earlier release were taken for one | fixed |
 | [ST60](ST60-a-blocked-log-stopped-every-challenger.md) | a log that nobody read stopped every challenger | fixed |
 | [ST61](ST61-history-used-up-the-open-files.md) | a verifier ran out of open files, and could not restart | fixed |
@@ -321,13 +323,12 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL48](CL48-leave-was-silent-about-a-bond.md) | `leave` ended without a word of a bond that was still locked | fixed |
 | [CL49](CL49-a-statement-cuts-a-typed-reference.md) | a CSV statement cuts a reference that ends in its payee's number | fixed |
 | [CL50](CL50-a-key-added-again-was-called-revoked.md) | a key that was revoked and added again was called revoked | fixed |
-| [CL51](CL51-a-forced-cancel-kept-its-key-locked.md) | a forced cancel kept its key locked, so the next cancel was late | fixed |
 | [CL52](CL52-a-forced-order-outlived-a-forced-cancel.md) | an earlier forced order landed after a forced cancel had reported | fixed |
 | [CL53](CL53-the-example-maker-stopped-only-at-its-next-tick.md) | the example maker acted on SIGTERM only at its next tick | fixed |
 | [CL80](CL80-an-answer-outlived-its-question.md) | an answer counted for another row, and after a restore | fixed |
 | [CL81](CL81-a-month-saved-over-the-last.md) | a month that was saved over the last had a doubt for each standing amount | fixed |
 | [CL90](CL90-a-catalog-outlived-a-restore.md) | a client could pay in another asset than it named, after a restore | fixed, within a stated limit |
-| [CL91](CL91-a-listed-asset-crashed-released-clients.md) | a listed asset crashed the released `balance` and `pay` | fixed |
+| [CL91](CL91-a-listed-asset-crashed-released-clients.md) | a listed asset crashed the released `balance` and `pay` | fixed, within a stated limit |
 | [CL92](CL92-anothers-withdrawal-was-called-sold.md) | `withdrawal --fast` succeeded on another's withdrawal | fixed |
 | [CL93](CL93-python-errors-could-not-leave-a-process.md) | the Python client's errors could not leave a worker process | fixed |
 | [CM1](CM1-rest-paid-rows-again.md) | `pay --rest` paid rows again | fixed |

@@ -1,6 +1,6 @@
 # UP85: a challenger that listed only retired nodes could not defend
 
-Status: fixed
+Status: fixed, within a stated limit
 
 **How it showed.** Such a node serves blocks, but takes no transaction, and is soon stopped. So an outsider's challenger lost the ledger unless its owner heard of each change.
 

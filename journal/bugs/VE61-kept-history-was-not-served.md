@@ -1,6 +1,6 @@
 # VE61: a verifier that recorded no more refused the history that it kept
 
-Status: fixed, within a stated limit
+Status: partly fixed
 
 **How it showed.** In [a trial of the checker](../promise-checks/15a65b8.md), a verifier on a full disk answered `out_of_range` for blocks that were on that disk. With a pruned ledger, nothing else had them.
 The manual said that it refused every read of history. In fact lookups by id and nonce worked, as did all reads of the state.
@@ -22,3 +22,5 @@ The manual said that it refused every read of history. In fact lookups by id and
 Tickers and the feeds of books and orders were still refused, until [VE63](VE63-tickers-and-feeds-that-needed-no-gap.md).
 
 **Cost.** A refused read first looks at each older run, which may reach the archive.
+
+That limit is an open bug: `verifier.TestEveryOpeningAccountHasAStatementBeforeAGap` is expected to fail. Reading the opening file for those balances was not tried.
