@@ -117,3 +117,9 @@ A frame with `--fresh-keys` is skipped unchecked, so that often helps the verifi
 | `queues --fresh-keys` | 1.03 | 1.89 | 1.29 | 76 |
 | `queues --padding` | 1.44 | 2.25 | 1.55 | 77 |
 | `queues --forged-every 1000` | 1.65 | 3.86 | 1.41 | 76 |
+
+## A run with history on 6b263ea, which was stopped
+
+The default drill ran with `--disk-gb 30` on 12 cores, of whose time the host withheld about a third. It was stopped at block 237, in the mob, and so has no verdict.
+The verifier held 28.2 GB before its first restart, where [the last such run](million.md) had 32.4 at block 200. It was 89 blocks behind and had used 65 of its clock, which with the censors' 52 is over the 106 allowed.
+It had put out 717 of 1,215 liars. Only a run on cores of its own can say whether it passes.

@@ -187,3 +187,14 @@ The validator's 109 tests passed twice on eight cores: four at a time in one pro
 
 `.ci/race` now has one queue for the tests of all packages, with a process for each, and runs one for every three cores.
 We guessed that the detector itself scales badly within one process. At that width it did not: the two runs took 1,665 and 1,542 s of processor time.
+
+## A run of CI on ea03d7b, at a load average of 100 to 350
+
+Other work shared its 32 cores, and the host withheld up to 45% of their time.
+
+| test | cause | now |
+| --- | --- | --- |
+| `TestThePromisesHoldAmongCheats`, `TestNoBlockedLogOrFrozenDiskStopsTheCluster` | Posting stopped for 8.1 and 8.3 s. On 16 free cores those rounds stopped the service for 0 and 1.7 s. Side by side under a load of 100, this build's longest stop was 5.2 s and 9a0e143's was 4.6. Each is one run. | Unchanged. |
+| `TestEachPromiseCanBeFoundBroken` | A modest user waited 5.4 s under overload. It passed on those free cores. | Unchanged. |
+| `TestAMakerKnowsItsOrdersAndBoundsItsKeys` | Its lying sequencer has a key sign only in a stranger's account, which [CL200](bugs/CL200-a-cancel-ran-in-a-strangers-account.md)'s fix now notices. | It asserts the refusal, and names the account. |
+| TypeScript's "nor one where the key has signed nothing" | Its script gave the key another account than the harness signs for. | Mended. |
