@@ -10,4 +10,4 @@ Status: fixed
 - **Cost:** an account from before 0.4.0 or edition 2 is offered a new paper at its next takeover. The user can untick it.
 - **Test:** "somebody else's addition does not hide that the lost phone holds the spare key", in `web/test/app/lost-keys.ts`.
 
-Second reading: the tester's case now signs the lost phone out. A second sign-up with the same paper does not: see [AP580](AP580-a-second-sign-up-keeps-a-lost-phones-key.md).
+Second reading: the tester's case now signs the lost phone out. A second sign-up with the same paper did not: see [AP580](AP580-a-second-sign-up-keeps-a-lost-phones-key.md).

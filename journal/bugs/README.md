@@ -20,6 +20,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PA115](PA115-a-long-shared-invoice-has-two-references.md) | a long invoice number that payees share has two references | partly fixed |
 | [AP580](AP580-a-second-sign-up-keeps-a-lost-phones-key.md) | a second sign-up with one paper leaves the lost phone its key | open |
 | [AP12](AP12-a-held-spare-key-needs-a-fee-to-replace.md) | a spare key that a lost phone holds cannot be replaced without a fee | fixed in edition 3 |
+| [AP12](AP12-a-held-spare-key-needs-a-fee-to-replace.md) | a spare key that a lost phone holds cannot be replaced without a fee | partly fixed |
 | [ER116](ER116-a-restore-can-still-undo-a-change-of-rights.md) | a restore can still undo a change of rights | partly fixed |
 | [ER420](ER420-a-restore-ends-a-key-without-its-successor.md) | a restore ends a replaced key, and does not add its successor | open |
 | [ER202](ER202-a-slow-clock-gave-out-account-numbers-again.md) | a restore with slow clocks gave out lost account numbers again | partly fixed |
@@ -174,6 +175,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [AP461](AP461-anothers-addition-hid-a-held-spare-key.md) | another holder's addition hid that a lost phone held the spare key | fixed |
 | [CL462](CL462-leave-gave-up-after-a-restore.md) | `leave` gave up after a restore, on a ledger that was making blocks | fixed |
 | [AP463](AP463-three-small-faults-of-the-app.md) | a delivered withdrawal had no receipt, Back lost a form, and advice misled | fixed |
+| [AP580](AP580-a-second-sign-up-keeps-a-lost-phones-key.md) | a second sign-up with one paper leaves the lost phone its key | fixed |
+| [AP600](AP600-a-takeovers-end-lost-a-form.md) | the end of a takeover or sign-up showed "signed out" for a moment, and lost a form | fixed |
 | [NT460](NT460-queued-answers-to-pings-were-not-charged.md) | unread answers to pings were hardly charged to the budget | fixed |
 | [PA60](PA60-a-misnamed-field-got-account-0.md) | a misnamed JSON field got another account's or market's data | fixed |
 | [CL111](CL111-a-verifiers-false-height.md) | a verifier's false height stops a client's reads | fixed |

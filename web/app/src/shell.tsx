@@ -1,6 +1,6 @@
 /** The app of a phone that has keys: its session, the work that goes on behind every screen, and the warnings. */
 import { type Client, RestoredError } from "@tidewell/quayside";
-import { useEffect, useRef } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { useChain } from "../../src/chain.js";
 import { Notice } from "../../src/parts/states.js";
 import { usePoll } from "../../src/poll.js";
@@ -96,7 +96,11 @@ export function Shell(props: Props) {
       location.reload(); // nothing that this page has read holds any more
     }
   }, [error]);
-  const session = standing && sessionOf(props, standing);
+  // The upkeep lets go of the spare key once it reads the phone's own, which the poll may not have read yet.
+  const [upkept, setUpkept] = useState<Standing["state"]>();
+  const hasOwn = (state: Standing["state"]) => state !== undefined && hasHad(state, device.phone.publicKey);
+  const state = hasOwn(upkept) && !hasOwn(standing?.state) ? upkept : standing?.state;
+  const session = standing && sessionOf(props, { ...standing, state });
 
   // A step that fails is tried again at the next tick.
   const work = useRef<() => void>(undefined);
@@ -105,7 +109,7 @@ export function Shell(props: Props) {
       follow(client, stored, standing?.status.agreedBatch ?? 0n).catch(console.warn);
     }
     if (session && !session.state.freshness?.stale) {
-      once("keys", () => keepKeys(session)).catch(console.warn);
+      once("keys", () => keepKeys(session, setUpkept)).catch(console.warn);
     }
   };
   useEffect(() => work.current?.(), [stored.actions]);

@@ -113,8 +113,11 @@ function stepIn({ chain }: Client, view: View): Intent | undefined {
   return operations.length > 0 ? { id, title, operations } : undefined;
 }
 
-/** Takes one step. A tab's own view may be old, so it only says when to read the phone and the chain afresh. */
-export async function keepKeys(session: Session): Promise<void> {
+/**
+ * Takes one step. A tab's own view may be old, so it only says when to read the phone and the chain afresh.
+ * `onRead` gets the account before the phone acts on it.
+ */
+export async function keepKeys(session: Session, onRead: (state: Session["state"]) => void): Promise<void> {
   const { client, account, entry } = session;
   if (!newsIn(session) && !stepIn(client, session)) {
     return;
@@ -126,6 +129,7 @@ export async function keepKeys(session: Session): Promise<void> {
   if (device?.phone.publicKey !== session.device.phone.publicKey || !state || state.freshness?.stale) {
     return;
   }
+  onRead(state);
   const view = { device, actions, state, entry };
   const step = stepIn(client, view);
   if (newsIn(view)) {

@@ -8,9 +8,10 @@ import { test } from "node:test";
 import { type Client, parseAccount } from "@tidewell/quayside";
 import type { Route } from "playwright-core";
 import { eventually, run } from "../../../sdk/typescript/test/devnet.js";
-import { pay, SUBMIT } from "./payments.js";
+import { pay, review, SUBMIT } from "./payments.js";
 import type { App, Phone } from "./stage.js";
 
+const STATUS = "**/quayside.v1.VerifierService/GetVerifierStatus";
 const STORED_DEVICE = `(async () => {
   const result = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
   const db = await result(indexedDB.open((await indexedDB.databases())[0].name));
@@ -123,6 +124,24 @@ export function keyJobs({ devnet, client, origin, newPhone }: App): void {
     await pay(third, "0A", "1.00");
     await third.reach("Posted");
     await Promise.all([next.close(), third.close()]);
+  });
+
+  test("a form outlasts the end of a takeover that the screen has not yet read", async (t) => {
+    const [old, next] = await Promise.all([newPhone(), newPhone()]);
+    t.after(() => Promise.all([old.close(), next.close()]));
+    const hold = (url: string) => new Promise<Route>((held) => void next.page.route(url, held));
+    await takeOver(next, (await old.signUp()).spare);
+    const submitted = hold(SUBMIT);
+    await next.tap("Use this phone");
+    const sent = (await submitted).request();
+    await review(next, "0A", "1.00");
+    await next.see("Check and confirm");
+    await hold(STATUS); // so the screen keeps the keys that it has read
+    await next.page.request.fetch(sent);
+    await eventually(() => next.page.evaluate<boolean>(`${STORED_DEVICE}.then(({ change }) => !change)`));
+    await next.page.unrouteAll({ behavior: "ignoreErrors" });
+    await next.tap("Pay 1.00 USD");
+    await next.reach("Posted");
   });
 
   test("a takeover also revokes a key that was added after it listed them, and spares one that is unticked", async () => {

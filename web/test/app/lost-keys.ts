@@ -95,22 +95,20 @@ export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
     await lost.see("This phone is signed out");
   });
 
-  test("a phone that is lost before its account opens cannot spend once another has signed up", async (t) => {
-    const symptom = "the lost phone has paid";
+  test("the paper of a phone that is lost before its account opens can only take over, which ends it", async (t) => {
     const [lost, next] = await Promise.all([phoneFor(t), phoneFor(t)]);
     const left = await leaveSignUp(lost);
-    await next.page.route("**/faucet*", () => undefined);
     await takeOver(next, left.spare);
-    await next.tap("Sign up with this key");
+    await next.see("No account found");
+    assert.equal(await next.control(/sign up/i).count(), 0, "it offers to sign up with a key that another phone holds");
     const account = await openFor(left, "5000", "USD");
-    await keysBecome(account, "true,true");
+    await next.tap("Back");
+    await next.tap("Find my account");
+    await next.tap("Use this phone");
+    await next.keepSpare("Finish");
+    await keysBecome(account, "false,true,true");
     await lost.open("pay/0A/4000/USD");
-    await lost.tap("Review");
-    await lost.tap(/^Pay 4,000.00 USD/);
-    await lost.reach("Posted");
-    await expectKnownBug("AP580", symptom, async () => {
-      assert.ok(((await client.account(account)).balances[0]?.available ?? 0n) > 400_000n, symptom);
-    });
+    await lost.see("This phone is signed out");
   });
 
   test("a takeover ends a held spare key even if the account has credits and nothing for a fee", async (t) => {

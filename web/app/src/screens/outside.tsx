@@ -61,7 +61,7 @@ export function NoAccess({ device, actions, state }: Required<Stored> & { state?
     <Screen title="This phone is signed out">
       <p>
         {!state
-          ? `Account ${account} was opened after the backup from which the exchange was restored, so it is gone. Your spare key can sign up again.`
+          ? `Account ${account} was opened after the backup from which the exchange was restored, so it is gone. Start again, and create an account. If the office has opened one for your old sign-up code, use your spare key.`
           : revoked
             ? `Its key for account ${account} has been revoked, as when another phone takes over. If that was not you, use your spare key now.`
             : `Account ${account} does not have its key, as after a restore of the exchange, a move that did not get through, or one whose fee it could not pay. Use your spare key now, since a phone that you had revoked may work again.`}

@@ -18,7 +18,8 @@ async function newDevice(spare: Spare, paper = spare): Promise<Device> {
   return { phone, spare: key, sparePublic: publicKey, purses: [await paper.purse(phone.publicKey)], unwanted: [] };
 }
 
-const signUp = async (spare: Spare, madePaper = true) => createDevice({ ...(await newDevice(spare)), madePaper });
+/** Only a new paper signs up. An earlier phone may hold any other, and only a takeover can end that. */
+const signUp = async (spare: Spare) => createDevice({ ...(await newDevice(spare)), madePaper: true });
 
 function KeyFee({ client, twice }: { client?: Client; twice?: boolean }) {
   return client?.chain.addKeyFee ? (
@@ -111,7 +112,10 @@ function TakeOver({
     return (
       <Screen title="No account found" back={onBack}>
         <p>If your paper shows an account number, go back and enter it. Otherwise this key has no account yet.</p>
-        <Form label="Sign up with this key" kind="secondary" onSubmit={() => signUp(spare, false)} />
+        <p>
+          If you have asked for one with this key, keep the paper, and come back when the account is open. If not, go
+          back and create an account, with a new spare key.
+        </p>
       </Screen>
     );
   }

@@ -1,0 +1,10 @@
+# AP600: the end of a takeover showed "signed out" for a moment, and lost a form
+
+Status: fixed
+
+- **Found by** a run of CI on a busy machine.
+- **Showed:** just after a takeover, a test filled in a payment and waited for ever for its review.
+- **Cause:** the screen reads the account once a second, and the upkeep of keys reads it for itself. The upkeep saw the phone's own key and let go of the spare, while the screen's account did not have the new key yet. Until its next read the screen had no key, said "This phone is signed out", and dropped what had been typed. A sign-up ends by the same code.
+- **Fix:** the upkeep hands its reading to the screen first, which uses it while its own lacks the phone's key.
+- **Left:** by reading, a second tab of the same browser can still show that for a second, if its own upkeep has not read the account by then.
+- **Test:** "a form outlasts the end of a takeover that the screen has not yet read", in `web/test/app/keys.ts`. It holds the screen's read back, and without the fix fails as CI did.
