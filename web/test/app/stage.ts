@@ -101,7 +101,12 @@ function phoneOf(page: Page, origin: string) {
   const reach = (state: "Accepted" | "Posted" | "Final") =>
     page.getByRole("listitem", { name: `${state}: yes` }).waitFor();
 
-  const close = () => page.context().close();
+  /** Leaves the app first, since a page that is closing gets requests past its routes. */
+  async function close(): Promise<void> {
+    const context = page.context();
+    await Promise.all(context.pages().map((tab) => tab.goto("about:blank")));
+    await context.close();
+  }
 
   return { page, close, open, card, control, tap, fill, see, look, makeKeys, keepSpare, number, signUp, reach };
 }
