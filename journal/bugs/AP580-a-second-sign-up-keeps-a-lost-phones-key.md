@@ -9,3 +9,5 @@ Status: fixed
 - **Not chosen:** having such a sign-up replace the paper as soon as the account opens. The lost phone would spend until the second was next opened, with nothing to tell the user so.
 - **Cost:** a paper alone no longer shows its sign-up code or draws the faucet. Whoever has not sent the code creates an account with a new paper. An account that was opened this way earlier still needs its spare key replaced.
 - **Test:** "the paper of a phone that is lost before its account opens can only take over, which ends it", in `web/test/app/lost-keys.ts`.
+
+Second reading, of the code and the changed tests only: they are as strict as before. Nobody else has tried the fix in a browser.

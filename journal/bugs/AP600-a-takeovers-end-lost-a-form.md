@@ -8,3 +8,5 @@ Status: fixed
 - **Fix:** the upkeep hands its reading to the screen first, which uses it while its own lacks the phone's key.
 - **Left:** by reading, a second tab of the same browser can still show that for a second, if its own upkeep has not read the account by then.
 - **Test:** "a form outlasts the end of a takeover that the screen has not yet read", in `web/test/app/keys.ts`. It holds the screen's read back, and without the fix fails as CI did.
+
+Second reading, of the code and the changed tests only: they are as strict as before. Nobody else has tried the fix in a browser.

@@ -15,3 +15,5 @@ That was four engines on real sockets, with a mock as the fifth. Real processes 
 **What is left.** With wrong clocks on half of those that vote, a restart of a right one loses the time for which the ledger stood. If that is over a minute, the jump can still come, as it did in earlier releases. That is listed under PR3.
 
 **Test.** `comet.TestDatesRunOnThoughTwoClocksAreBehindAndAValidatorIsDown` failed before. The first case now passes too.
+
+Second reading, of the code only: nothing found. CometBFT locks a block before every precommit for one, so `voteDate` always has it.

@@ -21,3 +21,6 @@ Three of the new scenarios also ran on 80eb7e1, which has the bugs that they are
 | `stale-quotes` | ORDER-11 broke | held |
 
 A first try at `early-turn`, as a step of `turns` with one forced cancel a block, held on 80eb7e1 too, and was dropped.
+
+Second reading of the judges that changed with this check. ROOT-3 follows the manual's bound for retrials only above 200 liars, and that bound is itself the open bug PR4. POST-4 excuses only a sequencer that no new connection can reach.
+`idle` had been cut to two validators to finish sooner, and has its five back. A scenario is now ended as hung after 15 minutes, not 10, which judges no promise.
