@@ -615,6 +615,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [ER500](ER500-a-second-restore-dropped-revocations.md) | a second restore dropped the revocations that the first had carried | fixed |
 | [ER501](ER501-a-restore-forgot-the-last-backup.md) | after a restore, `act` forgot the last backup | fixed |
 | [ER502](ER502-configure-dropped-a-units-settings.md) | `configure` dropped a unit's settings | fixed |
+| [SQ500](SQ500-the-last-words-cut-off-requests.md) | a stopped node's last words ended by cutting off requests | fixed |
 
 ## Reported, and not in this code
 

@@ -117,6 +117,29 @@ func TestARequestThatCrossesTheCloseOfItsConnectionIsAnswered(t *testing.T) { //
 	}
 }
 
+func TestARequestThatCrossesTheEndOfANodesLastWordsIsAnswered(t *testing.T) { // POST-4, SQ500
+	address, err := serve.FreeAddress()
+	require.NoError(t, err)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	done := make(chan error, 1)
+	go func() { done <- serve.Config{Listen: address}.SayWhy(ctx, chain, io.ErrShortWrite) }()
+	var k kept
+	require.Eventually(t, func() bool { k.Conn, err = net.Dial("tcp", address); return err == nil }, patience, poll)
+	defer k.Close()
+	k.answers = bufio.NewReader(k.Conn)
+	_, err = k.call()
+	require.NoError(t, err)
+
+	stop()
+	_, _ = k.answers.Peek(1) // the link holds the request until the node is done with the connection
+	_, _ = io.WriteString(k, "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
+	response, err := http.ReadResponse(k.answers, nil)
+	require.NoError(t, err, "the request got no answer")
+	require.NoError(t, response.Body.Close())
+	require.NoError(t, <-done)
+}
+
 func writeKeyPair(t *testing.T, pair tls.Certificate) (certFile, keyFile string) {
 	key, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
 	require.NoError(t, err)

@@ -57,7 +57,7 @@ func (c Config) SayWhy(ctx context.Context, chain frame.ChainID, cause error) er
 	defer cancel()
 	why := func() error { return cause }
 	s := New(chain, why)
-	s.stopped = cause.Error()
+	s.stopped, s.Drain, s.Linger = cause.Error(), 2*time.Second, 100*time.Millisecond
 	s.Mux.Handle("/", probe(why))
 	return s.Run(ctx, c)
 }
