@@ -91,13 +91,14 @@ type builder struct {
 
 func newBuilder(o *Options, w *writer, pen *preview.Pen, pace *pace, flights chan<- flight) *builder {
 	log, head, blockTime, limits := o.Replica.Log(), o.View.Head(), o.Genesis.BlockTime(), o.Genesis.Limits
+	open := fromLog(log.Open, head.Late)
 	return &builder{
 		writer: w, view: o.View, pen: pen, pace: pace, replica: o.Replica, flights: flights, log: o.Log,
 		entry: w.begin(), tickets: log.Tickets, inbox: log.Inbox, covered: covered{}, unposted: unposted{byAccount: map[uint64][]placement{}},
 		margins: margins{fading{span: blockTime}}, head: head, room: head.Room, blockTime: blockTime,
 		// A forced order can be kept waiting for no longer than the inbox's blocks.
 		outage: outage{patience: o.Patience, grace: min(o.Patience, time.Duration(limits.InboxBlocks)*blockTime),
-			blockTime: blockTime, lastOpen: time.UnixMilli(log.Open), logged: time.UnixMilli(log.Open)},
+			blockTime: blockTime, lastOpen: open, logged: open},
 		sweeper: sweeper{blockTime: blockTime, batchBlocks: limits.BatchBlocks},
 	}
 }

@@ -79,6 +79,17 @@ func (o *outage) notes(now time.Time, open bool) bool {
 	return due
 }
 
+// forLog returns lastOpen, and [fromLog] reads it. Two leaders' clocks may differ by just as much as an outage between them lasted,
+// so each checks its own against the date of its last block, which came so late. Both only make a gap longer.
+func (o *outage) forLog(late time.Duration) time.Time {
+	slowBlock := o.patience / 4 // is no sign of a wrong clock
+	return o.lastOpen.Add(-max(0, late-slowBlock))
+}
+
+func fromLog(millis int64, late time.Duration) time.Time {
+	return time.UnixMilli(millis).Add(min(0, late))
+}
+
 // stranded takes a clock that is far behind the last leader's for an outage too, since it could hide one.
 func (o *outage) stranded(now time.Time) bool { return now.Sub(o.lastOpen).Abs() > o.patience }
 
@@ -131,6 +142,6 @@ func (b *builder) reopen(now time.Time, reached bool, silent time.Time) {
 		b.own(frame.Op{Kind: frame.ResumeTrading})
 	}
 	if o.notes(now, !holding && reached && silent.IsZero()) {
-		b.entry.Open(o.lastOpen)
+		b.entry.Open(o.forLog(b.head.Late))
 	}
 }

@@ -113,6 +113,27 @@ func TestAChangeOfLeaderHidesNoneOfASilence(t *testing.T) { // SQ521
 	}
 }
 
+// holdsWithClocks reports whether a hold follows a gap between two leaders whose clocks are so many seconds ahead of the ledger's dates.
+func holdsWithClocks(gap, first, second time.Duration) bool {
+	start := time.Unix(1e9, 0)
+	before := outage{patience: 10 * time.Second, lastOpen: start.Add(first * time.Second)}
+	logged, now := before.forLog(first*time.Second).UnixMilli(), start.Add((gap+second)*time.Second)
+	after := outage{patience: 10 * time.Second, grace: 10 * time.Second, blockTime: 2 * time.Second, lastOpen: fromLog(logged, second*time.Second)}
+	return after.holds(moment{now: now, seen: now, reached: true, quoted: true, height: 20})
+}
+
+func TestAWrongClockHidesNoOutage(t *testing.T) { // SQ760
+	for first := time.Duration(-60); first <= 60; first++ {
+		for second := time.Duration(-60); second <= 60; second++ {
+			for _, gap := range []time.Duration{13, 27, 50} {
+				require.True(t, holdsWithClocks(gap, first, second), "%d s between clocks that are %d and %d s ahead", gap, first, second)
+			}
+		}
+	}
+	require.False(t, holdsWithClocks(5, 0, 0))
+	require.False(t, holdsWithClocks(5, 2, -2), "clocks are never quite right")
+}
+
 func TestACutOfClientsAloneIsHeldToo(t *testing.T) {
 	const symptom = "no hold follows"
 	knownbug.Expect(t, knownbug.Bug{ID: "SQ200", Symptom: symptom}, func(t *testing.T) {

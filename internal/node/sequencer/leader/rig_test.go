@@ -180,7 +180,8 @@ func (n *rigNode) follow(ctx context.Context, base *ledger.State) {
 			txs = append(txs, d.Sign(operator, base.ID()).Reference([]ledger.Receipt{d.Receipt(validator, base.ID(), 0, base.Height())}))
 		}
 		effects := must(base.Apply(append(txs, block.others...), block.chunks...))
-		check(n.view.Execute(ctx, &follow.Block{State: base, Effects: effects, Save: effects.Height%blocksPerSave == 0}))
+		date := time.Now().Add(-n.view.Genesis.BlockTime())
+		check(n.view.Execute(ctx, &follow.Block{Block: ledgerclient.Block{Time: date}, State: base, Effects: effects, Save: effects.Height%blocksPerSave == 0}))
 	}
 	n.view.Wait()
 }

@@ -69,7 +69,7 @@ type session struct {
 
 func newSession(options Options, known *sequences) *session {
 	return &session{Options: options, logID: options.Replica.Log().ID, sequences: known, arrived: make(chan struct{}, 1),
-		lastJob: surelyOpen(time.UnixMilli(options.Replica.Log().Open), options.LostAfter),
+		lastJob: surelyOpen(fromLog(options.Replica.Log().Open, options.View.Head().Late), options.LostAfter),
 		ripe:    make(chan struct{}, 1), pace: newPace(&options),
 		batches: make(chan batch, maxDrafted), weights: make(chan weighed, maxDrafted+2), dispatched: known.tickets.next - 1, weighed: known.tickets.next - 1}
 }

@@ -65,7 +65,8 @@ type Taken struct {
 // Head is the ledger after one block. It is never changed.
 type Head struct {
 	Height      uint64
-	Seen        time.Time // when this node got it
+	Seen        time.Time     // when this node got it
+	Late        time.Duration // how long after its date made it due. A clock that is behind the validators' makes it negative.
 	Chunk       backlog.Link
 	Taken       []Taken // the last chunks, through Chunk
 	Operator    genesis.Address
@@ -288,6 +289,7 @@ func (v *View) install(head, ran *Head, cells *state.Store) {
 func (v *View) Execute(ctx context.Context, block *follow.Block) error {
 	v.ran.CompareAndSwap(nil, v.Head())
 	effects, head := block.Effects, nextHead(v.Head(), block)
+	head.Late = head.Seen.Sub(block.Time.Add(v.Genesis.BlockTime())) // a block has the date at which the one before was decided
 	v.head.Store(head)
 	v.stuck.Store(nil)
 	v.Advanced.Notify()
