@@ -46,10 +46,11 @@ func checkDate(block *types.Block, voters *types.ValidatorSet, now time.Time) er
 // are ahead, [checkDate] would refuse every block. So a node that most validators are far behind goes by their clocks.
 //
 // But those may be the wrong ones, beside a validator that is down. Dates would then stand still, and jump at its return, with
-// too few votes behind them. So they also run on from the last that was agreed, in steps that every clock takes.
+// too few votes behind them. So they also run on from the last that was agreed. And while enough clocks are behind
+// to leave a jump with too few votes, as after any stop, dates move in steps that every clock takes.
 func (e *Engine) voteDate() time.Time {
 	date, last := e.now().UTC(), e.consensus.LockedBlock.Time
-	reached := e.rollCall.dateOfMost(date)
+	reached, step := e.rollCall.dateOfMost(date), last.Add(clockTolerance/2)
 	if date.Sub(reached) <= clockTolerance/2 {
 		e.agreed = runningDate{date, time.Now()}
 	} else {
@@ -57,7 +58,10 @@ func (e *Engine) voteDate() time.Time {
 		if e.agreed.date.IsZero() {
 			e.agreed = runningDate{last, time.Now()}
 		}
-		date = later(reached, slices.MinFunc([]time.Time{date, e.agreed.now(), last.Add(clockTolerance / 2)}, time.Time.Compare))
+		date = later(reached, slices.MinFunc([]time.Time{date, e.agreed.now(), step}, time.Time.Compare))
+	}
+	if date.After(step) && e.rollCall.mayRefuse(date) {
+		date = step
 	}
 	return later(date, last.Add(time.Millisecond)).UTC()
 }
@@ -71,6 +75,23 @@ func (r runningDate) now() time.Time { return r.date.Add(time.Since(r.at)) }
 func (r *rollCall) dateOfMost(own time.Time) time.Time {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	dates, majority := r.dates(own), r.turns/2+1
+	if len(dates) < majority {
+		return own
+	}
+	return dates[len(dates)-majority]
+}
+
+// mayRefuse reports whether so many clocks are far behind a date that a quorum's votes could hold no majority for it.
+func (r *rollCall) mayRefuse(date time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	dates, enough := r.dates(date), r.quorum-r.turns/2
+	return len(dates) >= enough && date.Sub(dates[enough-1]) > clockTolerance/2
+}
+
+// dates returns own and what the others' clocks show, up to own, in order. The caller holds the lock.
+func (r *rollCall) dates(own time.Time) []time.Time {
 	dates := []time.Time{own}
 	for _, l := range r.links {
 		switch {
@@ -81,10 +102,6 @@ func (r *rollCall) dateOfMost(own time.Time) time.Time {
 			dates = append(dates, time.UnixMilli(l.last.Date).Add(time.Since(l.heardAt)))
 		}
 	}
-	majority := r.turns/2 + 1
-	if len(dates) < majority {
-		return own
-	}
 	slices.SortFunc(dates, time.Time.Compare)
-	return dates[len(dates)-majority]
+	return dates
 }

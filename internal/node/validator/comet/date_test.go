@@ -2,11 +2,13 @@ package comet
 
 import (
 	"math"
+	"slices"
 	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
@@ -92,6 +94,40 @@ func TestDatesRunOnThoughTwoClocksAreBehindAndAValidatorIsDown(t *testing.T) { /
 	require.Greater(t, advance(), 5*time.Millisecond, "after a restart")
 }
 
+// The ledger has stood for an hour, or three clocks have jumped by as much. One of the three reports its clock, and does not vote.
+func TestABlockIsTakenAfterALongStopThoughTwoClocksAreBehind(t *testing.T) { // LE761
+	g, _ := testGenesis(5)
+	voters, last := signed.NewValidators(g).Set(), time.Now().UTC()
+	now := last.Add(time.Hour)
+	clocks := []time.Time{last, last, now, now, now}
+	block := &types.Block{Height: 2, LastCommit: new(types.Commit)}
+	for i, own := range clocks[:4] {
+		e := &Engine{now: func() time.Time { return own }, consensus: new(consensus.State), rollCall: &rollCall{turns: 5, quorum: 4, links: map[p2p.ID]*link{}}}
+		e.consensus.LockedBlock = &types.Block{Header: types.Header{Time: last}}
+		for peer, clock := range slices.Delete(slices.Clone(clocks), i, i+1) {
+			e.rollCall.links[p2p.ID(strconv.Itoa(peer))] = &link{heardAt: time.Now(), last: report{Clock: 1, Date: clock.UnixMilli()}}
+		}
+		block.LastCommit.Signatures = append(block.LastCommit.Signatures,
+			types.CommitSig{BlockIDFlag: types.BlockIDFlagCommit, ValidatorAddress: voters.Validators[i].Address, Timestamp: e.voteDate()})
+	}
+	block.Time = must(sm.MedianTime(block.LastCommit, voters))
+	for _, clock := range clocks {
+		require.NoError(t, checkDate(block, voters, clock))
+	}
+	require.Equal(t, clockTolerance/2, block.Time.Sub(last), "dates catch up")
+}
+
+func TestOneClockOfFiveOrSevenCannotHoldDatesBack(t *testing.T) {
+	for _, validators := range []int{5, 7} {
+		r := &rollCall{turns: validators, quorum: 2*validators/3 + 1, links: map[p2p.ID]*link{}}
+		for _, behind := range []p2p.ID{"one", "two"} {
+			require.False(t, r.mayRefuse(time.Now()))
+			r.links[behind] = &link{heardAt: time.Now(), last: report{Clock: 1, Date: time.Now().Add(-time.Hour).UnixMilli()}}
+		}
+		require.True(t, r.mayRefuse(time.Now()))
+	}
+}
+
 func TestOnlyAMajorityOfAllValidatorsSetsANodesDateBack(t *testing.T) {
 	const hour, none = time.Hour, time.Duration(math.MaxInt64)
 	for name, c := range map[string]struct {
@@ -121,7 +157,7 @@ func TestOnlyAMajorityOfAllValidatorsSetsANodesDateBack(t *testing.T) {
 	}
 }
 
-// A third clock that was ahead has stopped without a vote.
+// The ledger has stood for an hour. One clock is that far behind, and a liar that reported a right one votes with it.
 func TestABlockIsTakenThoughHalfOfItsVotesAreDatedAhead(t *testing.T) {
 	const symptom = "no quorum takes the block"
 	knownbug.Expect(t, knownbug.Bug{ID: "PR3", Symptom: symptom}, func(t *testing.T) {
