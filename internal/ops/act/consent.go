@@ -147,6 +147,12 @@ func (s *signer) describe(c validator.Checked, o Options) {
 		o.say("  %s… becomes a validator, and must sign too.", k.Short())
 	}
 	o.say("  It has %d validators. The posting key is %s….", len(a.Validators), a.Operator.Short())
+	if own := s.State().Operator(); own != a.Operator {
+		o.say("  This node's blocks name another, %s….", own.Short())
+	}
+	if seen := s.furthest(a.Cut.Height); seen.Height > a.Cut.Height && seen.PostingKey != a.Operator {
+		o.say("  A verifier saw another in use at block %d, %s….", seen.Height, seen.PostingKey.Short())
+	}
 	move, err := ledger.DecodeMove(a.Move)
 	if err == nil {
 		describeMove(s.State(), move, o)

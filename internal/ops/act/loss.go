@@ -71,12 +71,18 @@ func (s *signer) checkFollowed(pruned uint64, o Options) error {
 		"Start the verifiers, have a challenger serve reads and list it under `snapshot`, or find a later disk or a whole backup. If another ledger node or verifier has what is needed, add --pruned", ErrNotAgreed, pruned)
 }
 
-// checkPostingKey refuses to bring back a key that lost blocks replaced, perhaps since it was stolen, unless the owner has named it.
+// checkPostingKey refuses to bring back a key that was replaced, perhaps since it was stolen. A script may have the key
+// from an old copy of the cluster's folder, so only an owner who is asked can name one that neither the blocks nor a verifier has in use.
 func (s *signer) checkPostingKey(a *era.Act, o Options) error {
-	for _, v := range s.survivors {
-		if o.PostingKey == (genesis.Address{}) && v.Height > a.Cut.Height && v.PostingKey != a.Operator {
-			return fmt.Errorf("the verifier %s says that by block %d the posting key was %s…, and not %s…; name the sequencers' present key with --posting-key",
-				v.address, v.Height, v.PostingKey.Short(), a.Operator.Short())
+	later := slices.DeleteFunc(slices.Clone(s.survivors), func(v survivor) bool { return v.Height <= a.Cut.Height })
+	inUse := s.State().Operator() == a.Operator || slices.ContainsFunc(later, func(v survivor) bool { return v.PostingKey == a.Operator })
+	if o.PostingKey != (genesis.Address{}) && (inUse || o.Ask != nil) {
+		return nil
+	}
+	for _, v := range later {
+		if v.PostingKey != a.Operator {
+			return fmt.Errorf("the verifier %s says that by block %d the posting key was %s…, and not %s…; name the sequencers' present key with --posting-key. "+
+				"To name one that is new to the chain, run this at a terminal without --yes", v.address, v.Height, v.PostingKey.Short(), a.Operator.Short())
 		}
 	}
 	return nil

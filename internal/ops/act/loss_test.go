@@ -43,6 +43,16 @@ func TestARollbackBringsBackNoPostingKeyThatWasReplaced(t *testing.T) { // ER107
 	require.Equal(t, next, must(act.All(t.Context(), s.homes, o)).Operator)
 }
 
+func TestAScriptCannotNameAPostingKeyThatTheBlocksAndTheVerifiersDeny(t *testing.T) { // ER762
+	s := stopped(t)
+	stale := genesis.Address(keyfile.Public(must(keyfile.Generate(filepath.Join(t.TempDir(), "stale.key")))))
+	o := act.Options{Lossy: true, PostingKey: stale, Challengers: s.survivor(ledgerclient.Loss{PostingKey: s.Genesis.Operator})}
+	_, err := act.All(t.Context(), s.homes, o)
+	require.ErrorContains(t, err, "the posting key was "+s.Genesis.Operator.Short())
+	o.Ask = func(string) (string, error) { return "yes", nil }
+	require.Equal(t, stale, must(act.All(t.Context(), s.homes, o)).Operator, "an owner who is asked can")
+}
+
 func TestANewKeyOnAnEmptyDiskDraftsNothingAndJudgesNoPostingKey(t *testing.T) { // ER110
 	s := stopped(t)
 	s.Wipe(0)
