@@ -12,7 +12,7 @@ That was four engines on real sockets, with a mock as the fifth. Real processes 
 
 **Not taken.** Counting only validators that vote: one that has just caught up often misses its first block. A fixed step for each block: clocks that are ahead would drag the dates along.
 
-**What is left.** With wrong clocks on half of those that vote, a restart of a right one loses the time for which the ledger stood. If that is over a minute, the jump can still come, as it did in earlier releases. That is listed under PR3.
+**What is left.** With wrong clocks on half of those that vote, a restart of a right one loses the time for which the ledger stood. We thought that this needed a stop of over a minute, but short ones added up: [LE761](LE761-short-stops-added-up-and-halted-the-ledger.md).
 
 **Test.** `comet.TestDatesRunOnThoughTwoClocksAreBehindAndAValidatorIsDown` failed before. The first case now passes too.
 

@@ -17,6 +17,8 @@ No later round can change those votes, so every proposal is refused.
 
 **Tests.** `comet.TestTheLedgerGoesOnThoughHalfOfTheClocksAreAhead` runs four engines, and halted before. See also `TestOnlyAMajorityOfAllValidatorsSetsANodesDateBack`. It was not staged on real processes, which share one clock.
 
-**What is left.** If a true majority jumps ahead, and one of it stops before its precommit for that block, the others have dated theirs ahead and are no majority. Nothing tells those votes from a minority's. `comet.TestABlockIsTakenThoughHalfOfItsVotesAreDatedAhead` is expected to fail.
+**Second fix.** [LE761](LE761-short-stops-added-up-and-halted-the-ledger.md) has dates move in steps while enough clocks are behind. That covers a majority that jumps ahead, and a long outage.
+
+**What is left.** One clock that is behind does not start those steps, or one liar could hold dates back. So after an outage of over a minute, a liar that reports a right clock and votes with that one can leave a date that only two of five have reached. `comet.TestABlockIsTakenThoughHalfOfItsVotesAreDatedAhead` has those votes, and is expected to fail.
 
 Second reading: the fix caused a new halt, [LE560](LE560-dates-stood-still-and-then-jumped.md), which is fixed. Five real nodes, two of them of 80eb7e1, took one another's reports and dates through kills and pauses.

@@ -12,3 +12,5 @@ change of leader already shows a gap of up to 3.5 s at 2 s blocks, and one late 
 Holding only after an outage that a node has itself seen, such as 3.2 s with no gateway, would narrow the bug and not end it.
 
 **Test.** `leader.TestAShortOutageIsHeldToo` is expected to fail. It was not staged on real processes, and no fix was built.
+
+What [a wrong clock](SQ760-a-wrong-clock-hid-an-outage.md) can still hide counts as part of this bug.

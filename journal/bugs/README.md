@@ -616,6 +616,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [ER501](ER501-a-restore-forgot-the-last-backup.md) | after a restore, `act` forgot the last backup | fixed |
 | [ER502](ER502-configure-dropped-a-units-settings.md) | `configure` dropped a unit's settings | fixed |
 | [SQ500](SQ500-the-last-words-cut-off-requests.md) | a stopped node's last words ended by cutting off requests | fixed |
+| [SQ760](SQ760-a-wrong-clock-hid-an-outage.md) | a sequencer's wrong clock hid an outage | fixed |
+| [LE761](LE761-short-stops-added-up-and-halted-the-ledger.md) | short stops added up, and halted the ledger | fixed |
+| [ER762](ER762-a-stale-folder-brought-back-a-posting-key.md) | a stale `cluster/` brought back a stolen posting key | fixed |
 
 ## Reported, and not in this code
 
