@@ -113,25 +113,25 @@ func TestAChangeOfLeaderHidesNoneOfASilence(t *testing.T) { // SQ521
 	}
 }
 
-// holdsWithClocks reports whether a hold follows a gap between two leaders whose clocks are so many seconds ahead of the ledger's dates.
+// holdsWithClocks reports whether a hold follows a gap between two leaders whose clocks are so far ahead of the ledger's dates.
 func holdsWithClocks(gap, first, second time.Duration) bool {
 	start := time.Unix(1e9, 0)
-	before := outage{patience: 10 * time.Second, lastOpen: start.Add(first * time.Second)}
-	logged, now := before.forLog(first*time.Second).UnixMilli(), start.Add((gap+second)*time.Second)
-	after := outage{patience: 10 * time.Second, grace: 10 * time.Second, blockTime: 2 * time.Second, lastOpen: fromLog(logged, second*time.Second)}
+	before := outage{patience: 10 * time.Second, lastOpen: start.Add(first)}
+	logged, now := before.forLog(first).UnixMilli(), start.Add(gap+second)
+	after := outage{patience: 10 * time.Second, grace: 10 * time.Second, blockTime: 2 * time.Second, lastOpen: fromLog(logged, second)}
 	return after.holds(moment{now: now, seen: now, reached: true, quoted: true, height: 20})
 }
 
 func TestAWrongClockHidesNoOutage(t *testing.T) { // SQ760
-	for first := time.Duration(-60); first <= 60; first++ {
-		for second := time.Duration(-60); second <= 60; second++ {
-			for _, gap := range []time.Duration{13, 27, 50} {
-				require.True(t, holdsWithClocks(gap, first, second), "%d s between clocks that are %d and %d s ahead", gap, first, second)
+	for first := -time.Minute; first <= time.Minute; first += time.Second {
+		for second := -time.Minute; second <= time.Minute; second += time.Second {
+			for _, gap := range []time.Duration{13 * time.Second, 27 * time.Second, 50 * time.Second} {
+				require.True(t, holdsWithClocks(gap, first, second), "%v between clocks that are %v and %v ahead", gap, first, second)
 			}
 		}
 	}
-	require.False(t, holdsWithClocks(5, 0, 0))
-	require.False(t, holdsWithClocks(5, 2, -2), "clocks are never quite right")
+	require.False(t, holdsWithClocks(5*time.Second, 0, 0))
+	require.False(t, holdsWithClocks(5*time.Second, 2*time.Second, -2*time.Second), "clocks are never quite right")
 }
 
 func TestACutOfClientsAloneIsHeldToo(t *testing.T) {

@@ -181,7 +181,7 @@ func (n *rigNode) follow(ctx context.Context, base *ledger.State) {
 		}
 		effects := must(base.Apply(append(txs, block.others...), block.chunks...))
 		date := time.Now().Add(-n.view.Genesis.BlockTime())
-		check(n.view.Execute(ctx, &follow.Block{Block: ledgerclient.Block{Time: date}, State: base, Effects: effects, Save: effects.Height%blocksPerSave == 0}))
+		check(n.view.Execute(ctx, &follow.Block{Time: date, State: base, Effects: effects, Save: effects.Height%blocksPerSave == 0}))
 	}
 	n.view.Wait()
 }

@@ -103,7 +103,7 @@ func TestABlockIsTakenAfterALongStopThoughTwoClocksAreBehind(t *testing.T) { // 
 	block := &types.Block{Height: 2, LastCommit: new(types.Commit)}
 	for i, own := range clocks[:4] {
 		e := &Engine{now: func() time.Time { return own }, consensus: new(consensus.State), rollCall: &rollCall{turns: 5, quorum: 4, links: map[p2p.ID]*link{}}}
-		e.consensus.LockedBlock = &types.Block{Header: types.Header{Time: last}}
+		e.consensus.LockedBlock = &types.Block{Time: last}
 		for peer, clock := range slices.Delete(slices.Clone(clocks), i, i+1) {
 			e.rollCall.links[p2p.ID(strconv.Itoa(peer))] = &link{heardAt: time.Now(), last: report{Clock: 1, Date: clock.UnixMilli()}}
 		}
