@@ -619,6 +619,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [SQ760](SQ760-a-wrong-clock-hid-an-outage.md) | a sequencer's wrong clock hid an outage | fixed |
 | [LE761](LE761-short-stops-added-up-and-halted-the-ledger.md) | short stops added up, and halted the ledger | fixed |
 | [ER762](ER762-a-stale-folder-brought-back-a-posting-key.md) | a stale `cluster/` brought back a stolen posting key | fixed |
+| [UP763](UP763-a-validator-a-block-behind-would-not-finish.md) | a validator that was a block behind would not finish one | fixed |
+| [ER764](ER764-a-drafter-whose-clock-was-ahead.md) | a drafter whose clock was ahead can sign no other act | open |
 
 ## Reported, and not in this code
 

@@ -208,6 +208,16 @@ func TestABlockIsFinishedThoughAnActWasHalfSigned(t *testing.T) { // UP87
 	w.agree(0, 1, 2, 3)
 }
 
+func TestValidatorsThatAreABlockBehindCanBeToldToFinish(t *testing.T) { // UP763
+	t.Parallel()
+	w, open := halfDecided(t)
+	s := w.Open(0)
+	require.ErrorContains(t, s.Finish(open+100), fmt.Sprint("until it has block ", open+99))
+	s.Close()
+	w.finish(t, open+1)
+	require.Equal(t, open+1, awaitProblem(t, w.Cluster, ledgerclient.AwaitsAct, 0, 1, 2, 3))
+}
+
 func TestAVoteThatIsCastCannotBeTakenBack(t *testing.T) {
 	t.Parallel()
 	w, open := halfDecided(t)

@@ -23,6 +23,10 @@ import (
 // maxLead is how far past a signer's clock an act's number may be. A larger one would bar every later act.
 const maxLead = 24 * time.Hour
 
+// mostToFinish is how many blocks a node may lack and yet be told to finish. Nodes that stop together differ by a block or two.
+// The order vouches for the disk, so it must not cover a disk that is old, or a height that was mistyped.
+const mostToFinish = 4
+
 // Why a validator will not say that an act loses nothing.
 var (
 	ErrMayLose      = errors.New("blocks may have been lost")
@@ -186,6 +190,11 @@ func (s *Stopped) Draft(kind era.Kind) (*Draft, error) {
 	d.Handovers = handoversUpTo(s.n.eras.list(), s.State().Height())
 	number := max(uint64(s.n.hooks.Now().UnixMilli()), s.Newest.Number+1)
 	if p := s.n.eras.pledged.Load(); p != nil {
+		if signed := time.UnixMilli(int64(p.Opens.Number)); signed.Sub(s.Now()) > maxLead {
+			return nil, fmt.Errorf("this key signed an act that is dated %s, and this machine's clock says %s. If the clock is right now, "+
+				"and no other validator signed that act, draft on another, which must have all the blocks to keep; "+
+				"once the ledger runs, start this node on an empty data folder", signed.UTC().Format(time.DateTime), s.Now().UTC().Format(time.DateTime))
+		}
 		number = max(number, p.Opens.Number+1)
 	}
 	_, _ = rand.Read(nonce[:]) // it never fails
@@ -346,12 +355,15 @@ func (c Checked) Signatures() (count int, lacking error) {
 	return len(voters) + len(offered.Without(voters)), lacks(c.Act(), c.Signers, c.Offers)
 }
 
-// Finish has the node help to decide the block after its last, whoever is absent, and then wait for an act.
+// Finish has the node help to decide the blocks up to a height, whoever is absent, and then wait for an act.
 // It takes back a vote that the key has only offered.
 func (s *Stopped) Finish(height uint64) error {
 	last := s.State().Height()
-	if height != last && height != last+1 {
-		return fmt.Errorf("this node has %d blocks, so it can finish only block %d", last, last+1)
+	if height < last {
+		return fmt.Errorf("this node has %d blocks, so block %d is decided; draft the act on this validator", last, height)
+	} else if height > last+mostToFinish {
+		return fmt.Errorf("this node has only %d blocks. If %d is the right block, finish it on the others, and start this node beside them "+
+			"until it has block %d; then stop it, and run this again", last, height, height-1)
 	}
 	if err := s.Lossless(height); err != nil {
 		return err

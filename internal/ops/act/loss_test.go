@@ -20,6 +20,7 @@ import (
 	"github.com/tidewell/quayside/internal/ops/act"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // survivor returns the address of a verifier that has outlived the ledger's last blocks.
@@ -77,6 +78,18 @@ func TestASlowClockGivesOutNoNumberThatAVerifierHasSeen(t *testing.T) { // ER202
 	require.ErrorContains(t, err, "Set the clock")
 	o.Hooks.Now = func() time.Time { return truth }
 	must(act.All(t.Context(), s.homes, o))
+}
+
+func TestADrafterWhoseClockWasAheadDraftsAgainOnceItIsSet(t *testing.T) {
+	const symptom = "this key signed an act that is dated"
+	knownbug.Expect(t, knownbug.Bug{ID: "ER764", Symptom: symptom}, func(t *testing.T) {
+		s := stopped(t)
+		ahead := act.Options{Lossy: true}
+		ahead.Hooks.Now = func() time.Time { return time.Now().AddDate(0, 1, 0) }
+		s.mustSign(0, ahead)
+		require.NoError(t, os.Remove(s.file))
+		s.mustSign(0, act.Options{Lossy: true})
+	})
 }
 
 func TestAVerifierThatMissedARestoreDecidesNoRevocation(t *testing.T) { // ER204
