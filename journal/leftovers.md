@@ -69,7 +69,7 @@ The states come from reading the entries and the code. None was staged again for
 | ST65 | CI has no `govulncheck`, and tests vector kernels only where the processor has them. | **Still so:** [ST65](bugs/ST65-ci-passed-a-panic.md) |
 | POST-7, SQ15, GM71, GM72, VE30 | Each fix rests on an inferred cause or an indirect test. | **Untried** since. |
 | fresh cases | `status` calls a frozen sequencer the leader. | Fixed: [LV109](bugs/LV109-status-misjudged-a-frozen-leader.md) |
-| [storm](storm.md) | Thousands of reconnecting clients keep a storm going. | Limit. [It failed again](storm.md#again-on-three-shared-cores), and the nodes waited for a core. Only a load shows it, so it has no certain test. |
+| [storm](storm.md) | Thousands of reconnecting clients keep a storm going. | Open, with a command in place of a test. [It failed again](storm.md#again-on-three-shared-cores), and the nodes waited for a core. Only a load shows it, so it has no certain test. |
 | [closing-check](closing-check.md) | Overload at the real caps gives slow receipts and millions of `unknown`. | Limit, likewise. It showed again on shared cores, and what it waits for is **unexplained**. |
 | [715e958](promise-checks/715e958.md) | Replay crawls while archives hang. | Fixed: [GM202](bugs/GM202-a-reader-left-the-only-sound-node.md) |
 | 715e958 | An archive's volume was not replaced in 45 s. | **Unexplained.** It held in later checks. |

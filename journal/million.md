@@ -16,7 +16,7 @@ One thread's speed varied by half from minute to minute. The clock is without ce
 | 400k; 12; `lanes` | the liars read surveys; a leaner prefetcher | 37; under that; none | 46 | **32.4** | failed, and stopped at block 200 |
 | the same, with no history | smaller caches | 33; 35; 52 | 57 | 29.7 | **passed,** with seed 3780414059 |
 
-By the last run a new cluster's challengers kept no history, so the drill's keeps none either. One that does has not been drilled again.
+By the last run a new cluster's challengers kept no history, so the drill's kept none either. It does again since [GM201](bugs/GM201-history-took-a-challengers-cores-and-memory.md), which has that run.
 
 [A million](#a-million) and [its second attempt](#the-second-attempt) have the later runs.
 

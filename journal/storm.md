@@ -86,3 +86,6 @@ In the one that we sorted, nearly all that were ready had just been woken by a s
 
 Overload did the same there. With 150,000 a second offered and the load on the same cores, 4.2 million attempts ended `unknown`, which is what a node answers when a request is not done in time, and a killed sequencer took 20.8 s to be ready.
 The load found none unaccounted for. That run was stopped before its audit, and we did not measure what it waited for.
+
+We tried to make it a test by giving everything one core, with 3,000 clients and a load of 200. It failed as surely: 2,626 clients were unserved after two minutes, with four elections.
+That took 7.5 minutes and rests on starving the machine, so it is not in the suite. The README lists the fault with its command.

@@ -27,3 +27,9 @@ It had left 135 blocks out of history by about block 255. There was no run with 
 **Mobs in a row.** In the four mobs replay fell 19, 34, 49 and 60 behind, and the fullest clock stayed at 20 to 23. The money in use buys 16 mobs, which at that rate would come to about 220 of the window's 300. That was not run.
 
 **Second reading.** By reading only: a block that is left out is lost to that node for good if every ledger node has pruned it and no lender has it.
+
+**The drill at the default caps,** on 06d9b4d with seed 2466117863, 12 cores and `--disk-gb 30`: **failed.** It removed all 402 false roots and beat 1,616 liars, and memory passed, at 29.0 GB and 34.1 with the largest state.
+The mob used 79 blocks of clock with censors, and the liars who came apart 70. The crowd used 136, where 106 are allowed and 159 lose. Replay ended 135 behind, and its state took about 30 blocks to load after the second kill.
+Builds and tests filled the machine's other 16 cores. The host withheld 6% of the processor time up to the crowd, and about half when it was sampled near the end.
+Replay had begun to lose ground at block 210, though. No control ran, so the host, history and this release's other changes are all still suspects.
+An earlier run, under a third withheld, was stopped at block 237, 89 behind and over its clock.
