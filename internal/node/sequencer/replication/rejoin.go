@@ -67,6 +67,10 @@ func (m *Member) serveReport(_ context.Context, conn net.Conn) {
 		}
 	}
 	sure := m.lineage.sure.Load() && m.Doubt() == ""
+	unused := m.unused
+	if sure { // it may have started long ago
+		unused = unusedTerm()
+	}
 	term, end, err := m.store.standing()
 	if err != nil {
 		return // the log changed under the read, and the peer will ask again
@@ -74,7 +78,7 @@ func (m *Member) serveReport(_ context.Context, conn net.Conn) {
 	_ = conn.SetDeadline(time.Now().Add(reportTimeout))
 	_ = json.NewEncoder(conn).Encode(Report{
 		Name: m.Network.Self(), Term: term, End: end, Fitness: m.Fitness(), Sync: m.store.slowness(), Sure: sure, Holds: held,
-		Unused: m.unused, Other: other, Starting: m.Raft() == nil, Silence: m.silence(), Old: m.oldLog.Load()})
+		Unused: unused, Other: other, Starting: m.Raft() == nil, Silence: m.silence(), Old: m.oldLog.Load()})
 	var left entrustment
 	// A node that doubts its own log is no witness for another.
 	if json.NewDecoder(io.LimitReader(conn, maxReportBytes)).Decode(&left) == nil && (!left.Pledge.Made() || m.Doubt() == "") {
@@ -156,7 +160,7 @@ func (m *Member) witnesses() int {
 // memory bounds all that a node may have forgotten.
 type memory struct {
 	term   uint64          // the highest that it can have voted in
-	unused uint64          // the highest that any node has proposed
+	unused uint64          // see [middle]
 	floor  Position        // the end of a log that holds whatever it confirmed
 	sure   bool            // see [lineage]
 	heard  map[string]bool // the peers that answered, and whether each was sure
@@ -170,15 +174,17 @@ func (past memory) with(pledged pledge.Standing, sure bool) memory {
 
 // recall asks the peers until they are witnesses enough. It also takes up the pledge that the node had made.
 func (m *Member) recall(ctx context.Context) (memory, error) {
-	past := memory{unused: m.unused, heard: map[string]bool{}}
+	past := memory{heard: map[string]bool{}}
+	proposals := map[string]uint64{m.Network.Self(): m.unused}
 	for {
 		reports, silent := m.Survey(ctx)
 		for _, report := range reports {
 			past.heard[report.Name] = past.heard[report.Name] || report.Sure
 			past.term, past.floor = max(past.term, report.Term), later(past.floor, report.End)
-			past.unused = max(past.unused, report.Unused)
+			proposals[report.Name] = report.Unused
 			m.word.step(func(maker *pledge.Maker) { maker.TakeUp(report.Holds) })
 		}
+		past.unused = middle(proposals)
 		if len(past.heard) >= m.witnesses() {
 			sure := slices.DeleteFunc(m.Network.Others(), func(name string) bool { return !past.heard[name] })
 			past.sure = len(sure) >= max(1, m.witnesses())

@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,9 +17,14 @@ import (
 // ErrStrayLog is passed to [Options.Stop] if the member's log is not the group's. [Member.Close] deletes it, so start again.
 var ErrStrayLog = errors.New("this node's Raft log has to be replaced by its peers'")
 
-// unusedTerm is a node's proposal. Nodes that start together all take the highest, so that none deposes their first leader.
-// A wrong clock can only change which branch Raft prefers.
+// unusedTerm is a node's proposal.
 func unusedTerm() uint64 { return uint64(max(countedTerms, time.Now().UnixMilli())) }
+
+// middle returns the proposal that all who start together take, so that none deposes their first leader. Raft prefers
+// the branch with the highest term, so one clock that is ahead must not choose it. Of two proposals it is the higher.
+func middle(proposals map[string]uint64) uint64 {
+	return slices.Sorted(maps.Values(proposals))[len(proposals)/2]
+}
 
 // checkBranch compares a starting node's log with what its peers recall.
 func checkBranch(end Position, past memory) error {

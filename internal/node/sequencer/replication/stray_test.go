@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/node/sequencer/peer"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
@@ -145,4 +146,13 @@ func TestASnapshotThatCannotBeKeptStopsTheNode(t *testing.T) {
 	require.False(t, o.install(Position{o.term + 1, 50}))
 	require.Len(t, o.stopped, 1)
 	require.ErrorContains(t, <-o.stopped, o.dir)
+}
+
+func TestTwoWrongClocksDoNotChooseTheTerm(t *testing.T) {
+	const symptom = "the term is from the future"
+	knownbug.Expect(t, knownbug.Bug{ID: "SQ765", Symptom: symptom}, func(t *testing.T) {
+		const hour = 3_600_000
+		now := unusedTerm()
+		require.LessOrEqual(t, middle(map[string]uint64{"s0": now, "s1": now + hour, "s2": now + hour}), now, symptom)
+	})
 }

@@ -1,0 +1,17 @@
+# SQ765: a clock that was once ahead let an abandoned log win
+
+Status: partly fixed
+
+**How it showed.** A model found it as a tester, on real processes. One sequencer's clock was an hour ahead at a joint start, and one node was backed up. All three disks were then replaced, and the cluster went on.
+Ten payments were accepted, all three stopped, and that backup was put in place of one disk. None of the ten was posted, though two disks had them.
+
+**Cause.** Nodes that start together took the highest of their clocks as the term. The abandoned branch thus had a higher term than its successor, and Raft prefers that.
+
+**Fix.** They take the middle one. A node that is running and sure reports its present clock, since beside its old proposal one clock that is behind would be the middle.
+
+**Not taken.** Letting two logs outvote a third: that third may be the only disk that was not restored. Asking the ledger which log has its last chunk needs a new report between nodes, and the protocol was frozen.
+
+**What is left.** The same loss, if two clocks were ahead, or one was while only two nodes started, or under an earlier release. So too if two are behind when the new branch begins.
+`replication.TestTwoWrongClocksDoNotChooseTheTerm` is expected to fail.
+
+**Test.** `replication.TestOneWrongClockDoesNotChooseTheTerm` failed before.
