@@ -34,7 +34,7 @@ func (c *cluster) sendToLedger(signer string, body ledger.Body) {
 
 func TestAnswers(t *testing.T) {
 	t.Parallel()
-	c := startSteadyCluster(t)
+	c := startStillCluster(t)
 	leader, follower, _ := c.roles()
 
 	forged := c.pay(2, 0)
@@ -63,7 +63,7 @@ func TestAnswers(t *testing.T) {
 	for _, tc := range cases {
 		txs = append(txs, tc.tx)
 	}
-	receipts := c.record.submit(c.dial(c.members[follower]), true, txs...).Receipts
+	receipts := c.submitWithGap(c.dial(c.members[follower]), true, txs...)
 	for i, tc := range cases {
 		got := receipts[i]
 		if got.Refusal.GetCode() != tc.want || (tc.want == 0) != (got.Status == api.Receipt_POSTED) || (tc.want == 0) != (got.Refusal.GetMessage() == "") ||
@@ -101,12 +101,14 @@ func TestAnswers(t *testing.T) {
 
 func TestOneKeyThroughThreeStreams(t *testing.T) {
 	t.Parallel()
-	c := startSteadyCluster(t)
+	c := startStillCluster(t)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
 	marks := must(c.members[0].WatchPosted(t.Context(), &api.WatchPostedRequest{}))
 	const each = 300
 	var senders sync.WaitGroup
 	for node := range uint64(3) {
-		stream := must(c.members[node].SubmitStream(t.Context()))
+		stream := must(c.members[node].SubmitStream(ctx))
 		senders.Go(func() {
 			for n := range uint64(each) {
 				check(stream.Send(&api.SubmitRequest{ChainId: c.record.chain[:], Transactions: [][]byte{c.pay(1, 3*n+node)}}))
@@ -117,8 +119,7 @@ func TestOneKeyThroughThreeStreams(t *testing.T) {
 			for n := range uint64(each) {
 				response := must(stream.Receive())
 				c.record.add([][]byte{c.pay(1, 3*n+node)}, response)
-				// On a busy machine one stream may trail the others by more than the wait.
-				if r := response.Receipts[0]; r.Ticket != 3*n+node+1 && r.Refusal.GetCode() != api.Refusal_SEQUENCE_GAP {
+				if r := response.Receipts[0]; r.Ticket != 3*n+node+1 {
 					t.Errorf("number %d got %v", 3*n+node, r)
 				}
 			}

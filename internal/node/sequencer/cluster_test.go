@@ -45,7 +45,8 @@ type cluster struct {
 	ledger     *validatortest.Cluster
 	members    []*member
 	record     *record
-	pruned     bool // the ledger has dropped the blocks that an audit needs
+	clock      *stillClock // nil if the sequencers go by the wall clock
+	pruned     bool        // the ledger has dropped the blocks that an audit needs
 }
 
 type member struct {
@@ -79,11 +80,12 @@ func check(err error) {
 type layout struct {
 	leastTimeout time.Duration
 	gated        bool // they list the key "gateway"
+	still        bool // their clock moves only when the test moves it
 }
 
 var (
 	shipped, steadily           = layout{}, layout{leastTimeout: 3 * time.Second}
-	shippedGated, steadilyGated = layout{gated: true}, layout{steadily.leastTimeout, true}
+	shippedGated, steadilyGated = layout{gated: true}, layout{leastTimeout: steadily.leastTimeout, gated: true}
 )
 
 // startCluster returns a cluster that is ready, and audits its record when the test ends.
@@ -96,6 +98,12 @@ func startCluster(t *testing.T, adjust ...func(*genesis.Genesis)) *cluster {
 func startSteadyCluster(t *testing.T, adjust ...func(*genesis.Genesis)) *cluster {
 	t.Helper()
 	return startClusterWith(t, steadily, adjust...)
+}
+
+// startStillCluster is a steady one for a test that must beat a limit of the sequencers'. See [stillClock].
+func startStillCluster(t *testing.T, adjust ...func(*genesis.Genesis)) *cluster {
+	t.Helper()
+	return startClusterWith(t, layout{leastTimeout: steadily.leastTimeout, still: true}, adjust...)
 }
 
 // atBothTimeouts runs a fault test on a steady cluster, and with the product's timeouts, where an election may come at any time.
@@ -117,6 +125,9 @@ func onBoth(t *testing.T, steady, asShipped layout, test func(t *testing.T, c *c
 func startClusterWith(t *testing.T, l layout, adjust ...func(*genesis.Genesis)) *cluster {
 	t.Helper()
 	c := &cluster{t: t, population: workload.NewPopulation(1, accounts)}
+	if l.still {
+		c.clock = newStillClock()
+	}
 	var opening bytes.Buffer
 	summary := must(exchange.WriteOpening(&opening, len(workload.Assets()), c.population.Opening()))
 	g := validatortest.Genesis(validatortest.Keys(1))
@@ -143,6 +154,9 @@ func startClusterWith(t *testing.T, l layout, adjust ...func(*genesis.Genesis)) 
 		m.cfg = Config{Listen: must(serve.FreeAddress()), Name: fmt.Sprint("s", i),
 			PeerListen: must(serve.FreeAddress()), Ledger: []string{m.toLedger.address}, keptEntries: 256,
 			abrupt: true, leastTimeout: l.leastTimeout, saves: follow.Saves{Transactions: 20_000, Blocks: 20}}
+		if l.still {
+			m.cfg.clock.Source = c.clock
+		}
 		if l.gated {
 			m.cfg.GatewayKeys = []genesis.Address{keyfile.Public(validatortest.Key("gateway"))}
 		}

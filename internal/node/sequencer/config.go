@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/follow"
+	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
@@ -45,6 +46,8 @@ type Config struct {
 	leastTimeout time.Duration
 	saves        follow.Saves
 	abrupt       bool // it stops as if it were killed
+	// clock times a request's limits, the wait for a missing number and the grace of a hold.
+	clock clock.Clock
 }
 
 // Peer is one member of the sequencers' group.

@@ -81,7 +81,7 @@ func (n *node) leadOnce(ctx context.Context, r *raft.Raft) error {
 	return leader.Lead(ctx, leader.Options{
 		Genesis: n.genesis, Raft: r, Term: term, Unbroken: n.member.Unbroken(term),
 		Replica: n.replica, View: n.view, Preview: n.preview, Standby: &n.standby, Closed: n.closed, Patience: n.patience(), Log: n.log,
-		Reached: func() bool { return !n.reach.unreached.Load() }, Lost: n.reach.lost, LostAfter: lostAfter,
+		Reached: func() bool { return !n.reach.unreached.Load() }, Lost: n.reach.lost, LostAfter: lostAfter, Clock: n.cfg.clock,
 		Ready: func(ctx context.Context, orderer job.Orderer) {
 			n.log.Info("leading", "term", term, "ticket", n.replica.Log().Tickets)
 			n.session.Store(&session{ctx, orderer, time.Now()})

@@ -224,6 +224,7 @@ func open(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, sto
 		Share:    poster.ShareOf(cfg.Name, members, func() string { return n.member.Leader() })}
 	n.gate = intake.New(admission{n}, n.signingID)
 	n.gate.Pace(g.BlockTime())
+	n.gate.Clock, n.router.Clock = cfg.clock, cfg.clock
 	n.network.Handle(forward.Protocol, n.serveRelay)
 	n.network.Handle(knockProtocol, n.serveKnock)
 	n.admitGateways()

@@ -81,25 +81,35 @@ func TestANodeThatFailsTurnsClientsAwayBeforeItClosesItsPort(t *testing.T) {
 	c.start(follower)
 }
 
-// One key sends in turn through every node, and one way is half a second slower.
+// One key sends in turn through every node, and one way is almost a second slower.
 func TestOnlyATrueGapIsRefused(t *testing.T) {
 	t.Parallel()
-	c := startSteadyCluster(t)
-	gap := c.record.submit(c.members[0], false, c.pay(1, 1)).Receipts[0]
+	c := startStillCluster(t)
+	gap := c.submitWithGap(c.members[0], false, c.pay(1, 1))[0]
 	require.Equal(t, api.Refusal_SEQUENCE_GAP, gap.Refusal.GetCode())
 
+	const each = 10
 	var senders sync.WaitGroup
 	var refused atomic.Int64
-	for sequence := range uint64(30) {
-		senders.Go(func() {
-			if sequence%3 == 0 {
-				time.Sleep(400 * time.Millisecond)
-			}
-			if !taken(c.record.submit(c.members[sequence%3], false, c.pay(1, sequence)).Receipts[0]) {
-				refused.Add(1)
-			}
-		})
+	send := func(node int) {
+		for n := range each {
+			senders.Go(func() {
+				if !taken(c.record.submit(c.members[node], false, c.pay(1, uint64(3*n+node))).Receipts[0]) {
+					refused.Add(1)
+				}
+			})
+		}
 	}
+	for _, node := range []int{1, 2} {
+		checked := c.metric(node, "signatures_total")
+		send(node)
+		c.await("the node has taken them", func() bool { return c.metric(node, "signatures_total") >= checked+each })
+		c.awaitTurn(node)
+	}
+	c.awaitGap()
+	c.pass(gapWait - time.Millisecond)
+	c.awaitTurn(0)
+	send(0)
 	senders.Wait()
 	require.Zero(t, refused.Load())
 }

@@ -120,7 +120,7 @@ func TestCancelsGoFirstOnceAfterNobodyCouldReachAnySequencer(t *testing.T) { // 
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startClusterWith(t, layout{steadily.leastTimeout, name == "every gateway is lost"})
+			c := startClusterWith(t, layout{leastTimeout: steadily.leastTimeout, gated: name == "every gateway is lost"})
 			leader, _, _ := c.roles()
 			c.post(leader, c.sign(maker, 0, ask(1, 100)))
 			c.idle(leader, lostAfter)
@@ -139,7 +139,7 @@ func TestCancelsGoFirstOnceAfterNobodyCouldReachAnySequencer(t *testing.T) { // 
 // The sequencers have heard no gateway since they began, as after a restart.
 func TestCancelsGoFirstIfEveryGatewayWasLostBeforeTheSequencersStarted(t *testing.T) { // SQ200
 	t.Parallel()
-	c := startClusterWith(t, steadilyGated)
+	c := startClusterWith(t, layout{leastTimeout: steadily.leastTimeout, gated: true, still: true})
 	c.post(0, c.sign(maker, 0, ask(1, 100)))
 	c.stop(0, 1, 2)
 	c.start(0, 1, 2)
@@ -159,9 +159,10 @@ func (c *cluster) loseGateway() {
 	}
 }
 
-// idle lets a node see the blocks of some span of time.
+// idle lets a node see the blocks of some span of time. A still clock moves with them.
 func (c *cluster) idle(node int, span time.Duration) {
 	for at, end := c.height(), c.height()+uint64(span/c.genesis.BlockTime()); at <= end; at++ {
 		c.awaitHeight(node, at)
+		c.pass(c.genesis.BlockTime())
 	}
 }

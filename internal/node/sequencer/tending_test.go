@@ -3,6 +3,7 @@ package sequencer
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -90,13 +91,15 @@ func cancelsGoFirst(t *testing.T, edition func(*genesis.Genesis), lastCancel exc
 			t.Parallel()
 			var c *cluster
 			if story.holds {
-				c = startSteadyCluster(t, edition) // since each new leader holds afresh
+				c = startStillCluster(t, edition) // which is steady, since each new leader holds afresh
 			} else {
 				c = startCluster(t, edition) // whose election is too quick to be an outage
 			}
 			c.post(0, c.sign(maker, 0, ask(1, 100), ask(2, 150), ask(3, 200)))
 			story.happen(c)
 			c.awaitReady(0, 1, 2)
+			grace := time.Duration(c.genesis.Limits.InboxBlocks) * c.genesis.BlockTime()
+			c.pass(grace - time.Millisecond)
 
 			stale, cancel := c.sign(taker, 0, take(150)), c.sign(maker, 1, frame.Op{Kind: frame.Cancel, OrderID: 1})
 			forced := frame.Sign(c.population.PrivateKey(taker), c.record.chain, frame.DomainForced, taker, 0, []frame.Op{take(150)})
@@ -104,6 +107,7 @@ func cancelsGoFirst(t *testing.T, edition func(*genesis.Genesis), lastCancel exc
 			c.awaitHeight(0, c.post(0, stale)[0].Height+2)
 			at := c.post(0, cancel)[0].Height
 			later := c.sign(taker, 1, take(200))
+			c.pass(grace)
 			c.awaitHeight(0, at+2*c.genesis.Limits.InboxBlocks)
 			c.post(0, later)
 			last := c.sign(maker, 2, frame.Op{Kind: frame.Cancel, OrderID: 3}) // it is gone only if the forced order has traded

@@ -1,4 +1,4 @@
-// Package clock has the two ways in which goroutines here wait: for a change, and for a time. It also puts a wait into words.
+// Package clock has the two ways in which goroutines here wait: for a change, and for a time. It also puts a wait into words, and lets a test stop a node's limits.
 package clock
 
 import (

@@ -3,6 +3,7 @@ package clock
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -28,4 +29,15 @@ func TestSleepEndsWithItsContext(t *testing.T) {
 	cancel()
 	require.False(t, Sleep(ctx, time.Hour))
 	require.False(t, Sleep(ctx, 0))
+}
+
+func TestAClockWithNoSourceIsTheWallClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c Clock
+		due := c.Now().Add(time.Second)
+		require.Equal(t, time.Now().Add(time.Second), due)
+		<-c.Alarm(due)
+		require.Equal(t, due, time.Now())
+		require.Nil(t, c.Alarm(time.Time{}))
+	})
 }

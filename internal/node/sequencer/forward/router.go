@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 	"github.com/tidewell/quayside/internal/node/sequencer/peer"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 // routerTick is how often the router looks for a new leader.
@@ -26,6 +27,8 @@ const routerTick = 10 * time.Millisecond
 
 // Router sends jobs to the current leader. The gate bounds how many it holds.
 type Router struct {
+	Clock clock.Clock // by which jobs have arrived
+
 	mu      sync.Mutex
 	leaders []job.Orderer // oldest first; a session that was deposed as it opened comes after the link to its successor
 	waiting []*errand
@@ -118,7 +121,7 @@ func (r *Router) retry() {
 	defer r.mu.Unlock()
 	slices.SortFunc(r.waiting, func(a, b *errand) int { return cmp.Compare(a.serial, b.serial) })
 	r.waiting = slices.DeleteFunc(r.waiting, func(e *errand) bool {
-		if time.Since(e.job.Arrived) > job.RouteWithin {
+		if r.Clock.Now().Sub(e.job.Arrived) > job.RouteWithin {
 			e.attempt.Fill(job.NoLeader)
 			e.finish()
 			return true

@@ -31,6 +31,7 @@ type submission struct {
 	*intake.Request
 	address       string
 	began         time.Time
+	due           time.Time // by the gate's clock
 	waitForPosted bool
 }
 
@@ -45,11 +46,12 @@ func (d *Desk) admit(address, shown string, request *api.SubmitRequest) (submiss
 	}
 	d.submissions.Add(1)
 	began := time.Now()
-	return submission{d.gate.Admit(address, shown, request.Transactions), address, began, request.WaitForPosted}, nil
+	due := d.gate.Clock.Given(began).Add(job.AnswerWithin)
+	return submission{d.gate.Admit(address, shown, request.Transactions), address, began, due, request.WaitForPosted}, nil
 }
 
 // done waits for a request's answers, but not past the time by which its sender is owed one.
-func done(ctx context.Context, request *intake.Request, deadline time.Time) bool {
+func (d *Desk) done(ctx context.Context, request *intake.Request, deadline time.Time) bool {
 	select {
 	case <-request.Done:
 		return true
@@ -58,14 +60,14 @@ func done(ctx context.Context, request *intake.Request, deadline time.Time) bool
 	select {
 	case <-request.Done:
 		return true
-	case <-time.After(time.Until(deadline)):
+	case <-d.gate.Clock.Alarm(deadline):
 	case <-ctx.Done():
 	}
 	return false
 }
 
 func (d *Desk) respond(ctx context.Context, sub submission) (*api.SubmitResponse, error) {
-	if !done(ctx, sub.Request, sub.began.Add(job.AnswerWithin)) {
+	if !d.done(ctx, sub.Request, sub.due) {
 		d.metrics.answered(make([]job.Answer, len(sub.Answers)), time.Since(sub.began))
 		return unknown(len(sub.Answers)), ctx.Err()
 	}
@@ -189,7 +191,7 @@ func (d *Desk) NextSequence(ctx context.Context, request *api.NextSequenceReques
 	}
 	call, _ := connect.CallInfoForHandlerContext(ctx)
 	asked := d.gate.Ask(call.Peer().Addr, request.Keys)
-	if !done(ctx, asked, time.Now().Add(job.AnswerWithin)) {
+	if !d.done(ctx, asked, d.gate.Clock.Now().Add(job.AnswerWithin)) {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New(refusals[job.NoLeader].Message))
 	}
 	response := &api.NextSequenceResponse{SigningId: d.signingID[:], Sequences: make([]uint64, len(request.Keys))}

@@ -95,6 +95,7 @@ type Request struct {
 // Gate admits requests.
 type Gate struct {
 	Spread *spread.Spread
+	Clock  clock.Clock // by which requests arrive
 
 	node                          Node
 	chain                         frame.ChainID
@@ -175,7 +176,7 @@ func (g *Gate) probe(ctx context.Context) {
 	for clock.Sleep(ctx, probeEvery) {
 		if g.LeaderIsSlow() {
 			at, question := g.queue.join(1, time.Now()), &job.Job{Txs: make([]job.Tx, 1), Answers: make([]job.Answer, 1)}
-			question.Arrived, question.Done = at.at, func(bool) { g.queue.answered(at, time.Now()) }
+			question.Arrived, question.Done = g.Clock.Given(at.at), func(bool) { g.queue.answered(at, time.Now()) }
 			g.node.Route(question)
 		}
 	}
@@ -211,7 +212,7 @@ func (g *Gate) Admit(address, pass string, transactions [][]byte) *Request {
 	}
 	now := time.Now()
 	refusal := cmp.Or(g.node.Closed(), g.leader.refusal(now))
-	r.job.Arrived = now
+	r.job.Arrived = g.Clock.Given(now)
 	if refusal != job.NoRefusal {
 		return r.refuse(refusal)
 	}

@@ -149,7 +149,7 @@ func (l *lane) awaitLast() {
 }
 
 func (l *lane) check(checker *checker, batch []*Request) {
-	tooOld := time.Now().Add(-job.CheckWithin)
+	tooOld := l.gate.Clock.Now().Add(-job.CheckWithin)
 	for _, r := range batch {
 		l.unchecked.Add(-r.weight)
 		if r.job.Arrived.Before(tooOld) { // serving it late would make every later request late too

@@ -1,10 +1,6 @@
 package intake
 
-import (
-	"time"
-
-	"github.com/tidewell/quayside/internal/node/sequencer/job"
-)
+import "github.com/tidewell/quayside/internal/node/sequencer/job"
 
 const (
 	// Unanswered questions may weigh questionBytes, and one connection's a quarter of that.
@@ -33,7 +29,7 @@ func (g *Gate) Ask(address string, keys []uint64) *Request {
 		release()
 		return r.refuse(job.Overloaded)
 	}
-	r.job = job.Job{Txs: make([]job.Tx, len(keys)), Answers: r.Answers, Arrived: time.Now(), Done: func(bool) {
+	r.job = job.Job{Txs: make([]job.Tx, len(keys)), Answers: r.Answers, Arrived: g.Clock.Now(), Done: func(bool) {
 		release()
 		close(r.Done)
 	}}

@@ -98,7 +98,7 @@ func newBuilder(o *Options, w *writer, pen *preview.Pen, pace *pace, flights cha
 		margins: margins{fading{span: blockTime}}, head: head, room: head.Room, blockTime: blockTime,
 		// A forced order can be kept waiting for no longer than the inbox's blocks.
 		outage: outage{patience: o.Patience, grace: min(o.Patience, time.Duration(limits.InboxBlocks)*blockTime),
-			blockTime: blockTime, lastOpen: open, logged: open},
+			blockTime: blockTime, clock: o.Clock, lastOpen: open, logged: open},
 		sweeper: sweeper{blockTime: blockTime, batchBlocks: limits.BatchBlocks},
 	}
 }

@@ -31,6 +31,7 @@ import (
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 	"github.com/tidewell/quayside/internal/node/sequencer/posted"
 	"github.com/tidewell/quayside/internal/node/sequencer/preview"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 var (
@@ -60,6 +61,8 @@ type Options struct {
 	LostAfter time.Duration
 	// Patience is the longest that transactions may have been refused, or had nowhere to go, before cancels must go first.
 	Patience time.Duration
+	// Clock times the wait for a missing number, and the grace of a hold.
+	Clock clock.Clock
 	// Ready is called once the session takes jobs. It ends when session does.
 	Ready func(session context.Context, orderer job.Orderer)
 	Log   *slog.Logger

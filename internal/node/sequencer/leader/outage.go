@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 // While no sequencer takes transactions, nobody can cancel in the usual way, and the books go stale. Every sequencer
@@ -27,6 +28,7 @@ type outage struct {
 	patience  time.Duration // a longer gap is an outage
 	grace     time.Duration
 	blockTime time.Duration
+	clock     clock.Clock // of the grace
 
 	lastOpen, noted time.Time
 	logged          time.Time // the lastOpen that the next leader would read
@@ -51,11 +53,12 @@ type moment struct {
 
 // holds is given each moment at which the leader takes transactions, and reports whether trading must be held.
 func (o *outage) holds(m moment) bool {
+	now := o.clock.Given(m.now)
 	if o.stranded(m.now) && m.quoted && m.silent.IsZero() {
-		o.inGrace, o.began = true, m.now
+		o.inGrace, o.began = true, now
 	}
 	// Blocks that were missed come in a rush, and do not count.
-	if o.inGrace && m.now.Sub(o.began) < o.blockTime/2 {
+	if o.inGrace && now.Sub(o.began) < o.blockTime/2 {
 		o.through = max(m.height, m.tip) + uint64(o.grace/o.blockTime)
 	}
 	switch silent := !m.silent.IsZero(); {
@@ -64,7 +67,7 @@ func (o *outage) holds(m moment) bool {
 	case !silent && m.reached:
 		o.lastOpen = m.seen
 	}
-	if o.inGrace && m.now.Sub(o.began) >= o.grace && m.height >= o.through {
+	if o.inGrace && now.Sub(o.began) >= o.grace && m.height >= o.through {
 		o.inGrace, o.awaited = false, m.added
 	}
 	return o.inGrace || m.ahead < o.awaited

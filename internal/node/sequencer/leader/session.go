@@ -138,7 +138,7 @@ func (s *session) run(ctx context.Context, end context.CancelCauseFunc, w *write
 		select {
 		case <-s.arrived:
 		case <-block:
-		case <-ringAt(timer, s.parking.deadline()):
+		case <-s.Clock.Alarm(s.parking.deadline()):
 		case <-ctx.Done():
 		}
 		if !full {
@@ -199,6 +199,7 @@ func (s *session) turn(next *batch, jobs []*job.Job, full bool, now time.Time) {
 	next.silent = s.silentSince(len(jobs) > 0, now)
 	s.lastTicket = log.Posted().Ticket + uint64(backlog.MaxBlocks*s.head.Room.Block.Signatures)
 	s.drafter.oldKeys, s.drafter.wide = s.View.OldKeys(), s.pace.wide.Load()
+	now = s.Clock.Given(now)
 	s.orderAll(jobs, s.drafter.oldKeys, now)
 	clear(jobs)
 	if full { // what they wait for may be in the queue
