@@ -90,7 +90,7 @@ Another 1,352 were provoked: the process was stopped for 0.3 to 1.5 s, a sync wa
 | `TestBooksMoveToEdition1WithTheirTimePriority` | It read a decision before its verifier had it. | Fixed: [FL20](bugs/FL20-a-decision-was-read-too-soon.md). |
 | `TestJobs`, `TestTutorial` | A command asked a verifier that lacked the last command's block. | Fixed: [FL21](bugs/FL21-commands-asked-a-verifier-that-lagged.md). |
 | four tests of the sequencers | They assumed no election. | Fixed: [FL22](bugs/FL22-four-tests-assumed-no-election.md). |
-| `TestOnlyATrueGapIsRefused` | A stop of 0.6 s or more, in the 0.4 s for which it holds numbers back, outlasts the leader's wait of 1 s. | Not changed. The refusal is right, and excusing it would make the test looser. |
+| `TestOnlyATrueGapIsRefused` | A stop of 0.6 s or more, in the 0.4 s for which it holds numbers back, outlasts the leader's wait of 1 s. | The refusal is right, and excusing it would make the test looser. Fixed later: [FL700](bugs/FL700-tests-raced-the-sequencers-limits.md). |
 | `TestAMissingStateFileDoesNotCostHistory` | Its history was made about as slow as its blocks, and a read was refused as behind. | Not changed. |
 
 The audit's damages were also applied to 12 earlier answers of one record, in place of the last. Each that had such an answer was found.
@@ -175,7 +175,7 @@ Other work shared its 32 cores. Its failures were sorted by reading their logs.
 | `TestThePromisesHoldAmongCheats` | Nothing was posted for 9.1 s. It failed four more times at that load, once by [FR1](bugs/FR1-a-roll-call-can-be-one-block-short.md). On four calmer cores its first round made 13 and 15 of 20 blocks, and 14 and 20 with the build of before that day's changes, with no pause. | Unchanged. |
 | `TestAbstainingBindsRaft` | Its transport gave up after 500 ms. | It waits for the answer. |
 | the app's "a request never passes for unpaid" | Probably its second request dated from the block of the first one's payment. | Another payment comes between. |
-| `TestCancelsGoFirstAfterAnOutage` | The outcomes are those of a hold that has run out. It lasts 3 s by the clock, and the test needs several blocks of it. | Unchanged. |
+| `TestCancelsGoFirstAfterAnOutage` | The outcomes are those of a hold that has run out. It lasts 3 s by the clock, and the test needs several blocks of it. | Fixed later: [FL700](bugs/FL700-tests-raced-the-sequencers-limits.md). |
 | `TestWatchersAndAlerts` | Its healthy run raised the alerts of a halted ledger and a verifier that is behind. | Unchanged. |
 | `TestJobs`, `TestEachLieIsThrownOutAndHonestMoneyIsPaid`, and other tests of the app and the explorer | Deadlines passed, and orders met stale books. | Unchanged. |
 
@@ -198,3 +198,8 @@ Other work shared its 32 cores, and the host withheld up to 45% of their time.
 | `TestEachPromiseCanBeFoundBroken` | A modest user waited 5.4 s under overload. It passed on those free cores. | Unchanged. |
 | `TestAMakerKnowsItsOrdersAndBoundsItsKeys` | Its lying sequencer has a key sign only in a stranger's account, which [CL200](bugs/CL200-a-cancel-ran-in-a-strangers-account.md)'s fix now notices. | It asserts the refusal, and names the account. |
 | TypeScript's "nor one where the key has signed nothing" | Its script gave the key another account than the harness signs for. | Mended. |
+
+Second reading of the change to the maker's test: as strict. It only adds steps, and the refusal that it asserts is a stated cost of CL200's fix.
+Second reading of `.ci/race`, which now starts replay's tests first: it runs the same tests and judges them alike. Given only that package it stopped before running any, which is mended.
+
+In another run `TestAnswers` got `UNKNOWN` for a whole request: [FL700](bugs/FL700-tests-raced-the-sequencers-limits.md).

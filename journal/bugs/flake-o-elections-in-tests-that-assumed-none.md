@@ -15,4 +15,4 @@ We paused each test's process every second or so. Pauses were 0.3 to 1.1 s for t
 
 Side by side under the same pauses, the first test failed in 12 of 12 runs before, and in none of 12 after. With about 12 runnable threads a core it still fails.
 
-**What remains.** Some tests still need to beat a limit of the product's by the wall clock. `TestCancelsGoFirstAfterAnOutage` must cancel within the hold, `TestOnlyATrueGapIsRefused` must fill a gap within a second, and `TestAnswers` and the crowd need their answers within 1.8 s.
+**What remains.** The crowd needs its answers within 1.8 s by the wall clock. The sequencer's tests that raced such a limit now stop the clock: see [FL700](FL700-tests-raced-the-sequencers-limits.md).
