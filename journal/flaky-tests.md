@@ -203,3 +203,14 @@ Second reading of the change to the maker's test: as strict. It only adds steps,
 Second reading of `.ci/race`, which now starts replay's tests first: it runs the same tests and judges them alike. Given only that package it stopped before running any, which is mended.
 
 In another run `TestAnswers` got `UNKNOWN` for a whole request: [FL700](bugs/FL700-tests-raced-the-sequencers-limits.md).
+
+## Repeated runs of the tests that changed between 9a0e143 and b4ab136
+
+They shared six cores, of which the host withheld about 38%, and for a while two. Outside `core`, `gamesim` and `node/sequencer` itself, 108 tests ran 4 to 8 times each. Three failed:
+
+| test | cause | outcome |
+| --- | --- | --- |
+| `TestAMakerKnowsItsOrdersAndBoundsItsKeys` | A refusal needed two blocks within a second. | Fixed: [FL701](bugs/FL701-a-refusal-needed-two-blocks-within-a-second.md). |
+| `TestALedgerThatIsRestoredFromOldImagesWaitsForAChallenger`, `TestAVerifierThatNamesFalseHeightsDoesNotHaltARestartedLedgerForGood` | In one run, beside builds and a dozen other clusters, their ledgers made almost no block in 90 s, and peers were silent for 6 s. That it was only overload was not proved. | Not changed. They passed 5 and 7 other runs. |
+
+`node/sequencer` passed once as a whole. `TestNoBlockedLogOrFrozenDiskStopsTheCluster` and the tests of `core` and `gamesim` were not run.

@@ -163,7 +163,6 @@ func (w *world) halfRevoked(t *testing.T) { // RU82
 		require.Equal(t, []uint32{5000}, w.openIDs(t, house))
 	}
 	w.run(t, 5, "key revoke --key 3.key 2", "no_such_key")
-	w.run(t, 2, "order cancel-all --force --key 3.key --key-number 40000", "there is no key number 40000")
 }
 
 // feedsOfOrders has two accounts deal at random, and ends with a forced cancel.

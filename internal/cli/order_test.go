@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/sys/knownbug"
@@ -37,9 +38,15 @@ func foundWithVerifier(t *testing.T, verifier apiconnect.VerifierServiceHandler,
 	if restores > 0 {
 		signingID = signingID.Restored(restores, merkle.Hash{7})
 	}
+	only := []string{serveVerifier(t, verifier, n.Genesis.ID(), signingID)}
+	require.NoError(t, (&network.Network{Genesis: n.Genesis, Ledger: only, Sequencers: only, Verifiers: only}).Save("cluster"))
+	return signingID.String()
+}
+
+func serveVerifier(t *testing.T, verifier apiconnect.VerifierServiceHandler, chain, signingID frame.ChainID) (url string) {
 	_, handler := apiconnect.NewVerifierServiceHandler(verifier)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set(call.ChainHeader, n.Genesis.ID().String())
+		w.Header().Set(call.ChainHeader, chain.String())
 		w.Header().Set(call.SigningHeader, signingID.String())
 		handler.ServeHTTP(w, r)
 	}))
@@ -47,9 +54,7 @@ func foundWithVerifier(t *testing.T, verifier apiconnect.VerifierServiceHandler,
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()
 	t.Cleanup(server.Close)
-	only := []string{server.URL}
-	require.NoError(t, (&network.Network{Genesis: n.Genesis, Ledger: only, Sequencers: only, Verifiers: only}).Save("cluster"))
-	return signingID.String()
+	return server.URL
 }
 
 func TestAListOfOrdersSaysThatItIsCutShort(t *testing.T) {

@@ -395,6 +395,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [FL23](FL23-a-pause-used-up-a-handshakes-wait.md) | a pause of the process used up a handshake's wait | fixed |
 | [FL24](FL24-the-honest-player-lost-on-time.md) | the liars' test lost its honest stake on a busy machine | fixed |
 | [FL700](FL700-tests-raced-the-sequencers-limits.md) | tests raced the sequencers' limits by the wall clock | fixed |
+| [FL701](FL701-a-refusal-needed-two-blocks-within-a-second.md) | a test's refusal needed two blocks within a second | fixed |
 | [GM3](GM3-backing-expired-in-an-outage.md) | an outage that the clock allows for let a false root through | fixed |
 | [GM4](GM4-leave-ignored-an-amendments-pause.md) | `leave` did not know that an amendment closes the inbox | fixed |
 | [GM5](GM5-a-parted-chain-moved-a-window.md) | a liar could make a verifier report a later close for a window | fixed |
