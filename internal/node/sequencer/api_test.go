@@ -117,7 +117,11 @@ func TestOneKeyThroughThreeStreams(t *testing.T) {
 		})
 		senders.Go(func() {
 			for n := range uint64(each) {
-				response := must(stream.Receive())
+				response, err := stream.Receive()
+				if err != nil { // as it is for all that wait behind a refused number
+					t.Errorf("number %d: %v", 3*n+node, err)
+					return
+				}
 				c.record.add([][]byte{c.pay(1, 3*n+node)}, response)
 				if r := response.Receipts[0]; r.Ticket != 3*n+node+1 {
 					t.Errorf("number %d got %v", 3*n+node, r)
