@@ -59,7 +59,7 @@ func playArchive(r *Run) {
 	r.damageArchives(append(shuffled(r.rng, ledgers)[:3], pick(r.rng, verifiers)))
 	r.emptyKeepers(ledgers, verifiers)
 	r.wholeAgain("ARCH-2", "every fault", keepers...)
-	r.healthy("ARCH-4", "every fault of the archives")
+	r.healthyAgain("every fault of the archives")
 	r.finish()
 }
 
@@ -101,15 +101,26 @@ func (r *Run) namesArchive(fault string) {
 	r.check("ARCH-4", "status names an archive that "+fault, named, done)
 }
 
+// healthyAgain counts rejoinLimit in blocks, as the other waits for a repair do: after a lying store, a node fetches a whole volume again.
+func (r *Run) healthyAgain(after string) {
+	var done *Command
+	healthy := r.within(Num(rejoinLimit/r.blocks(1)), func() bool {
+		time.Sleep(time.Second)
+		done = r.command("status")
+		return done.Exit == 0
+	})
+	r.check("ARCH-4", "status is healthy after "+after, healthy, done)
+}
+
 // failStore keeps the fault until a liar has come and gone. The liar must first replay the chain, past the nodes whose store fails.
 func (r *Run) failStore(s *store, fault storeFault) {
-	r.healthy("ARCH-4", "the store's last fault") // or that one would be named for this
+	r.healthyAgain("the store's last fault") // or that one would be named for this
 	s.set(fault)
 	r.during(Span{Kind: "minority", Promise: "ARCH-3", Detail: fmt.Sprint("a store that is ", fault)}, func() {
 		batch := r.ledger("GetCursors", "").SealedBatch + 6
-		r.attack(Gang{Lie: "invented-withdrawal", Count: 1, Styles: "prompt", Batch: batch})
+		r.attack(Gang{Lie: "invented-withdrawal", Count: 1, Styles: "prompt", Batch: batch, Hurried: true})
 		if !r.within(3*r.chain.WindowBlocks, func() bool { return len(r.rivals(r.verifiers()[0], batch)) > 1 }) {
-			abort("the liar did not come")
+			abort("the liar did not replay the chain before the window of batch %d closed, while the store was %v", batch, fault)
 		}
 		r.namesArchive(fmt.Sprint("is ", fault))
 		r.awaitLiars()

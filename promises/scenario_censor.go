@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -20,6 +21,7 @@ const (
 	censorsFrame  = 64  // transactions; each chunk is one frame
 	censorsChunks = 8   // that fill a block
 	censorsInbox  = 8   // items that a block takes in
+	censorsLead   = 10  // blocks whose chunks wait; a validator deletes one after 30
 )
 
 func playCensor(r *Run) {
@@ -35,11 +37,14 @@ func playCensor(r *Run) {
 	r.replacePostingKey("a rotation", func(key string) *Command { return r.command(r.rotation(key)...) })
 	r.drain()
 	each(r.sequencers(), (*Node).kill)
+	r.pass(10) // for the sequencers' last chunks, which the censor's must follow
 
 	var censor crew
+	var end Num
+	first := r.ledger("GetCursors", "")
 	censor.begin(r.ctx)
-	censor.Go(func() { r.censor(censor.ctx, deriveKey(r.seed, "a rotation")) })
-	time.Sleep(r.blocks(10))
+	censor.Go(func() { end = r.censor(censor.ctx, deriveKey(r.seed, "a rotation"), first) })
+	r.awaitChunks(first.NextChunk + censorsLead*censorsChunks)
 	before := r.ledger("GetCursors", "")
 	done := r.command("order", "cancel-all", "--key", key, "--force")
 	r.check("PAY-4", "a forced cancel under a censor", done.Exit == 0, done)
@@ -52,7 +57,7 @@ func playCensor(r *Run) {
 	r.check("PAY-4", "a forced withdrawal is paid under a censor", done.Exit == 0 && len(paid) > 0 && paid[0] == cents, fmt.Sprint(done, "; the address holds ", paid))
 	r.oweByExit("EXIT-1", done, Payment{Kind: "withdraw", Account: carrier, Amount: cents})
 	censor.stop()
-	time.Sleep(r.blocks(10)) // for its last chunks
+	r.awaitChunks(end)
 
 	each(r.sequencers(), (*Node).start)
 	r.rejoined("NODE-1", "chunks that are not of the sequencers' log", r.sequencers()...)
@@ -63,25 +68,44 @@ func playCensor(r *Run) {
 	r.audit()
 }
 
-// censor keeps three blocks' chunks waiting at every validator.
-func (r *Run) censor(ctx context.Context, operator ed25519.PrivateKey) {
-	first, friend := r.ledger("GetCursors", ""), deriveKey(r.seed, censorsFriend)
-	var signed [][]byte
-	for previous := first.LastChunkHash; rest(ctx, r.blocks(1)/2); {
-		next := r.ledger("GetCursors", "").NextChunk
-		if next < first.NextChunk {
-			continue
-		}
-		posted := int(next - first.NextChunk)
-		for len(signed) < posted+3*censorsChunks {
-			var chunk []byte
-			chunk, previous = r.signChunk(operator, first.NextChunk+Num(len(signed)), previous, r.friendsFrame(friend, Num(len(signed)*censorsFrame)))
-			signed = append(signed, chunk)
-		}
-		each(r.ledgers(), func(n *Node) {
-			_ = r.api.call(n, "LedgerService/Submit", time.Second, map[string][][]byte{"transactions": signed[posted:]}, &struct{}{}) // the cursors show what landed
+func (r *Run) awaitChunks(next Num) {
+	if !r.within(r.chain.WindowBlocks, func() bool { return r.ledger("GetCursors", "").NextChunk >= next }) {
+		abort("the censor's chunk %d was not posted", next-1)
+	}
+}
+
+// censor keeps chunks waiting at every validator, and returns the number after its last.
+// A validator checks every signature of whatever it is sent, so each gets a chunk once, and none waits for another.
+func (r *Run) censor(ctx context.Context, operator ed25519.PrivateKey, first LedgerAnswer) (next Num) {
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	var queues []chan [][]byte
+	for _, n := range r.ledgers() {
+		queue := make(chan [][]byte, censorsLead)
+		defer close(queue)
+		queues = append(queues, queue)
+		senders.Go(func() {
+			for chunks := range queue {
+				until(rejoinLimit, func() bool { // the cursors show what landed
+					return r.api.call(n, "LedgerService/Submit", readLimit, map[string][][]byte{"transactions": chunks}, &struct{}{}) == nil
+				})
+			}
 		})
 	}
+	next, previous, friend := first.NextChunk, first.LastChunkHash, deriveKey(r.seed, censorsFriend)
+	for rest(ctx, r.blocks(1)/2) {
+		for posted := r.ledger("GetCursors", "").NextChunk; next < posted+censorsLead*censorsChunks; {
+			chunks := make([][]byte, censorsChunks)
+			for i := range chunks {
+				chunks[i], previous = r.signChunk(operator, next, previous, r.friendsFrame(friend, (next-first.NextChunk)*censorsFrame))
+				next++
+			}
+			for _, queue := range queues {
+				queue <- chunks
+			}
+		}
+	}
+	return next
 }
 
 func (r *Run) signChunk(operator ed25519.PrivateKey, number Num, previous, frame []byte) (chunk, hash []byte) {

@@ -78,8 +78,3 @@ func playDeadMan(r *Run) {
 	r.drain()
 	r.audit()
 }
-
-// reach waits for a block.
-func (r *Run) reach(height Num) {
-	r.within(height, func() bool { return r.ledger("GetCursors", "").Height >= height })
-}

@@ -162,7 +162,7 @@ func playPruned(r *Run) {
 	r.drain()
 	each(r.sequencers(), (*Node).term)
 	stopped := r.ledger("GetStatus", "").Height
-	pruned := until(r.blocks(1500), func() bool {
+	pruned := r.within(1500, func() bool {
 		r.command("deposit", "--key", r.keyFile(3), "--from", depositor, "1", "USD") // only data makes a batch
 		return !slices.ContainsFunc(r.ledgers(), func(n *Node) bool { return zeroIfNil(r.askLedger(n, "GetStatus", "")).OldestHeight <= stopped+5 })
 	})

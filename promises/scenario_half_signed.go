@@ -16,6 +16,7 @@ func playHalfSigned(r *Run) {
 	time.Sleep(2 * time.Second)
 	order := shuffled(r.rng, r.ledgers())
 	order[0].kill()
+	r.advance(3) // all four have voted for these, so they stop at most a block apart
 	signers := r.stopFurthestFirst(order[1:])
 	first, refusal := r.tryAct(signers[:1])
 	block := first.Cut + 1

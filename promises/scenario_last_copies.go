@@ -36,7 +36,7 @@ func playLastCopies(r *Run) {
 	r.check("ARCH-11", n.Name+" holds as much room again as its last copies take", ballast() >= totalSize(segments), fmt.Sprint(ballast(), " for ", totalSize(segments)))
 	filler := n.takeHalfTheReserve()
 	r.check("ARCH-11", n.Name+" lets go of its ballast", r.within(60, func() bool { return ballast() == 0 }), ballast())
-	r.reach(r.ledger("GetCursors", "").Height + 60)
+	r.advance(60)
 	r.readBeforeGap(n, recorded, "on a full disk")
 
 	sealed := func() Num { return r.ledger("GetCursors", "").SealedBatch }

@@ -31,7 +31,7 @@ func playLongWindow(r *Run) {
 	}
 	away := func(stop func(), blocks Num) {
 		stop()
-		r.reach(r.ledger("GetCursors", "").Height + blocks)
+		r.advance(blocks)
 	}
 
 	away(verifier.kill, first)

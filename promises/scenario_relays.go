@@ -113,7 +113,7 @@ func (r *Run) caughtUp(after string, readers ...*subscriber) {
 // quieten stops the traffic, and marks a time by which every order with a last block has ended and been removed.
 func (r *Run) quieten() {
 	r.drain()
-	r.reach(r.ledger("GetCursors", "").Height + 40)
+	r.advance(40)
 	r.during(Span{Kind: "quiet"}, func() { time.Sleep(3 * time.Second) })
 }
 

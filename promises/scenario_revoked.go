@@ -124,7 +124,7 @@ func playRevokedRestored(r *Run) {
 	r.launch()
 	keys := &keyAdder{Run: r}
 	stolen, bot, spare := keys.add(robbed, "--full-rights"), keys.add(limiting, wideLimit...), keys.add(content, "--full-rights")
-	r.reach(r.ledger("GetCursors", "").Height + 5)
+	r.advance(5)
 	backup, operator := r.backUpBlocks(), r.ledger("GetCursors", "").Operator
 	r.lose(func() Act {
 		r.need(r.as(robbed, "key", "revoke", r.publicKey(stolen))...)

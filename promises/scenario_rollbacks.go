@@ -108,7 +108,7 @@ func playRestoredLedger(r *Run) {
 	for _, stretch := range lost {
 		r.sendAgain(stretch)
 	}
-	time.Sleep(r.blocks(inboxBlocks + 5))
+	r.advance(inboxBlocks + 5)
 	now := r.ledger("GetAccount", address(deriveKey(r.seed, "bank")))
 	r.check("RESTORE-1", "no lost deposit or payment on the ledger is made again", slices.Equal(now.Balances, funds.Balances), fmt.Sprint(funds.Balances, now.Balances))
 	r.check("RESTORE-1", "no lost decree is enacted again", slices.Equal(r.ledger("GetCursors", "").Operator, operator), "the posting key has changed")

@@ -25,7 +25,7 @@ func playUnarchived(r *Run) {
 	r.launch()
 	s.set(down)
 	r.load(r.options.Rate / 3)
-	r.reach(r.ledger("GetCursors", "").Height + 150)
+	r.advance(150)
 	hasAll := func(height Num) bool {
 		var reached Num
 		r.reread(n, 0, func(page Answer) bool { reached = page.Height; return reached < height })
@@ -34,7 +34,7 @@ func playUnarchived(r *Run) {
 	segments, filler := n.waitingSegments(), n.takeHalfTheReserve()
 	r.during(Span{Kind: "minority", Promise: "ARCH-3", Detail: "a full disk and no archive"}, func() {
 		for _, when := range []string{"on a full disk", "through a kill on a full disk"} {
-			r.reach(r.ledger("GetCursors", "").Height + 60)
+			r.advance(60)
 			r.keepsSegments(n, segments, when)
 			r.strike("kill", 0, n)
 			r.rejoined("NODE-1", "a kill on a full disk", n)

@@ -3,7 +3,6 @@ package main
 // A stand-in for an S3 store, which can be made to fail. Its one bucket is the cluster's folder.
 
 import (
-	"bytes"
 	"encoding/xml"
 	"fmt"
 	"io"
@@ -96,25 +95,45 @@ func (s *store) put(w http.ResponseWriter, request *http.Request, path string) {
 	}
 	s.files.Lock()
 	defer s.files.Unlock()
+	if err == nil {
+		_ = os.Remove(path) // so that any who are reading the old file keep it
+	}
 	if err != nil || os.MkdirAll(filepath.Dir(path), 0o700) != nil || os.WriteFile(path, content, 0o600) != nil {
 		refuse(w, http.StatusInternalServerError, "InternalError")
 	}
 }
 
+// get reads only the range that is asked for. Nodes ask for a page at a time, of files of megabytes.
 func (s *store) get(w http.ResponseWriter, request *http.Request, path string) {
 	s.files.RLock()
-	content, err := os.ReadFile(path)
+	file, err := os.Open(path)
 	s.files.RUnlock()
+	var size int64
+	if err == nil {
+		defer file.Close()
+		size, err = file.Seek(0, io.SeekEnd)
+	}
 	if err != nil {
 		refuse(w, http.StatusNotFound, "NoSuchKey")
 		return
 	}
+	var content io.ReaderAt = file
 	if s.meets(lying) {
-		for i := 0; i < len(content); i += 499 {
-			content[i] ^= 1
-		}
+		content = changed{file}
 	}
-	http.ServeContent(w, request, "", time.Now(), bytes.NewReader(content))
+	http.ServeContent(w, request, "", time.Now(), io.NewSectionReader(content, 0, size))
+}
+
+// changed flips a bit in every 499th byte of a file.
+type changed struct{ io.ReaderAt }
+
+func (c changed) ReadAt(part []byte, at int64) (int, error) {
+	const apart = 499
+	n, err := c.ReaderAt.ReadAt(part, at)
+	for i := int((apart - at%apart) % apart); i < n; i += apart {
+		part[i] ^= 1
+	}
+	return n, err
 }
 
 func (s *store) list(w http.ResponseWriter, prefix string) {
