@@ -13,7 +13,7 @@ import { KeyWarnings } from "./parts/key-warnings.js";
 import { NoAccess, NoAccount } from "./screens/outside.js";
 import { type Session, SessionContext } from "./session.js";
 import { hasHad, liveKey, readStanding, type Standing } from "./standing.js";
-import { changeDevice, type Stored } from "./store.js";
+import { changeDevice, onReading, type Stored } from "./store.js";
 import { keepKeys } from "./upkeep.js";
 
 const FOLLOW_MS = 1000;
@@ -96,8 +96,9 @@ export function Shell(props: Props) {
       location.reload(); // nothing that this page has read holds any more
     }
   }, [error]);
-  // The upkeep lets go of the spare key once it reads the phone's own, which the poll may not have read yet.
+  // Any tab's upkeep lets go of the spare key once it reads the phone's own, which the poll may not have read yet.
   const [upkept, setUpkept] = useState<Standing["state"]>();
+  useEffect(() => onReading(({ signingId, state }) => signingId === client.chain.signingId && setUpkept(state)), []);
   const hasOwn = (state: Standing["state"]) => state !== undefined && hasHad(state, device.phone.publicKey);
   const state = hasOwn(upkept) && !hasOwn(standing?.state) ? upkept : standing?.state;
   const session = standing && sessionOf(props, { ...standing, state });
@@ -109,7 +110,7 @@ export function Shell(props: Props) {
       follow(client, stored, standing?.status.agreedBatch ?? 0n).catch(console.warn);
     }
     if (session && !session.state.freshness?.stale) {
-      once("keys", () => keepKeys(session, setUpkept)).catch(console.warn);
+      once("keys", () => keepKeys(session)).catch(console.warn);
     }
   };
   useEffect(() => work.current?.(), [stored.actions]);
@@ -122,7 +123,10 @@ export function Shell(props: Props) {
     return () => clearInterval(timer);
   }, []);
 
-  if (!session && stored.actions.some((action) => action.id === device.change?.id && isUnderWay(action))) {
+  const change = stored.actions.find(({ id }) => id === device.change?.id);
+  const isUnread =
+    change?.signingId === client.chain.signingId && (change.posted?.height ?? 0n) > (state?.position?.height ?? 0n);
+  if (!session && change && (isUnderWay(change) || isUnread)) {
     return <Connecting error={error} actions={stored.actions} />;
   }
   // A verifier that is behind may not have come to this account or key yet.

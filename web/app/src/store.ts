@@ -148,12 +148,25 @@ export async function load(): Promise<Stored> {
   };
 }
 
-/** Calls listener after each change by any tab, until the result is called. */
-export function onChange(listener: () => void): () => void {
+/** The account as some tab has read it. It is not stored. */
+export interface Reading {
+  signingId: string;
+  state: verifier.GetAccountResponse;
+}
+
+function listen(listener: (reading: Reading | null) => void): () => void {
   const heard = new BroadcastChannel(NAME);
-  heard.onmessage = listener;
+  heard.onmessage = ({ data }: MessageEvent<Reading | null>) => listener(data);
   return () => heard.close();
 }
+
+/** Calls listener after each change by any tab, until the result is called. */
+export const onChange = (listener: () => void) => listen((reading) => reading ?? listener());
+
+/** Every tab hears of it before any change that this one makes afterwards. */
+export const shareReading = (reading: Reading) => changes.postMessage(reading);
+
+export const onReading = (listener: (reading: Reading) => void) => listen((reading) => reading && listener(reading));
 
 /** Replaces or removes a record in one step, and returns once that is on disk. */
 export async function change<T extends Table>(

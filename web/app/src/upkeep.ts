@@ -8,7 +8,7 @@ import { addKey, type Client, type Operation, revokeKey, setKeys, sweep, type ve
 import { isUnderWay, LIFE_MS } from "./act.js";
 import type { Session } from "./session.js";
 import { hasHad, liveKey, readAccount } from "./standing.js";
-import { changeDevice, type Device, giveBack, type Intent, load } from "./store.js";
+import { changeDevice, type Device, giveBack, type Intent, load, shareReading } from "./store.js";
 
 /** How long an addition that found no room is left alone. */
 const RETRY_MS = 600_000;
@@ -113,11 +113,8 @@ function stepIn({ chain }: Client, view: View): Intent | undefined {
   return operations.length > 0 ? { id, title, operations } : undefined;
 }
 
-/**
- * Takes one step. A tab's own view may be old, so it only says when to read the phone and the chain afresh.
- * `onRead` gets the account before the phone acts on it.
- */
-export async function keepKeys(session: Session, onRead: (state: Session["state"]) => void): Promise<void> {
+/** Takes one step. A tab's own view may be old, so it only says when to read the phone and the chain afresh. */
+export async function keepKeys(session: Session): Promise<void> {
   const { client, account, entry } = session;
   if (!newsIn(session) && !stepIn(client, session)) {
     return;
@@ -129,7 +126,9 @@ export async function keepKeys(session: Session, onRead: (state: Session["state"
   if (device?.phone.publicKey !== session.device.phone.publicKey || !state || state.freshness?.stale) {
     return;
   }
-  onRead(state);
+  if (hasHad(state, device.phone.publicKey)) {
+    shareReading({ signingId: client.chain.signingId, state });
+  }
   const view = { device, actions, state, entry };
   const step = stepIn(client, view);
   if (newsIn(view)) {

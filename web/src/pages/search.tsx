@@ -3,6 +3,7 @@ import { useEffect } from "preact/hooks";
 import { useChain } from "../chain.js";
 import { counted, number } from "../format.js";
 import { Card, Table, Title } from "../parts/layout.js";
+import { MaybeLost } from "../parts/restored.js";
 import { Loaded, Nothing } from "../parts/states.js";
 import { usePoll } from "../poll.js";
 import { accountIn, hash32, href, wholeNumber } from "../route.js";
@@ -176,10 +177,13 @@ function NoMatch({ query, dropped }: { query: string; dropped: boolean }) {
     );
   }
   return hash32(query) ? (
-    <Nothing title="No match so far">
-      A transaction appears here once it is posted, and the page keeps looking. An address or a root is found only among
-      recent batches and unpaid withdrawals. Check for a typing error.
-    </Nothing>
+    <>
+      <MaybeLost />
+      <Nothing title="No match so far">
+        A transaction appears here if it is posted, and the page keeps looking. An address or a root is found only among
+        recent batches and unpaid withdrawals. Check for a typing error.
+      </Nothing>
+    </>
   ) : (
     <Nothing title={`Nothing matches “${query}”`}>
       Try “account 7”, “batch 12”, “tx 500”, “withdrawal 0” or “stake 3”, a market’s name, or the whole of a transaction

@@ -3,7 +3,7 @@ import { useChain } from "../chain.js";
 import { counted, number, spaced } from "../format.js";
 import { Card, Facts, Hash, Table, Title } from "../parts/layout.js";
 import { hasAccount, OperationText, OrderChanges, TransactionText } from "../parts/operation.js";
-import { ReusedNumber } from "../parts/reused.js";
+import { MaybeLost, ReusedNumber } from "../parts/restored.js";
 import { Loaded, Notice, Nothing } from "../parts/states.js";
 import { AccountLink, BatchLink, Outcome, StateBadge, TransactionLink } from "../parts/terms.js";
 import { BlockTime } from "../parts/time.js";
@@ -131,9 +131,10 @@ export function Transaction({ which }: { which: string | bigint }) {
       />
       {typeof which === "bigint" && <ReusedNumber of="transaction" />}
       {!found && isNotFound(polled.error) ? (
-        <Nothing title="Not posted yet">
-          It will appear here once it is in a ledger block. The page keeps looking.
-        </Nothing>
+        <>
+          {typeof which === "string" && <MaybeLost />}
+          <Nothing title="Not posted">If it gets into a ledger block, it appears here. The page keeps looking.</Nothing>
+        </>
       ) : (
         <Loaded from={polled}>
           {(answer) => answer.transaction && <Record tx={answer.transaction} answer={answer} />}

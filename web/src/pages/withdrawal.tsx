@@ -3,7 +3,7 @@ import { useChain } from "../chain.js";
 import { moment, number } from "../format.js";
 import { useDiverged } from "../parts/diverged.js";
 import { Address, Badge, Card, Facts, Title } from "../parts/layout.js";
-import { ReusedNumber } from "../parts/reused.js";
+import { ReusedNumber } from "../parts/restored.js";
 import { Loaded, Nothing } from "../parts/states.js";
 import { BatchLink, StateBadge, TransactionLink } from "../parts/terms.js";
 import { BlockTime } from "../parts/time.js";

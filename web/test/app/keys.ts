@@ -12,7 +12,7 @@ import { pay, review, SUBMIT } from "./payments.js";
 import type { App, Phone } from "./stage.js";
 
 const STATUS = "**/quayside.v1.VerifierService/GetVerifierStatus";
-const STORED_DEVICE = `(async () => {
+export const STORED_DEVICE = `(async () => {
   const result = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
   const db = await result(indexedDB.open((await indexedDB.databases())[0].name));
   return (await result(db.transaction("device").objectStore("device").getAll()))[0];

@@ -5,11 +5,12 @@ import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { cancelAfter, formatAddress } from "@tidewell/quayside";
 import { readKeyFile } from "@tidewell/quayside/node";
+import type { Route } from "playwright-core";
 import { eventually, run } from "../../../sdk/typescript/test/devnet.js";
 import { expectKnownBug } from "../known-bug.js";
 import { pretend } from "./fees.js";
-import { liveKeysOf, takeOver } from "./keys.js";
-import { pay, SUBMIT } from "./payments.js";
+import { liveKeysOf, STORED_DEVICE, takeOver } from "./keys.js";
+import { pay, review, SUBMIT } from "./payments.js";
 import type { App, Phone } from "./stage.js";
 
 async function replaceSpare(phone: Phone): Promise<string> {
@@ -93,6 +94,48 @@ export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
     await keysBecome(account, "false,false,true,true");
     await lost.open();
     await lost.see("This phone is signed out");
+  });
+
+  test("a second tab keeps its form when the first lets go of the spare key", async (t) => {
+    const phone = await phoneFor(t);
+    const left = await leaveSignUp(phone);
+    const account = await openFor(left, "5000", "USD");
+    const second = await newTab(phone);
+    await second.page.route(SUBMIT, (route) => route.abort());
+    await review(second, "0A", "1.00");
+    await second.see("Check and confirm");
+    await new Promise((held) => void second.page.route("**/GetAccount", held)); // so it keeps the keys that it has read
+    await second.page.evaluate(`new MutationObserver(() => {
+      window.sawNoKey ||= !document.body.innerText.includes("Check and confirm");
+    }).observe(document, { childList: true, subtree: true })`);
+    await phone.open();
+    await keysBecome(account, "true,true");
+    await eventually(() => second.page.evaluate<boolean>(`${STORED_DEVICE}.then(({ spare }) => !spare)`));
+    await pay(phone, "0A", "2.00");
+    await phone.reach("Posted");
+    assert.ok(!(await second.page.evaluate("window.sawNoKey")), "the second tab lost its form");
+    await second.page.unrouteAll({ behavior: "ignoreErrors" });
+    await second.tap("Pay 1.00 USD");
+    await second.reach("Posted");
+  });
+
+  test("a second tab never calls the phone signed out while a takeover ends", async (t) => {
+    const [old, next] = await Promise.all([phoneFor(t), phoneFor(t)]);
+    await takeOver(next, (await old.signUp()).spare);
+    const submitted = new Promise<Route>((held) => void next.page.context().route(SUBMIT, held));
+    await next.tap("Use this phone");
+    const sent = (await submitted).request();
+    const second = await newTab(next);
+    const read = second.page.waitForResponse("**/GetAccount");
+    await second.open();
+    await read;
+    await new Promise((held) => void second.page.route("**/GetAccount", held)); // so it keeps the keys that it has read
+    await second.page.evaluate(`new MutationObserver(() => {
+      window.sawNoKey ||= document.body.innerText.includes("signed out");
+    }).observe(document, { childList: true, subtree: true })`);
+    await next.page.request.fetch(sent);
+    await second.see(/100 LAX|signed out/);
+    assert.ok(!(await second.page.evaluate("window.sawNoKey")), "it said that the phone was signed out");
   });
 
   test("the paper of a phone that is lost before its account opens can only take over, which ends it", async (t) => {

@@ -27,6 +27,8 @@ export function restoreJob(app: App): void {
     await devnet.quayside("backup", "ledger.tar");
     await pay(phone, "0A", "2.00", "INV-2");
     await Promise.all([phone.reach("Posted"), late.signUp()]);
+    const [undone] = (await app.client.statement(account)).lines.filter(({ reference }) => reference === "INV-2");
+    const lostId = (await app.client.transaction(undone?.transaction ?? 0n)).transaction?.id ?? "";
     await takeOver(heir, spare);
     await heir.tap("Use this phone");
     await heir
@@ -56,6 +58,11 @@ export function restoreJob(app: App): void {
     await row("2.00").getByText("Undone").waitFor();
     await phone.look("restored");
     await late.see("so it is gone");
+    for (const link of [`tx/${lostId}`, `search/${lostId}`]) {
+      await late.page.goto("about:blank");
+      await late.page.goto(`http://${devnet.addresses.verifiers[0] ?? ""}/#/${link}`);
+      await late.see("the page keeps looking", "is lost, and will never be posted");
+    }
     await heir.tap("Start again");
     await heir.see("Create an account");
     await takeOver(heir, spare);
