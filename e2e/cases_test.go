@@ -134,10 +134,8 @@ func (a *actor) do(step cases.Step) error {
 		canceller, err := a.Canceller(a.ctx, keyOf(a.name), nil)
 		require.NoError(a.t, err)
 		defer canceller.Close()
-		if _, err := canceller.CancelEverything(a.ctx, client.AllMarkets); !errors.Is(err, client.ErrUnconfirmed) {
-			return err
-		}
-		return nil
+		_, err = canceller.CancelEverything(a.ctx, client.AllMarkets)
+		return err
 	case "statement":
 		return errors.Join(a.statement(a.payer, step.References), a.statement(a.payee, step.References))
 	case "book":
@@ -206,6 +204,8 @@ func wordFor(err error) string {
 		return "ok"
 	case posted:
 		return failed.Outcome
+	case errors.Is(err, client.ErrUnconfirmed):
+		return "unconfirmed"
 	case errors.Is(err, client.ErrUnknown) && !errors.Is(err, client.ErrNotTaken):
 		return "unknown"
 	case errors.Is(err, client.ErrOtherChain):

@@ -81,6 +81,9 @@ func (a answer) word() string {
 	} else if a.ExitCode != 4 && strings.Contains(a.Error, client.ErrOtherChain.Error()) {
 		return "other_chain"
 	}
+	if a.ExitCode == 4 && strings.Contains(a.Error, "it is posted. No verifier answers") {
+		return "unconfirmed"
+	}
 	return cmp.Or(map[int]string{0: "ok", 4: "unknown", 8: "not_found", 11: "short_history"}[a.ExitCode], a.Error)
 }
 
@@ -134,9 +137,7 @@ func (w *world) tell(t *testing.T, story cases.Story, payer int) {
 				require.NotContains(t, []string{"", "0"}, got.LastBlock)
 			}
 		case "cancel_all":
-			if got = ask("order", "cancel-all", "--key", key); story.Verifiers != nil && got.ExitCode == 4 && strings.Contains(got.Error, "it is posted") {
-				got = answer{} // as the libraries' ErrUnconfirmed does; the orders are counted below
-			}
+			got = ask("order", "cancel-all", "--key", key)
 		case "statement":
 			for _, account := range []int{payer, payee} {
 				if got = ask("statement", "--account", fmt.Sprint(account), "--out", "story.csv"); got.ExitCode == 0 {

@@ -622,6 +622,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [LE761](LE761-short-stops-added-up-and-halted-the-ledger.md) | short stops added up, and halted the ledger | fixed |
 | [ER762](ER762-a-stale-folder-brought-back-a-posting-key.md) | a stale `cluster/` brought back a stolen posting key | fixed |
 | [UP763](UP763-a-validator-a-block-behind-would-not-finish.md) | a validator that was a block behind would not finish one | fixed |
+| [CL720](CL720-an-unconfirmed-cancel-passed-for-done.md) | TypeScript and Python called an unconfirmed cancel done | fixed |
+| [EX720](EX720-a-lost-transaction-was-said-to-be-coming.md) | the explorer said that a lost transaction would appear | fixed |
 
 ## Reported, and not in this code
 

@@ -88,7 +88,7 @@ type Story struct {
 //	trades     follows the trades from the first transaction until there is one
 //	hurry      reads the payer's account, with a limit of 400 ms, until that succeeds
 //
-// Want is "ok", an operation's outcome, "unknown", "other_chain", "not_found" or "short_history".
+// Want is "ok", an operation's outcome, "unknown", "unconfirmed", "other_chain", "not_found" or "short_history".
 type Step struct {
 	Do, Amount, Reference, ID, Want string
 	References                      []string

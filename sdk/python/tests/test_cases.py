@@ -13,6 +13,7 @@ TABLE = load("internal/lab/cases/cases.json")
 BID = {"market": 0, "order_id": 1, "side": "buy", "price": 1, "lots": 1}
 WORDS = {
     q.UnknownFateError: "unknown",
+    q.UnconfirmedError: "unconfirmed",
     q.OtherChainError: "other_chain",
     q.NotFoundError: "not_found",
     q.DroppedError: "short_history",

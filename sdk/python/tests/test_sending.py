@@ -326,6 +326,17 @@ async def test_a_cancel_that_is_posted_is_not_called_not_taken(stage):
         await signer.cancel_everything()
 
 
+async def test_a_cancel_that_did_nothing_is_no_success_though_no_verifier_counted_the_orders(stage):
+    def refused(_):
+        record = record_of(node.submitted[-1])
+        record.transaction.operations[0].outcome = "not_allowed"
+        return record
+
+    node = await stage.node(GetAccount=lambda _: failure("unavailable"), GetTransaction=refused)
+    with pytest.raises(q.OutcomeError, match="not_allowed"):
+        await (await stage.signer(node)).cancel_everything()
+
+
 async def test_after_a_restore_nothing_is_called_posted(stage):
     node = await stage.node()
     client = await stage.client(node)

@@ -88,7 +88,7 @@ export class NotTakenError extends Error {
 
 /** The transaction left, and may have run or may still. Do not send its operations again until its number is used. */
 export class UnknownFateError extends Error {
-  override readonly name = "UnknownFateError";
+  override readonly name: string = "UnknownFateError";
 
   constructor(
     readonly id: string,
@@ -99,6 +99,15 @@ export class UnknownFateError extends Error {
       ? `, and it can be posted until key ${place.key} has used sequence number ${place.sequence} through the sequencers`
       : "";
     super(`the fate of transaction ${id} is unknown${until}: ${cause.message}`, { cause });
+  }
+}
+
+/** A cancel is posted, but no verifier can say what came of it, so orders may remain. */
+export class UnconfirmedError extends UnknownFateError {
+  override readonly name = "UnconfirmedError";
+
+  constructor(id: string) {
+    super(id, new Error("it is posted, but no verifier answers to confirm what came of it"));
   }
 }
 

@@ -6,7 +6,15 @@ import { type CallOptions, expired, Life, onDeadline, toError } from "./deadline
 import { refuseForbidden } from "./devkeys.js";
 import { encodeOperations, idOf, Messages, salted, withSignature } from "./encoding.js";
 import { Expiry } from "./expiry.js";
-import { ClosedError, InputError, NotTakenError, OutcomeError, UnknownFateError, UnsoldError } from "./errors.js";
+import {
+  ClosedError,
+  InputError,
+  NotTakenError,
+  OutcomeError,
+  UnconfirmedError,
+  UnknownFateError,
+  UnsoldError,
+} from "./errors.js";
 import type { Key, Sale, Transaction } from "./gen/quayside/v1/verifier_pb.js";
 import type { SigningKey } from "./keys.js";
 import { checkCall } from "./names.js";
@@ -223,8 +231,9 @@ export class Signer {
   }
 
   /**
-   * Cancels all of the account's orders in a market, or in all, however many there are, and waits until that is posted.
-   * If no verifier gives their number at once, it sends enough for any account.
+   * Cancels all of the account's orders in a market, or in all, however many there are, and waits for the outcome.
+   * If no verifier gives their number at once, it sends enough for any account. If none gives the outcome either,
+   * within 5 s of the posting, it fails with an `UnconfirmedError`.
    */
   async cancelEverything(market = ALL_MARKETS, options?: CallOptions): Promise<void> {
     checkCall(options);
@@ -251,9 +260,15 @@ export class Signer {
         last = await this.send(cancelAll(market), call);
       }
       await last.posted(call);
-      const posted = account && (await last.outcome(brief(5)).catch(() => undefined));
+      const posted = await last.outcome(brief(5)).catch(async (error: unknown) => {
+        if (!account && error instanceof UnknownFateError) {
+          await last.posted(call); // which a restore may have undone meanwhile
+          throw new UnconfirmedError(last.id);
+        }
+        return undefined;
+      });
       const outcome = posted?.operations[0]?.outcome ?? "more";
-      if (!account || outcome === "ok") {
+      if (outcome === "ok") {
         return;
       } else if (posted && outcome !== "more" && outcome !== "out_of_work") {
         throw new OutcomeError(posted, 0, outcome);

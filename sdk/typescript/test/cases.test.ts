@@ -104,7 +104,7 @@ function wordFor(error: unknown): string {
     return error.outcome;
   }
   if (error instanceof quayside.UnknownFateError) {
-    return "unknown";
+    return error instanceof quayside.UnconfirmedError ? "unconfirmed" : "unknown";
   }
   if (error instanceof quayside.OtherChainError) {
     return "other_chain";

@@ -786,6 +786,16 @@ test("a cancel that is posted is not called not taken", async (t) => {
   await assert.rejects(signer.cancelEverything(), { name: "UnknownFateError", message: /orders may remain/ });
 });
 
+test("a cancel that did nothing is no success, though no verifier counted the orders", async (t) => {
+  const getTransaction = async () => {
+    const terms = { chainId: vectors.chain, domain: "T", key: 7, sequence: 64, operations: [cancelAll()] } as const;
+    const [{ id }, last] = [await signTransaction(key, terms), requests.flat().find((tx) => tx[1] === 64)];
+    return { transaction: { id, signatureTag: tagOf(last), operations: [{ outcome: "not_allowed" }] } };
+  };
+  const { signer, requests } = await scripted(t, { verifier: { getTransaction } });
+  await assert.rejects(signer.cancelEverything(), { name: "OutcomeError", outcome: "not_allowed" });
+});
+
 test("after a restore nothing is called posted", async (t) => {
   let id = vectors.chain;
   const { client, signer } = await scripted(t, { signingId: () => id });

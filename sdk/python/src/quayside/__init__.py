@@ -64,6 +64,7 @@ from .errors import (
     RefusalError,
     RelayError,
     RestoredError,
+    UnconfirmedError,
     UnknownFateError,
     UnsoldError,
 )
@@ -108,6 +109,7 @@ __all__ = [
     "Signer",
     "SigningKey",
     "TimeInForce",
+    "UnconfirmedError",
     "UnknownFateError",
     "UnsoldError",
     "add_key",

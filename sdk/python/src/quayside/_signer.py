@@ -28,6 +28,8 @@ from .errors import (
     OutcomeError,
     QuaysideError,
     RestoredError,
+    UnconfirmedError,
+    UnknownFateError,
     UnsoldError,
 )
 from .v1.verifier_pb2 import Sale, Transaction
@@ -139,9 +141,10 @@ class Signer:
         return posted
 
     async def cancel_everything(self, market: int = ALL_MARKETS, *, timeout: float | None = None) -> None:
-        """Cancels the account's orders in a market, or in all, however many there are, and waits until that is posted.
+        """Cancels the account's orders in a market, or in all, however many there are, and waits for the outcome.
 
-        If no verifier gives their number at once, it sends enough for any account.
+        If no verifier gives their number at once, it sends enough for any account. If none gives the outcome either,
+        within 5 s of the posting, it raises `UnconfirmedError`.
         """
         deadline = self._verifiers.deadline(timeout)
         first = await self.send(cancel_all(market), timeout=left(deadline))
@@ -161,10 +164,12 @@ class Signer:
             for _ in range(count // _ORDERS_PER_CANCEL_ALL):
                 last = await self.send(cancel_all(market), timeout=left(deadline))
             await last.posted(timeout=left(deadline))
-            if not account:
-                return
-            with suppress(QuaysideError):
+            try:
                 posted = await last.outcome(timeout=min(5 * _READ_PATIENCE_S, left(deadline)))
+            except QuaysideError as error:
+                if not account and isinstance(error, UnknownFateError):
+                    await last.posted(timeout=left(deadline))  # which a restore may have undone meanwhile
+                    raise UnconfirmedError(last.id, last.key, last.sequence, error) from error
             if posted and posted.operations[0].outcome == "ok":
                 return
             if posted and posted.operations[0].outcome not in ("more", "out_of_work"):

@@ -112,6 +112,13 @@ class UnknownFateError(QuaysideError):
         self.__cause__ = cause
 
 
+class UnconfirmedError(UnknownFateError):
+    """A cancel is posted, but no verifier can say what came of it, so orders may remain."""
+
+    def __str__(self) -> str:
+        return f"transaction {self.id} is posted, but no verifier answers to confirm what came of it"
+
+
 _MEANINGS = {
     "expired": ": it reached the ledger after its last block, and none of it took effect",
     "duplicate_reference": ": this payment was already made under that reference, and was not made again",
