@@ -98,6 +98,15 @@ func TestARevocationOutlastsAnAdditionThatNoNodeReports(t *testing.T) { // RU106
 			})
 			assert.Nil(t, must(w.FindKey(w.ctx, wrong, client.Signs(new(uint64(house)))))(t), keyStillWorks)
 
+			twice := client.AddressOf(keyOf(52)) // RU720
+			w.run(t, 0, "key add --key 3.key --full-rights "+twice.Checksummed())
+			w.sync(t)
+			number := must(w.KeyIn(w.ctx, twice, house))(t).Index
+			holdUp("key add --full-rights "+twice.Checksummed(), nil, func() {
+				w.run(t, 0, fmt.Sprint("key revoke --force --key 3.key ", number))
+			})
+			assert.Nil(t, must(w.FindKey(w.ctx, twice, client.Signs(new(uint64(house)))))(t), keyStillWorks)
+
 			holdUp("key limit --at RTM-USD=10 "+bot.Checksummed(), []string{"--max-loss", "100,000 USD"}, func() {
 				w.limit(t, 0, "key limit --force --at RTM-USD=10 "+bot.Checksummed())
 			})

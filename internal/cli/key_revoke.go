@@ -42,7 +42,9 @@ func (k keyRevokeCmd) Run(ctx context.Context, out *Output) error {
 		defer key.release()
 		var done client.Cancelled
 		name, already, twins := strings.TrimSpace(k.PublicKey), false, false
+		var outlast outlasting
 		if byNumber {
+			outlast = outlastRights(ctx, out, c, k.Force)
 			done, err = k.revoke(ctx, out, c, key, number)
 		} else {
 			name = public.Short()
@@ -63,7 +65,7 @@ func (k keyRevokeCmd) Run(ctx context.Context, out *Output) error {
 			}
 		}
 		if err == nil && byNumber {
-			done, twins, err = k.revokeTwins(ctx, out, c, key, number, done)
+			done, twins, err = k.revokeTwins(ctx, out, c, key, number, done, outlast)
 		}
 		if err != nil {
 			return k.unconfirmed(err, "key list")
@@ -109,20 +111,26 @@ func (k keyRevokeCmd) revoke(ctx context.Context, out *Output, c *client.Client,
 	return k.seeThrough(ctx, out, c, key, client.RevokeKey(number))
 }
 
-// revokeTwins follows the revocation of a number, whose public key may have been added twice, and reports whether it was. It spares the signer's own.
-func (k keyRevokeCmd) revokeTwins(ctx context.Context, out *Output, c *client.Client, key *heldKey, number uint64, done client.Cancelled) (client.Cancelled, bool, error) {
-	var twins []*api.Key
+// revokeTwins follows the revocation of a number, whose public key may have another or be about to get one, and reports whether it had.
+// It spares the signer's own.
+func (k keyRevokeCmd) revokeTwins(ctx context.Context, out *Output, c *client.Client, key *heldKey, number uint64, done client.Cancelled, outlast outlasting) (client.Cancelled, bool, error) {
+	var works bool
 	var public client.Address
 	found, err := c.Key(ctx, number)
 	if err == nil {
 		public, err = client.AddressFromAPI(found.GetKey().GetPublicKey())
 	}
-	if err == nil {
-		twins, err = workingEntries(ctx, c, public, key.entry.Account)
+	if public == client.AddressOf(key.private) {
+		return done, false, nil
+	} else if err == nil {
+		_, works, err = keyStanding(ctx, c, public, key.entry.Account)
+	}
+	if err == nil && !works {
+		_, works, err = standingAfterAdditions(ctx, c, public, key.entry.Account, outlast)
 	}
 	if err != nil {
 		return done, false, fmt.Errorf("%w: number %d is revoked, but its key may have another: %s; give the command again", client.ErrUnknown, number, err.Error())
-	} else if len(twins) == 0 || public == client.AddressOf(key.private) {
+	} else if !works {
 		return done, false, nil
 	}
 	rest, err := k.revokePublic(ctx, out, c, key, public)
@@ -145,14 +153,7 @@ func (k keyRevokeCmd) revokePublic(ctx context.Context, out *Output, c *client.C
 	if err != nil && !errors.Is(err, client.ErrNoAccount) {
 		return all, err
 	}
-	var had, works bool
-	unread := payrun.AwaitPending(ctx, c, account, addsKey(public))
-	if unread == nil {
-		_, unread = outlast(func() (_ bool, err error) {
-			had, works, err = keyStanding(ctx, c, public, account)
-			return works, err
-		})
-	}
+	had, works, unread := standingAfterAdditions(ctx, c, public, account, outlast)
 	switch {
 	case unread != nil:
 		return all, fmt.Errorf("%w: key %s may be about to be added: %s; give the command again", client.ErrUnknown, public.Short(), unread.Error())
@@ -168,6 +169,17 @@ func (k keyRevokeCmd) revokePublic(ctx context.Context, out *Output, c *client.C
 	rest, err := again(ctx, out, c, key, public)
 	rest.Events = append(all.Events, rest.Events...)
 	return rest, err
+}
+
+// standingAfterAdditions is [keyStanding] once no earlier addition of the key is on its way, or one has landed.
+func standingAfterAdditions(ctx context.Context, c *client.Client, public client.Address, account uint64, outlast outlasting) (had, works bool, err error) {
+	if err = payrun.AwaitPending(ctx, c, account, addsKey(public)); err == nil {
+		_, err = outlast(func() (_ bool, err error) {
+			had, works, err = keyStanding(ctx, c, public, account)
+			return works, err
+		})
+	}
+	return had, works, err
 }
 
 type outlasting func(undone func() (bool, error)) (bool, error)

@@ -1,0 +1,11 @@
+# RU720: a revocation by number missed an addition that was on its way
+
+Status: fixed
+
+- **Found by** a model tester, on real processes.
+- **Showed:** a second `key add` of key 4 waited in a paused sequencer. `key revoke 4 --force` exited with 0 at once. The addition landed, and the key paid 5,000 USD.
+- **Cause:** by number, the command waited and watched only if the key already worked under another number.
+- **Fix:** it always does, by the code that a public key uses, and revokes the public key if an addition lands.
+- **Not taken:** always revoking the public key too. That costs a second fee, and by force it would bar the key.
+- **Cost:** with `--force` it takes two minutes by number too.
+- **Test:** `jobs.TestARevocationOutlastsAnAdditionThatNoNodeReports`.
