@@ -5,10 +5,9 @@ Status: partly fixed
 - **Found by** the second reading of [LV114](LV114-a-look-up-by-number-names-no-history.md), whose cost it is.
 - **Showed:** on real processes, 80eb7e1's `deposit`, `withdraw --wait` and `withdraw --fast` each sent their transaction, and exited with 4. Each said not to send it again. The fast withdrawal was not sold.
 - **Cause:** their look-ups name no history, so a verifier cannot tell a new number from a lost one.
-- **Fix:** a deposit's look-up is answered if it names a height, as those clients do only for one that they have just sent. A verifier remembers the last 256 withdrawals that it has told each connection in the present history, and answers for those. To a caller that has read before it says `out_of_range` of any other, so that the client asks the verifier which knows.
+- **Fix:** a deposit's look-up is answered if it names a height, as those clients do only for one that they have just sent. Verifiers also answered for the last 256 withdrawals that they had told a connection, which [CL721](CL721-an-earlier-client-called-a-lost-withdrawal-paid.md) took out.
 - **Not taken:** answering every caller that has read before, which would again call a lost withdrawal paid. Remembering by IP address would do that to neighbours.
-- **Cost:** up to 4 kB for a connection, on a restored chain. A proxy that shares connections shares this memory too.
-- **Test:** `verifier.TestAnEarlierClientFollowsWhatItHasJustSentOnARestoredChain`.
-- **Left:** a new connection cannot follow it (`TestAnEarlierClientFollowsItsWithdrawalOnANewConnection`). Its request has the same bytes as one for a lost number, so no verifier can answer one and refuse the other.
+- **Test:** `verifier.TestAnEarlierClientFollowsItsDepositAndNoLostWithdrawalOnARestoredChain`.
+- **Left:** it cannot follow or sell a withdrawal (`TestAnEarlierClientFollowsItsWithdrawalOnARestoredChain`). Its request has the same bytes as one for a lost number, so no verifier can answer one and refuse the other.
 
-Second reading: on real processes with two verifiers, after a lossy restore, 0.3.0's `deposit` and `withdraw --fast` both finished, and its `withdrawal 1` was refused. No proxy was tried.
+Second reading of the first fix: on real processes with two verifiers, after a lossy restore, 0.3.0's `deposit` and `withdraw --fast` both finished, and its `withdrawal 1` was refused. No proxy was tried.

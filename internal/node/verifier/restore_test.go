@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/merkle"
@@ -23,7 +22,6 @@ import (
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 	"github.com/tidewell/quayside/internal/sys/knownbug"
-	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
 // restore has the ledger go on from its last block under a new signing id.
@@ -226,29 +224,26 @@ func withdrawnSinceARestore(t *testing.T) (*peer, *api.GetTransactionRequest) {
 	return p, ask
 }
 
-func TestAnEarlierClientFollowsWhatItHasJustSentOnARestoredChain(t *testing.T) { // CL301
+func TestAnEarlierClientFollowsItsDepositAndNoLostWithdrawalOnARestoredChain(t *testing.T) { // CL301, CL721
 	t.Parallel()
 	p, ask := withdrawnSinceARestore(t)
 	ctx, at := t.Context(), ask.AtLeast
 	requireCode(t, "not_found", second(p.GetTransaction(ctx, &api.GetTransactionRequest{By: &api.GetTransactionRequest_Deposit{Deposit: 9}, AfterHeight: at.Height})))
 
-	bare := &api.GetWithdrawalRequest{AtLeast: at}
-	requireCode(t, "out_of_range", second(p.GetWithdrawal(ctx, bare)))
+	// Being told of the new one does not show which of the two a connection means.
 	made := must(p.GetTransaction(ctx, ask)).Transaction.Operations[0].Withdrawal
-	require.Equal(t, made.To, must(p.GetWithdrawal(ctx, bare)).Withdrawal.To)
-
-	requireCode(t, "out_of_range", second(p.GetWithdrawal(ctx, &api.GetWithdrawalRequest{Number: 1, AtLeast: at})))
-	requireCode(t, "failed_precondition", second(p.GetWithdrawal(ctx, &api.GetWithdrawalRequest{})))
-	requireCode(t, "failed_precondition", second(p.GetWithdrawal(ctx, &api.GetWithdrawalRequest{AtLeast: at, SigningId: p.w.ledger.Genesis.ID().String()})))
+	for _, r := range []*api.GetWithdrawalRequest{{AtLeast: at}, {}, {AtLeast: at, SigningId: p.w.ledger.Genesis.ID().String()}} {
+		requireCode(t, "failed_precondition", second(p.GetWithdrawal(ctx, r)))
+	}
+	require.Equal(t, made.To, must(p.GetWithdrawal(ctx, &api.GetWithdrawalRequest{AtLeast: at, SigningId: p.w.signingID.String()})).Withdrawal.To)
 }
 
-func TestAnEarlierClientFollowsItsWithdrawalOnANewConnection(t *testing.T) {
+func TestAnEarlierClientFollowsItsWithdrawalOnARestoredChain(t *testing.T) {
 	t.Parallel()
 	const symptom = "a withdrawal from after the restore is refused"
 	knownbug.Expect(t, knownbug.Bug{ID: "CL301", Symptom: symptom}, func(t *testing.T) {
 		p, ask := withdrawnSinceARestore(t)
 		must(p.GetTransaction(t.Context(), ask))
-		again := apiconnect.NewVerifierServiceClient(serve.NewClient(), serve.URL(p.config.Listen))
-		require.NoError(t, second(again.GetWithdrawal(t.Context(), &api.GetWithdrawalRequest{AtLeast: ask.AtLeast})), symptom)
+		require.NoError(t, second(p.GetWithdrawal(t.Context(), &api.GetWithdrawalRequest{AtLeast: ask.AtLeast})), symptom)
 	})
 }

@@ -77,9 +77,6 @@ func (s *Service) GetTransaction(ctx context.Context, r *api.GetTransactionReque
 		} else if err != nil {
 			return err
 		}
-		if r.SigningId == "" {
-			s.noteTold(ctx, out.Transaction)
-		}
 		out.State, out.BlocksToFinal = s.stateOf(out.Transaction.Batch)
 		out.Position, out.Freshness = s.stamp(view.End())
 		return nil
@@ -211,7 +208,7 @@ func (s *Service) GetWithdrawal(ctx context.Context, r *api.GetWithdrawalRequest
 			out.Withdrawal = describePayout(r.Number, w.Withdrawal)
 		}
 	})
-	if err = cmp.Or(err, s.checkWithdrawal(ctx, r)); err != nil {
+	if err = cmp.Or(err, s.checkNumber(r.SigningId)); err != nil {
 		return nil, err
 	} else if r.Number >= count {
 		return nil, s.noWithdrawal(r.Number, count, h)

@@ -78,7 +78,6 @@ func (s *Server) reportUsage(b *budget.Budget, standing budget.Standing) {
 // visitor is what one connection has shown of itself. Only its first pass is checked.
 type visitor struct {
 	opened time.Time
-	notes  sync.Map
 
 	mu       sync.Mutex
 	checked  bool
@@ -95,14 +94,6 @@ func withVisitor(ctx context.Context) context.Context {
 
 // Opened returns when the connection of a call was accepted.
 func Opened(ctx context.Context) time.Time { return ctx.Value(visitorKey{}).(*visitor).opened }
-
-// Notes returns what a service keeps for as long as the connection of a call lasts. Keep it small: no budget is charged.
-func Notes(ctx context.Context) *sync.Map {
-	if v, ok := ctx.Value(visitorKey{}).(*visitor); ok {
-		return &v.notes
-	}
-	return new(sync.Map)
-}
 
 // admitPasses promotes a connection once it has proved a key that has a standing.
 func (s *Server) admitPasses(next http.Handler) http.Handler {
