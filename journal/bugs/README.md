@@ -19,6 +19,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [LE260](LE260-a-restart-beside-two-absent-validators-halts-seven.md) | a restart while two of seven are down halts the ledger until all are up | open |
 | [ER764](ER764-a-drafter-whose-clock-was-ahead.md) | a drafter whose clock was ahead can sign no other act | open |
 | [LE201](LE201-an-advert-aimed-readers-anywhere.md) | a validator's advert aimed readers at any address | partly fixed |
+| [PA721](PA721-a-saved-file-was-paid-again.md) | a file that LibreOffice had saved was paid again | partly fixed |
 | [PA115](PA115-a-long-shared-invoice-has-two-references.md) | a long invoice number that payees share has two references | partly fixed |
 | [AP12](AP12-a-held-spare-key-needs-a-fee-to-replace.md) | a spare key that a lost phone holds cannot be replaced without a fee | fixed in edition 3 |
 | [ER116](ER116-a-restore-can-still-undo-a-change-of-rights.md) | a restore can still undo a change of rights | partly fixed |
@@ -624,6 +625,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [UP763](UP763-a-validator-a-block-behind-would-not-finish.md) | a validator that was a block behind would not finish one | fixed |
 | [CL720](CL720-an-unconfirmed-cancel-passed-for-done.md) | TypeScript and Python called an unconfirmed cancel done | fixed |
 | [EX720](EX720-a-lost-transaction-was-said-to-be-coming.md) | the explorer said that a lost transaction would appear | fixed |
+| [CL721](CL721-an-earlier-client-called-a-lost-withdrawal-paid.md) | a client of 0.3.0 called a lost withdrawal paid | fixed |
+| [RU720](RU720-a-revocation-by-number-missed-a-held-addition.md) | a revocation by number missed an addition that was on its way | fixed |
+| [PA720](PA720-a-groups-total-was-paid-in-other-layouts.md) | a group's total was paid in other layouts | fixed |
 
 ## Reported, and not in this code
 

@@ -28,7 +28,7 @@ var columns = []sheet.Column{
 	{Names: []string{
 		"reference", "ref", "references", "reference number", "reference no", "ref no", "payment reference", "payment ref",
 		"invoice", "invoice number", "invoice no", "invoice nr", "invoice id", "invoice ref", "invoice reference",
-	}, Optional: true, Particular: true},
+	}, Optional: true, Particular: func(cell string) bool { return !placeholder.MatchString(cell) }},
 	{Names: []string{"from account", "payer account"}, Optional: true},
 	{Names: []string{"answer"}, Optional: true},
 }
@@ -64,6 +64,8 @@ type Row struct {
 	said      *Answer // what its cell has, or nil
 	answer    *After  // the user's word that it is a new payment, or nil
 	doubt     *doubt  // nil unless the user must answer for it
+
+	totalWords int // see [sheet.TotalWords]
 
 	Result  Result
 	outcome string       // the exchange's word, if it failed
@@ -178,6 +180,8 @@ func Read(path string, mark amount.Mark, assets []genesis.Asset) (*File, error) 
 	f.Totals = r.tally.Totals
 	if f.Unread, err = sheet.Read(path, columns, r.take); err == nil && len(f.Rows) == 0 {
 		err = fmt.Errorf("%s has no rows below its header", path)
+	} else if err == nil {
+		err = f.checkGroupTotals()
 	}
 	return f, err
 }
@@ -207,7 +211,7 @@ func (r *reader) take(cells sheet.Row) (err error) {
 		return fmt.Errorf("it has an account, and also %.40q; if it is a total, leave its account empty, and otherwise give it a reference of its own", cells.Label)
 	}
 	reference = sheet.Restore(reference)
-	row := Row{Number: cells.Number, reference: client.TidyReference(reference), original: unmangled(reference)}
+	row := Row{Number: cells.Number, reference: client.TidyReference(reference), original: unmangled(reference), totalWords: cells.TotalWords}
 	if row.Account, err = r.notation.Account(account); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package payrun
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -100,13 +101,42 @@ func TestAPayeeCalledTotalIsNotTakenForOne(t *testing.T) {
 
 func TestARowWithAnAccountAndATotalsLabelIsNotPaid(t *testing.T) {
 	const above = "name," + heading + "Acme,3,5,USD,INV-1\n"
-	for _, row := range []string{"Subtotal,3,5,USD,", "Acme Total,3,5,USD,", "Total for Acme,3,5,USD,", "Total - ACME:,3,5,USD,", "Acme Sub-total,3,5,USD,",
+	for _, row := range []string{"Subtotal,3,5,USD,", "Subtotal,3,6,USD,-", "Acme Total,3,5,USD,", "Total for Acme,3,5,USD,", "Total - ACME:,3,5,USD,", "Acme Sub-total,3,5,USD,",
 		"Sub-total Acme,3,5,USD,", "Total due,3,5,USD,", "Acme,3,5,USD,Total:", "Acme,3,5,USD,Grand total 2027"} {
 		_, err := tryRead(t, above+row)
 		require.ErrorContains(t, err, "row 3: it has an account, and also", row)
 	}
 	for _, row := range []string{"Total,4,5,USD,INV-2", "Total Logistics,4,5,USD,", "Cargo Total,4,5,USD,", "Acme Total,4,5,USD,INV-2", "Acme,4,5,USD,Total for March"} {
 		require.Equal(t, 2, read(t, above+row).Count(NotSent), row)
+	}
+}
+
+func TestAGroupsTotalIsKnownByItsSum(t *testing.T) { // PA720
+	const head, group, unnamed = "name," + heading, "Acme,3,100,USD,A1\n,3,50,USD,A2\n", "Acme,3,100,USD,\n,3,50,USD,\n"
+	for rows, total := range map[string]string{
+		group + "Acme Total,3,150,USD,":                                           "4",
+		"Acme Total,3,150,USD,\n" + group:                                         "2",
+		group + "Acme,3,150,USD,Acme Total":                                       "4",
+		group + "Acme,3,150,USD,Total due":                                        "4",
+		group + "Acme (Total),3,150,USD,2":                                        "4",
+		group + "Acme yhteensä,3,150,USD,-":                                       "4",
+		group + "Acme,3,7,LAX,A3\nAcme,3,0,USD,\nAcme,3,150,USD,":                 "6",
+		unnamed + "Zwischensumme,3,150,USD,":                                      "4",
+		"Acme,3,100,USD,\nAcme – Result,3,100,USD,":                               "3",
+		"Total Logistics,3,9,USD,\nTotal Logistics Total,3,9,USD,":                "3",
+		"Best,4,1,USD,B1\n" + group + "Acme Ergebnis,3,150,USD,\nBest,4,2,USD,B2": "5",
+	} {
+		_, err := tryRead(t, head+rows)
+		require.ErrorContains(t, err, "row "+total+": its amount is the sum", rows)
+		require.Equal(t, 1, strings.Count(err.Error(), ", row "), err)
+	}
+	for _, rows := range []string{
+		group + "Acme,3,150,USD,A3", group + "Acme,3,151,USD,", group + "Best,4,150,USD,", group + "Acme,3,150,LAX,", group + "total due,3,150,USD,A3",
+		unnamed + "Acme,3,150,USD,", "Acme,3,100,USD,A1\nAcme,3,100,USD,", "Acme,3,100,USD,A1\nAcme,3,150,USD,\nAcme,3,50,USD,A2",
+		"Acme,3,5,USD,Total for March\nAcme,3,5,USD,Total for April", "Total Logistics,3,9,USD,\nTotal Logistics,3,9,USD,",
+	} {
+		_, err := tryRead(t, head+rows)
+		require.NoError(t, err, rows)
 	}
 }
 

@@ -33,6 +33,33 @@ func rewritings(reference string) (aliases []uint64) {
 // spreadsheetError is what is left of a reference such as -A-1, which was taken for a formula. Its words depend on the language.
 var spreadsheetError = regexp.MustCompile(`^(#[¿¡]?[\pL/0]+[?!]|#N/?[ADV]|#{3,}|(Err|Fehler):\d{3})$`)
 
+// spreadsheetsForm is how a spreadsheet writes what it took for a date, a time, a percentage, money, a power of ten or a truth.
+var spreadsheetsForm = regexp.MustCompile(`^(?:(?:\d\d?[/.]\d\d?[/.](?:\d\d){1,2}|\d{4}-\d\d-\d\d)(?: \d\d?:\d\d(?::\d\d)?(?: [AP]M)?)?|\d+:\d\d:\d\d(?: [AP]M)?|` +
+	`[\d.,]+[.,]\d\d ?%|\$[\d,]+\.\d\d|\d[.,]\d\dE-\d\d|TRUE|FALSE|WAHR|FALSCH)$`)
+
+var digitRun = regexp.MustCompile(`\d+`)
+
+// mayBeSourceOf reports whether a reference in [spreadsheetsForm] may have been made from an earlier one, in a way that [rewritings] lacks.
+// One that is laid out alike is of the same series. Each number must be left, at least its last two digits, and in a known date no other.
+func mayBeSourceOf(earlier, reference string) bool {
+	if digitRun.ReplaceAllString(earlier, "0") == digitRun.ReplaceAllString(reference, "0") {
+		return false
+	}
+	before, now := numberEnds(earlier), numberEnds(reference)
+	lost := slices.ContainsFunc(before, func(end string) bool { return !slices.Contains(now, end) })
+	return !lost && (slices.Equal(before, now) || len(rewritings(earlier)) == 0)
+}
+
+// numberEnds returns the last two digits of each number in a text, sorted.
+func numberEnds(text string) []string {
+	ends := digitRun.FindAllString(text, -1)
+	for i, number := range ends {
+		ends[i] = ("0" + number)[len(number)-1:]
+	}
+	slices.Sort(ends)
+	return ends
+}
+
 // placeholder is what people and programs write where there is no reference.
 var placeholder = regexp.MustCompile(`(?i)^[^\pL\pN]*(0+|x+|n[./]?a|k\.? ?a|nan|nil|null|none|undefined|unknown|blank|tb[acd]|no ?(invoice|ref|reference))?[^\pL\pN]*$`)
 

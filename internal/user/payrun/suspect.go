@@ -170,6 +170,8 @@ func (p *past) suspectEqual(due []*Row) {
 			continue
 		case mayHaveLostDigits(row.reference):
 			row.suspectPayments(unread[money], "a spreadsheet may have cut its reference short, and the same was paid")
+		case strings.Contains(row.reference, "?"): // a reference that is not ASCII is posted as a hash
+			row.suspectPayments(unread[money], "a spreadsheet may have put a question mark for a letter of its reference, and the same was paid")
 		default:
 			row.suspectPayments(unknown[money], "the same was paid with a reference that cannot be compared,")
 		}
@@ -178,9 +180,23 @@ func (p *past) suspectEqual(due []*Row) {
 			looks.rewritings = append(looks.rewritings, client.AliasesOf(spelledOut(row.text(), row.Account))[0])
 		}
 		found := alike.find(money, looks)
+		if spreadsheetsForm.MatchString(row.reference) {
+			row.suspectRewritten(equal[money], found)
+		}
 		slices.SortFunc(found, func(a, b *earlier) int { return cmp.Compare(a.number, b.number) })
 		row.suspectPayments(found, "the same was paid with a reference like this one,")
 	}
+}
+
+// mostSources bounds the work for a row that equals very many payments.
+const mostSources = 1000
+
+// suspectRewritten goes by what a spreadsheet writes, since what it reads cannot all be listed.
+func (r *Row) suspectRewritten(equal, suspected []*earlier) {
+	sources := slices.DeleteFunc(slices.Clone(equal[max(0, len(equal)-mostSources):]), func(e *earlier) bool {
+		return e.text() == "" || !mayBeSourceOf(client.InvoiceOf(e.text(), e.Account), r.reference) || slices.Contains(suspected, e)
+	})
+	r.suspectPayments(sources, "a spreadsheet may have rewritten its reference, and the same was paid")
 }
 
 // suspectFellows does with no journal what [File.suspectEdits] does with one. A payment that shares

@@ -227,6 +227,30 @@ func TestAShortenedMonthOrARewrittenTimeIsADoubt(t *testing.T) {
 	}
 }
 
+func TestWhatASpreadsheetWritesIsADoubtBesideAPaymentOfAnotherKind(t *testing.T) { // PA721
+	both := shown{aliases: true, line: true}
+	for paid, now := range map[string]string{
+		"MAY-1001": "05/01/01", "Dec-123": "12/01/23", "1 avril 2027": "04/01/27", "15.1.27": "01/15/27", "3.4.5": "04/03/05", "27-1-15": "01/27/15",
+		"2027:15": "2027:15:00", "10 AM": "10:00:00 AM", "15%": "15.00%", "$15": "$15.00", "1e-3": "1.00E-03", "wahr": "TRUE",
+		"Счёт-15": "????-15", "№16": "?16", "FV/Ł/15": "FV/?/15",
+	} {
+		require.Equal(t, "1", doubts(rowUnder(t, now), pastOf(both, paid)), now)
+	}
+	for paid, next := range map[string]string{
+		"01/15/27": "02/15/27", "15.1.27": "02/15/27", "2027-01-02": "2027-02-01", "2027:15:00": "2027:16:00", "????-15": "????-16", "INV-1": "Paid?",
+		"INV-7": "2027-03-01", "March-27": "04/01/27",
+	} {
+		require.Equal(t, "-", doubts(rowUnder(t, next), pastOf(both, paid)), next)
+	}
+}
+
+func TestANumberThatASpreadsheetWorkedOutIsADoubtWithNoJournal(t *testing.T) {
+	const symptom = "it passes for a new invoice"
+	knownbug.Expect(t, knownbug.Bug{ID: "PA721", Symptom: symptom}, func(t *testing.T) {
+		require.NotEqual(t, "-", doubts(rowUnder(t, "150"), pastOf(shown{aliases: true, line: true}, "1.5E2")), symptom)
+	})
+}
+
 func FuzzRewritings(f *testing.F) {
 	for _, seed := range []string{"3/1/3 10:00", "1/1/1 1:01", "2027-01-11", "9999999999999999", "1E99", "Mär 27", "31/2/27", "46398"} {
 		f.Add(seed)

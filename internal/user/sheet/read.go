@@ -43,8 +43,8 @@ type Column struct {
 	Optional bool
 	// Shape, if set, tells its cells from a part of some text with separators, such as a postal address.
 	Shape *regexp.Regexp
-	// Particular is set if a total has nothing here but its label.
-	Particular bool
+	// Particular, if set, picks the cells that no total has here, unless as its label.
+	Particular func(cell string) bool
 }
 
 // Row is one row of a table.
@@ -53,6 +53,8 @@ type Row struct {
 	Cells  []string // trimmed, in the order of the columns asked for; the slice is reused
 	Total  Total
 	Label  string // a total's, if the row has one and yet is not laid out as a total
+	// TotalWords counts those of all its cells: see [TotalWords].
+	TotalWords int
 }
 
 // Read passes each row of the file at path to take, and returns the headings of the columns that
@@ -151,7 +153,7 @@ func (h *header) rows(text io.Reader, take func(Row) error, problems *RowsError)
 				row.Cells[i] = cells[at]
 			}
 		}
-		row.Total, row.Label = h.totalOf(cells, row.Cells), ""
+		row.Total, row.Label, row.TotalWords = h.totalOf(cells, row.Cells), "", TotalWords(cells...)
 		if row.Total == NoTotal {
 			row.Label = h.strayLabel(cells, above, row.Cells)
 		}

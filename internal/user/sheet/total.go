@@ -30,6 +30,21 @@ var (
 		`jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?|usd|eur|gbp)$`)
 )
 
+// TotalWords counts the words that reports put in a total's row, wherever they stand. Names have them too.
+func TotalWords(cells ...string) (count int) {
+	for _, cell := range cells {
+		for word := range strings.FieldsFuncSeq(cell, func(r rune) bool { return !unicode.IsLetter(r) }) {
+			word = strings.ToLower(word)
+			if word == "sum" || word == "result" || slices.ContainsFunc(totalEndings, func(end string) bool { return strings.HasSuffix(word, end) }) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+var totalEndings = []string{"total", "totals", "totaal", "summe", "gesamt", "ergebnis"}
+
 // totalOf takes a label in the first column asked for, or anywhere if that is empty. A row with anything particular is no total.
 func (h *header) totalOf(cells, wanted []string) Total {
 	for at, cell := range cells {
@@ -45,7 +60,7 @@ func (h *header) totalOf(cells, wanted []string) Total {
 
 func (h *header) particularBeside(at int, wanted []string) bool {
 	for i, column := range h.columns {
-		if column.Particular && wanted[i] != "" && h.places[i] != at {
+		if column.Particular != nil && wanted[i] != "" && h.places[i] != at && column.Particular(wanted[i]) {
 			return true
 		}
 	}
