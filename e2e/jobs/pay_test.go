@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/client"
@@ -130,6 +132,38 @@ func (w *world) copiedPayments(t *testing.T) {
 		}
 	}
 	w.wantPaidOnce(t, since, map[uint64]uint64{10: 871, 11: 872})
+}
+
+// rewrittenPayments holds one run's transaction up while another pays its rows, as a spreadsheet has saved them.
+func (w *world) rewrittenPayments(t *testing.T) { // PA722
+	w.run(t, 0, "key add --key 3.key --full-rights "+w.run(t, 0, "key new desk.key"))
+	second, since := " --key desk.key --account 3", w.now(t)
+	w.write(t, "issued.csv", heading+"10,8.81,USD,2031-03\n11,8.82,USD,4000123412341234\n12,8.83,USD,2031-04-15\n")
+	w.write(t, "exported.csv", heading+"10,8.81,USD,Mar-31\n11,8.82,USD,4000123412341230\n12,8.83,USD,5/15/2031\n12,8.83,USD,6/15/2031\n")
+	link, network := w.detour(t)
+	held := w.command("pay issued.csv" + second + network)
+	check(t, held.Start())
+	select {
+	case <-link.held:
+	case <-w.ctx.Done():
+	}
+	w.run(t, 0, "pay --key 3.key exported.csv")
+	close(link.open)
+	_ = held.Wait()
+	require.Equal(t, 4, held.ProcessState.ExitCode())
+	w.write(t, "issued.csv", heading+"12,8.83,USD,2031-04-15\n") // it is another invoice, and raises no doubt
+	w.run(t, 0, "pay issued.csv"+second)
+	w.sync(t)
+	var paid []string
+	for page, err := range w.Statement(w.ctx, house, &since) {
+		check(t, err)
+		for _, line := range page.Lines {
+			if line.Reference != "" {
+				paid = append(paid, line.Reference)
+			}
+		}
+	}
+	require.Equal(t, []string{"Mar-31", "4000123412341230", "5/15/2031", "6/15/2031", "2031-04-15"}, paid)
 }
 
 // interruptedPayments kills the command just after it has written its journal, and

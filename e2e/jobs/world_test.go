@@ -88,6 +88,7 @@ func TestJobs(t *testing.T) {
 	t.Run("auditor", w.auditor)
 	t.Run("bad and edited files", w.badFiles)
 	t.Run("one file on two machines", w.copiedPayments)
+	t.Run("a file and a spreadsheet's copy at once", w.rewrittenPayments)
 	t.Run("one file in two folders", w.otherFolders)
 	t.Run("one file with two keys", w.twoKeys)
 	t.Run("next month", w.nextMonth)

@@ -20,6 +20,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [ER764](ER764-a-drafter-whose-clock-was-ahead.md) | a drafter whose clock was ahead can sign no other act | open |
 | [LE201](LE201-an-advert-aimed-readers-anywhere.md) | a validator's advert aimed readers at any address | partly fixed |
 | [PA721](PA721-a-saved-file-was-paid-again.md) | a file that LibreOffice had saved was paid again | partly fixed |
+| [PA722](PA722-two-runs-paid-a-row-and-its-rewriting.md) | two runs at once paid a row and its rewriting | partly fixed |
 | [PA115](PA115-a-long-shared-invoice-has-two-references.md) | a long invoice number that payees share has two references | partly fixed |
 | [AP12](AP12-a-held-spare-key-needs-a-fee-to-replace.md) | a spare key that a lost phone holds cannot be replaced without a fee | fixed in edition 3 |
 | [ER116](ER116-a-restore-can-still-undo-a-change-of-rights.md) | a restore can still undo a change of rights | partly fixed |

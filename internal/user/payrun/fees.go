@@ -22,6 +22,9 @@ func (r *Run) fees(references, aliases uint64, rows []*Row) (total, highest uint
 		if hasAliases(r.rules) {
 			fee = max(fee, exchange.ReferenceFee(aliases, exchange.AliasesPerReference*room))
 			aliases += uint64(len(row.carried()))
+			if row.wantsRaceAlias() {
+				aliases++
+			}
 		}
 		total, highest = total+fee, max(highest, fee)
 	}

@@ -148,7 +148,8 @@ func (r reading) readReferenced(ctx context.Context, p *past) error {
 		if err != nil {
 			return err
 		}
-		e := earlier{Account: used.To, Asset: uint16(used.Asset), Amount: used.Amount, name: used.Name, number: used.Number, aliases: used.Aliases}
+		e := earlier{Account: used.To, Asset: uint16(used.Asset), Amount: used.Amount, name: used.Name, number: used.Number}
+		e.aliases = slices.DeleteFunc(used.Aliases, func(alias uint64) bool { return alias == raceAlias })
 		if equal[e.Payment] || toAnybody[e.sum()] || names[e.name] {
 			p.referenced = append(p.referenced, new(e))
 		}

@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/frame"
 )
 
 // A spreadsheet saves what it took for a number or a date in a form of its own, which aliases do not survive.
@@ -28,6 +29,17 @@ func rewritings(reference string) (aliases []uint64) {
 		aliases = append(aliases, client.AliasesOf(text)[0])
 	}
 	return aliases
+}
+
+// raceAlias is shared by rows whose references may be rewritings of each other. It tells nothing about an earlier payment.
+// But the rules refuse a row with it if an equal one has come since the check, and the next check then compares the two.
+var raceAlias = hash("\x00rewritable")
+
+// wantsRaceAlias reports whether a row has such a reference, and room for another alias.
+func (r *Row) wantsRaceAlias() bool {
+	text := r.text()
+	rewritable := len(rewritings(text)) > 0 || mayHaveLostDigits(text) || spreadsheetsForm.MatchString(text)
+	return rewritable && len(r.carried()) < frame.MaxAliases
 }
 
 // spreadsheetError is what is left of a reference such as -A-1, which was taken for a formula. Its words depend on the language.

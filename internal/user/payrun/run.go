@@ -146,9 +146,13 @@ type part struct {
 
 // divide fills each transaction as far as its work allows. Its bytes then fit too.
 func (r *Run) divide(due []*Row) (parts []part) {
-	work := uint32(frame.TxWork)
+	work, racing := uint32(frame.TxWork), map[Payment]bool{}
 	for _, row := range due {
 		op := row.transfer(r.rules, r.maxFee)
+		if hasAliases(r.rules) && !racing[row.money()] && row.wantsRaceAlias() { // equal rows would refuse each other
+			op.Aliases.Names[op.Aliases.Count], racing[row.money()] = raceAlias, true
+			op.Aliases.Count++
+		}
 		if work += exchange.WorkOf(&op); work > frame.TxWork {
 			parts, work = append(parts, part{}), exchange.WorkOf(&op)
 		}

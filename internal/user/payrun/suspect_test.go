@@ -251,6 +251,16 @@ func TestANumberThatASpreadsheetWorkedOutIsADoubtWithNoJournal(t *testing.T) {
 	})
 }
 
+func TestEachOfTwoEqualRowsIsRefusedIfItsRewritingRacesIt(t *testing.T) {
+	const symptom = "the rules have nothing to compare"
+	knownbug.Expect(t, knownbug.Bug{ID: "PA722", Symptom: symptom}, func(t *testing.T) {
+		run := Run{rules: &api.FindReferencesResponse{RulesEdition: 3}}
+		ready, err := plan(t, read(t, heading+"20,1,USD,2027-03\n20,1,USD,2027-04\n"), nil)
+		require.NoError(t, err)
+		require.Contains(t, run.divide(ready)[0].ops[1].Aliases.Names, raceAlias, symptom)
+	})
+}
+
 func FuzzRewritings(f *testing.F) {
 	for _, seed := range []string{"3/1/3 10:00", "1/1/1 1:01", "2027-01-11", "9999999999999999", "1E99", "Mär 27", "31/2/27", "46398"} {
 		f.Add(seed)
