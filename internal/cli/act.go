@@ -178,7 +178,7 @@ func (c actCmd) report(out *Output, signed act.Outcome) error {
 		next = "Start the nodes."
 	}
 	if a.Kind == era.Restore {
-		next += "\nSequencers and verifiers rebuild by themselves. Tell users to check their payments, and any key that they revoked or limited after the cut."
+		next += "\nSequencers and verifiers rebuild by themselves. Tell users to check their payments, and any key that they revoked or limited after the cut.\nA key that was added after the cut is gone, even if the one that it replaced stays revoked. Tell users to open the app, or to add such keys again, at once."
 	}
 	result := map[string]any{"signed": true, "number": a.Number, "kind": a.Kind, "cut": a.Cut.Height, "votes": max(signed.Signatures, len(a.Votes)), "complete": signed.Lacks == nil}
 	return out.Result(result, "Signed act %d. %s", a.Number, next)

@@ -7,9 +7,22 @@ With the phone lost before the app was next opened, neither paper opened the acc
 
 **Cause.** [ER113](ER113-a-restore-revived-revoked-keys.md)'s fix carries a revocation whenever an older full key is left. It cannot know that this key will be lost, and an act carries no addition.
 
+**Tried, and dropped.** [A patch](ER420-spare-replaced-keys.patch) has verifiers spare a full key if its account has a newer one. It changes no rule, and the test below then passes.
+But on real processes, a stolen key that its owner had replaced spent again after the restore. `operate.TestARestoreRevivesNoKeyThatAVerifierSawRevoked` now has that case.
+
+| why the key was replaced | as it is | with the patch |
+| --- | --- | --- |
+| it was stolen, or on a lost phone | safe, unless the other full keys are lost too | its holder can take everything, and revoke the owner's keys |
+| it was lost, or was destroyed afterwards | locked if the other full keys are lost | the same |
+| for no such cause, and it was kept | the same | safe |
+
+The chain does not show which of these it was. The patch helps only in the last case and after a second loss, and harms in the first with no further mishap. So the revocation stays.
+
+**Done.** `act` and the guide now say that added keys are gone, and what users must do. The open app already warns that the new spare key does not work, and adds it again.
+
 **Weighed, and not built.**
 
-- Sparing a key that was replaced. A stolen paper is usually ended in just that way, so its thief would be back.
+- Sparing the key, and having the sequencers refuse it. Its thief would use the inbox.
 - Adding the new key on a verifier's word. That verifier could then take any account.
 - Carrying the signed transaction. A signature does not show that it was ever posted, or that its signer was still live. So the thief of the old paper could sign an addition, and have a false verifier carry it.
   The rules would have to check the frame against the lost block's signed header, and verifiers keep those frames. That is the fix left to try.
