@@ -27,7 +27,7 @@ func TestARestoreRevivesNoKeyThatAVerifierSawRevoked(t *testing.T) { // ER113
 	}
 	limit("add", "500")
 	s.backUp("ledger.tar")
-	limit("limit", "50") // ER116
+	limit("limit", "50")              // ER116
 	s.addKey("owner.key", "next.key") // ER420: to spare a replaced key would bring its thief back
 	s.run("key", "revoke", "--key", "owner.key", stolen)
 	for _, n := range s.Of(deploy.Ledger) {
