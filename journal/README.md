@@ -125,6 +125,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | speed | [baseline](baseline.md) | Which commit is speed measured against? |
 | | [figures-b792e2f](figures-b792e2f.md) | What did the release before 0.2.0 measure? |
 | | [figures-0.2.0](figures-0.2.0.md) | What did release 0.2.0 measure? |
+| | [cost-of-0.4.0](cost-of-0.4.0.md) | How much slower is release 0.4.0 than 0.3.0, and which fixes made it so? |
 | | [cluster-speed](cluster-speed.md) | Where was the cluster's bottleneck, after each fix? |
 | | [million-cluster](million-cluster.md) | What gave way on separate machines on the way to a million a second? |
 | | [final-runs](final-runs.md) | What did the released code hold on separate machines, and what gave way? |
