@@ -18,7 +18,7 @@ The drill's challenger keeps history again.
 **Tests.** `verifier.TestAChallengerRecordsNoHeavyBlockWhileAMoveIsLate` and `TestHistoryLeavesAChallengerTheMemoryOfADuel`. Both failed before.
 
 **Cost.** Reads that need the gap are refused until it is refilled, which needs a lender or an unpruned ledger node. A challenger with no memory for a second state never refills, nor checks the roots before its snapshot, and its status says so.
-Light blocks are always recorded, so history can still take about a seventh of what it took at the default caps.
+Light blocks are always recorded, so history can still take about a fifth of what it took at the default caps: see [GM766](GM766-tidewells-load-counted-as-heavy.md).
 
 **The drill,** once, with seed 7 and a sixth of the default caps, state, liars and cores, and with `--more-mobs 3`. Builds shared its two cores for much of the run.
 It beat all 876 liars, used 78 of the 106 blocks of clock, and fell 95 behind at most. **It failed on memory:** 8.5 GB with the largest state, against a limit of 8 that was only a guess for that size.

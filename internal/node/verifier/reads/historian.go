@@ -52,6 +52,7 @@ type Historian struct {
 	QueueBlocks int
 	QueueBytes  int64
 	LightBlock  uint64
+	usual       usualBurden
 
 	transactions, operations, trades, shedBlocks prometheus.Counter
 }
