@@ -239,7 +239,7 @@ func (m *Member) start(link *transport, past memory) (*raft.Raft, error) {
 	}
 	term = max(term, past.term, end.Term, 1)
 	if !past.sure {
-		term = max(term+1, past.unused) // deposes whoever leads, for it may have been deposed in a term that this node has forgotten
+		term = past.newTerm(term) // deposes whoever leads, for it may have been deposed in a term that this node has forgotten
 	}
 	m.lineage.begin(term, past.sure)
 	if err := m.store.abstainThrough(term); err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -24,6 +25,16 @@ func unusedTerm() uint64 { return uint64(max(countedTerms, time.Now().UnixMilli(
 // the branch with the highest term, so one clock that is ahead must not choose it. Of two proposals it is the higher.
 func middle(proposals map[string]uint64) uint64 {
 	return slices.Sorted(maps.Values(proposals))[len(proposals)/2]
+}
+
+// newTerm returns a term past known that no branch has used. If wrong clocks have put known in the future, the date
+// is no help, and another branch may have counted on from the same term. A random step then sets the two apart.
+func (past memory) newTerm(known uint64) uint64 {
+	const counted, longestStep = 1000, 1 << 20 // the first is for those who have started just before
+	if known > past.unused+counted {
+		return known + 1 + rand.Uint64N(longestStep)
+	}
+	return max(known+1, past.unused)
 }
 
 // checkBranch compares a starting node's log with what its peers recall.

@@ -148,6 +148,19 @@ func TestASnapshotThatCannotBeKeptStopsTheNode(t *testing.T) {
 	require.ErrorContains(t, <-o.stopped, o.dir)
 }
 
+func TestBranchesFromOneBackupTakeDifferentTermsThoughItsTermIsInTheFuture(t *testing.T) { // SQ767
+	now := memory{unused: unusedTerm()}
+	backup, taken := now.unused+3_600_000, map[uint64]bool{}
+	for range 10 {
+		term := now.newTerm(backup)
+		require.Greater(t, term, backup)
+		taken[term/100] = true // each branch has a few elections
+	}
+	require.Greater(t, len(taken), 5)
+	require.Equal(t, now.unused, now.newTerm(now.unused-5000))
+	require.Equal(t, now.unused+2, now.newTerm(now.unused+1), "those who start together stay close")
+}
+
 func TestTwoWrongClocksDoNotChooseTheTerm(t *testing.T) {
 	const symptom = "the term is from the future"
 	knownbug.Expect(t, knownbug.Bug{ID: "SQ765", Symptom: symptom}, func(t *testing.T) {
