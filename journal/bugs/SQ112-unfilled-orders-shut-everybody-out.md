@@ -16,5 +16,6 @@ last block fills, so many keys do no better, which SQ7 had left. That attack now
 **Cost.** A saturated leader has smaller batches. `BenchmarkLeader` with 300,000 accounts and 1.5 million transactions, on four cores of a
 busy machine, took 314,000 to 336,000 a second before and 260,000 to 310,000 after, in three alternating runs that include SQ113's fix. With
 `-width 4 -work 6000000` it took 332,000 to 394,000, and then 265,000 to 316,000.
+On 8 cores with 3 million accounts [it costs about half](../cost-of-0.4.0.md).
 
 **Test.** `leader.TestOrdersThatOnlyLookAtABookLeaveRoomForAModestUser`.

@@ -17,3 +17,5 @@ A writer lets a quarter of the patience pass, since a slow block looks the same.
 **What is left** is listed under PR5. An error can hide 2.5 s at the writer and a block at the reader. If the ledger was halted too, its last date cannot show that the reader's clock is behind.
 
 **Test.** `leader.TestAWrongClockHidesNoOutage` tries each pair of errors up to a minute. The tester's script took the quote 3 times of 3 before. Afterwards it answered `reopening`, once in each direction.
+
+**Only read.** A running leader times a gap by its uptime, which stands still while its machine is suspended. So suspending every sequencer may hide an outage too. Nobody staged that.
