@@ -17,3 +17,6 @@ The act's summary says when the blocks or a verifier name another key.
 **Cannot be known.** That case looks the same as a copy of `cluster/` that is as old as the backup. And with no verifier past the cut, a key that the blocks do not name may be a later one or an earlier one. The summary shows both keys.
 
 **Test.** `act.TestAScriptCannotNameAPostingKeyThatTheBlocksAndTheVerifiersDeny` failed before.
+
+Second reading: the guide's restore and its rollback passed after a rotation that the backup lacked, the restore also with a restarted verifier.
+By reading, a script is now refused if the only verifiers that answer are past the cut and short of the rotation. A terminal gets past that.

@@ -13,3 +13,5 @@ With the clock set right, the first refused its own new draft, and said to check
 Comparing with the verifiers' clocks helps only where one survives. None of these was built.
 
 **Test.** `act.TestADrafterWhoseClockWasAheadDraftsAgainOnceItIsSet` is expected to fail.
+
+Second reading: by reading, the new refusal stops only drafts that the same key would have refused to sign.

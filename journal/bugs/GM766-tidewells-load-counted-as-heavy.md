@@ -15,3 +15,5 @@ They come to 830,000, and the block after a pause is several times that.
 **Cost.** History can take a fifth of its full cost in a duel, where it took a seventh, and the first full blocks after a light load are recorded.
 
 **Test.** `reads.TestTidewellsLoadIsLightThroughAPauseAndFullBlocksSoonAreNot`, and the run itself.
+
+Second reading: by reading, nothing found. The first block after a start sets the average alone, so if that one is large, it can be left out in a duel.

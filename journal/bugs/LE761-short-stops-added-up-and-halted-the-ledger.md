@@ -14,3 +14,5 @@ When the third came back, the ledger halted with all five up. Release 0.3.0 went
 **Cost.** That is now so with two such clocks, of five or seven.
 
 **Tests.** `comet.TestABlockIsTakenAfterALongStopThoughTwoClocksAreBehind` failed before. See also `TestOneClockOfFiveOrSevenCannotHoldDatesBack`.
+
+Second reading: found [LE770](LE770-votes-on-either-side-of-a-threshold.md), whose fix also ends the cost above. With it the tester's script passed. Seven went on with clocks behind and ahead, two down, and staged stops of an hour and a day. So did five with one of 0.3.0, after a stop of 140 s.

@@ -622,6 +622,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [SQ500](SQ500-the-last-words-cut-off-requests.md) | a stopped node's last words ended by cutting off requests | fixed |
 | [SQ760](SQ760-a-wrong-clock-hid-an-outage.md) | a sequencer's wrong clock hid an outage | fixed |
 | [LE761](LE761-short-stops-added-up-and-halted-the-ledger.md) | short stops added up, and halted the ledger | fixed |
+| [LE770](LE770-votes-on-either-side-of-a-threshold.md) | votes on either side of a threshold halted the ledger | fixed |
 | [ER762](ER762-a-stale-folder-brought-back-a-posting-key.md) | a stale `cluster/` brought back a stolen posting key | fixed |
 | [UP763](UP763-a-validator-a-block-behind-would-not-finish.md) | a validator that was a block behind would not finish one | fixed |
 | [CL720](CL720-an-unconfirmed-cancel-passed-for-done.md) | TypeScript and Python called an unconfirmed cancel done | fixed |

@@ -15,3 +15,5 @@ Ten payments were accepted, all three stopped, and that backup was put in place 
 `replication.TestTwoWrongClocksDoNotChooseTheTerm` is expected to fail.
 
 **Test.** `replication.TestOneWrongClockDoesNotChooseTheTerm` failed before.
+
+Second reading: the tester's script lost nothing with one clock ahead or behind. Nine restarts of one to three nodes, some with an empty disk, lost nothing and took no more elections than before. Beside a node of 0.3.0 they lost nothing either.

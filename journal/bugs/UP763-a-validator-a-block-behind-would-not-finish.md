@@ -12,3 +12,6 @@ Status: fixed
 **Not taken.** Any height. The order also vouches for the disk until that block, so a mistyped one would do so for a long time.
 
 **Test.** `validator.TestValidatorsThatAreABlockBehindCanBeToldToFinish` failed before.
+
+Second reading: a validator 15 blocks behind was refused, followed the advice, and the act then lost nothing. An image that was a block old was taken, and the ledger went on.
+So the order can vouch for an image up to three blocks older than before, and that rests on the owner's word as it did.

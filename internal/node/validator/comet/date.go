@@ -47,7 +47,7 @@ func checkDate(block *types.Block, voters *types.ValidatorSet, now time.Time) er
 //
 // But those may be the wrong ones, beside a validator that is down. Dates would then stand still, and jump at its return, with
 // too few votes behind them. So they also run on from the last that was agreed. And while enough clocks are behind
-// to leave a jump with too few votes, as after any stop, dates move in steps that every clock takes.
+// to leave a jump with too few votes, as after any stop, dates go past those clocks only in steps that every clock takes.
 func (e *Engine) voteDate() time.Time {
 	date, last := e.now().UTC(), e.consensus.LockedBlock.Time
 	reached, step := e.rollCall.dateOfMost(date), last.Add(clockTolerance/2)
@@ -60,8 +60,8 @@ func (e *Engine) voteDate() time.Time {
 		}
 		date = later(reached, slices.MinFunc([]time.Time{date, e.agreed.now(), step}, time.Time.Compare))
 	}
-	if date.After(step) && e.rollCall.mayRefuse(date) {
-		date = step
+	if bound := later(step, e.rollCall.dateOfSlow(date).Add(clockTolerance/2)); date.After(bound) {
+		date = bound
 	}
 	return later(date, last.Add(time.Millisecond)).UTC()
 }
@@ -82,12 +82,13 @@ func (r *rollCall) dateOfMost(own time.Time) time.Time {
 	return dates[len(dates)-majority]
 }
 
-// mayRefuse reports whether so many clocks are far behind a date that a quorum's votes could hold no majority for it.
-func (r *rollCall) mayRefuse(date time.Time) bool {
+// dateOfSlow returns the latest date, up to own, that the clocks of a majority of all validators have reached among any quorum.
+// Those that are not heard count as having reached it.
+func (r *rollCall) dateOfSlow(own time.Time) time.Time {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	dates, enough := r.dates(date), r.quorum-r.turns/2
-	return len(dates) >= enough && date.Sub(dates[enough-1]) > clockTolerance/2
+	dates, enough := r.dates(own), r.quorum-r.turns/2
+	return dates[min(enough, len(dates))-1]
 }
 
 // dates returns own and what the others' clocks show, up to own, in order. The caller holds the lock.

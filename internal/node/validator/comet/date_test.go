@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"log/slog"
 	"math"
 	"slices"
 	"strconv"
@@ -94,37 +95,95 @@ func TestDatesRunOnThoughTwoClocksAreBehindAndAValidatorIsDown(t *testing.T) { /
 	require.Greater(t, advance(), 5*time.Millisecond, "after a restart")
 }
 
-// The ledger has stood for an hour, or three clocks have jumped by as much. One of the three reports its clock, and does not vote.
-func TestABlockIsTakenAfterALongStopThoughTwoClocksAreBehind(t *testing.T) { // LE761
-	g, _ := testGenesis(5)
-	voters, last := signed.NewValidators(g).Set(), time.Now().UTC()
-	now := last.Add(time.Hour)
-	clocks := []time.Time{last, last, now, now, now}
-	block := &types.Block{Height: 2, LastCommit: new(types.Commit)}
-	for i, own := range clocks[:4] {
-		e := &Engine{now: func() time.Time { return own }, consensus: new(consensus.State), rollCall: &rollCall{turns: 5, quorum: 4, links: map[p2p.ID]*link{}}}
+// datesVoted returns each validator's vote for a block that is dated last, when all hear each other's clocks.
+func datesVoted(last time.Time, clocks []time.Time) (votes []time.Time) {
+	for i, own := range clocks {
+		e := &Engine{now: func() time.Time { return own }, consensus: new(consensus.State),
+			rollCall: &rollCall{turns: len(clocks), quorum: 2*len(clocks)/3 + 1, links: map[p2p.ID]*link{}, log: slog.New(slog.DiscardHandler)}}
 		e.consensus.LockedBlock = &types.Block{Time: last}
 		for peer, clock := range slices.Delete(slices.Clone(clocks), i, i+1) {
 			e.rollCall.links[p2p.ID(strconv.Itoa(peer))] = &link{heardAt: time.Now(), last: report{Clock: 1, Date: clock.UnixMilli()}}
 		}
+		votes = append(votes, e.voteDate())
+	}
+	return votes
+}
+
+func blockAfter(votes []time.Time, voters *types.ValidatorSet) *types.Block {
+	block := &types.Block{Height: 2, LastCommit: new(types.Commit)}
+	for i, date := range votes {
 		block.LastCommit.Signatures = append(block.LastCommit.Signatures,
-			types.CommitSig{BlockIDFlag: types.BlockIDFlagCommit, ValidatorAddress: voters.Validators[i].Address, Timestamp: e.voteDate()})
+			types.CommitSig{BlockIDFlag: types.BlockIDFlagCommit, ValidatorAddress: voters.Validators[i].Address, Timestamp: date})
 	}
 	block.Time = must(sm.MedianTime(block.LastCommit, voters))
-	for _, clock := range clocks {
-		require.NoError(t, checkDate(block, voters, clock))
+	return block
+}
+
+// The ledger has stood for an hour, or three clocks have jumped by as much. One of the three reports its clock, and does not vote.
+func TestABlockIsTakenAfterALongStopThoughTwoClocksAreBehind(t *testing.T) { // LE761
+	synctest.Test(t, func(t *testing.T) {
+		g, _ := testGenesis(5)
+		voters, last := signed.NewValidators(g).Set(), time.Now().UTC()
+		now := last.Add(time.Hour)
+		clocks := []time.Time{last, last, now, now, now}
+		block := blockAfter(datesVoted(last, clocks)[:4], voters)
+		for _, clock := range clocks {
+			require.NoError(t, checkDate(block, voters, clock))
+		}
+		require.Equal(t, clockTolerance/2, block.Time.Sub(last), "dates catch up")
+	})
+}
+
+// ascending returns every choice of count values, with repeats, in the order of the list.
+func ascending(values []int, count int) (all [][]int) {
+	if count == 0 {
+		return [][]int{nil}
 	}
-	require.Equal(t, clockTolerance/2, block.Time.Sub(last), "dates catch up")
+	for i, first := range values {
+		for _, rest := range ascending(values[i:], count-1) {
+			all = append(all, append([]int{first}, rest...))
+		}
+	}
+	return all
+}
+
+func TestAnyQuorumsDateIsTakenAfterAStopWhateverTheClocks(t *testing.T) { // LE770
+	synctest.Test(t, func(t *testing.T) {
+		now := time.Now().UTC()
+		for _, validators := range []int{5, 7} {
+			g, _ := testGenesis(validators)
+			voters := signed.NewValidators(g).Set()
+			for _, seconds := range ascending([]int{-600, -100, -35, -10, 0, 600}, validators) {
+				var clocks []time.Time
+				for _, s := range seconds {
+					clocks = append(clocks, now.Add(time.Duration(s)*time.Second))
+				}
+				votes := datesVoted(now.Add(-5*time.Minute), clocks)
+				for absent := range uint(1) << validators {
+					var quorum []time.Time
+					for i, vote := range votes {
+						if absent>>i&1 == 0 {
+							quorum = append(quorum, vote)
+						}
+					}
+					if 3*len(quorum) > 2*validators {
+						require.NoError(t, checkDate(blockAfter(quorum, voters), voters, clocks[0]), "clocks that are %d s off, and votes %v", seconds, quorum)
+					}
+				}
+			}
+		}
+	})
 }
 
 func TestOneClockOfFiveOrSevenCannotHoldDatesBack(t *testing.T) {
 	for _, validators := range []int{5, 7} {
 		r := &rollCall{turns: validators, quorum: 2*validators/3 + 1, links: map[p2p.ID]*link{}}
+		now := time.Now()
 		for _, behind := range []p2p.ID{"one", "two"} {
-			require.False(t, r.mayRefuse(time.Now()))
+			require.Equal(t, now, r.dateOfSlow(now))
 			r.links[behind] = &link{heardAt: time.Now(), last: report{Clock: 1, Date: time.Now().Add(-time.Hour).UnixMilli()}}
 		}
-		require.True(t, r.mayRefuse(time.Now()))
+		require.Greater(t, now.Sub(r.dateOfSlow(now)), clockTolerance)
 	}
 }
 
