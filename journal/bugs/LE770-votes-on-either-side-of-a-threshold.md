@@ -13,3 +13,5 @@ Dates also reach that clock at once, so after a day's stop with two clocks 10 mi
 **By reading only.** Validators of 0.3.0 always jump. Two of them could still back a date alone, beside two slow clocks of which one is heard and does not vote.
 
 **Test.** `comet.TestAnyQuorumsDateIsTakenAfterAStopWhateverTheClocks` tries every quorum of five and seven, with six errors for each clock. It failed before. The staged case went on, 2 times of 2.
+
+Second reading, of the code only: the bound holds for any quorum whose clocks are heard, and a dead peer's last report runs on with the uptime. Nothing found.
