@@ -8,3 +8,5 @@ Status: fixed
 - **Fix:** they always read the outcome, and fail with an `UnconfirmedError` if no verifier gives either. The story wants "unconfirmed" of all four.
 - **Cost:** with no verifier the call takes 5 s longer, and fails even if it has worked.
 - **Tests:** the story "a cancel needs no verifier, but is no success until one confirms it", and "a cancel that did nothing is no success, though no verifier counted the orders" in both clients.
+
+Second reading: on real processes, Python's call returned with the verifier up or paused for 3 s, and raised `UnconfirmedError` while it stayed paused. TypeScript's was only read. The changed tests are stricter.

@@ -9,3 +9,5 @@ Status: fixed
 - **Not taken:** answering for numbers beyond the lost history's last. No verifier can know that it saw all of that history.
 - **Cost:** there, clients of 0.3.0 again cannot follow or sell a withdrawal that they have just made. It is still paid.
 - **Test:** `verifier.TestAnEarlierClientFollowsItsDepositAndNoLostWithdrawalOnARestoredChain`. It replaces one that wanted the answer.
+
+Second reading: on real processes, 0.3.0's `withdraw` and `withdrawal` work on a chain that was never restored. By reading, nothing has changed there. The new test is as strict about a lost number.

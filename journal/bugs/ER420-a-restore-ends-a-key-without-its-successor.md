@@ -28,3 +28,5 @@ The chain does not show which of these it was. The patch helps only in the last 
   The rules would have to check the frame against the lost block's signed header, and verifiers keep those frames. That is the fix left to try.
 
 **Test.** `verifier.TestARestoreEndsNoReplacedKeyWithoutItsSuccessor` is expected to fail.
+
+Second reading: of the new words and the changed test only, which is stricter.

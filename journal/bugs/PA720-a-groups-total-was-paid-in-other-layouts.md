@@ -9,3 +9,5 @@ Status: fixed
 - **Not taken:** the sum alone, which would refuse 50, 50 and 100 in a file with no references. A total with no known word, among rows with no references, is just such a file, and is paid.
 - **Cost:** a real payment that fits must be moved, or given a reference.
 - **Tests:** `payrun.TestAGroupsTotalIsKnownByItsSum` and `TestARowWithAnAccountAndATotalsLabelIsNotPaid`.
+
+Second reading: on real processes under editions 2 and 3, payees called Total, blank names and rows of 9, 9 and 18 with no references were paid. Long numbers showed [PA790](PA790-a-long-number-counted-as-no-reference.md).

@@ -10,3 +10,5 @@ Status: partly fixed
 - **Test:** "a file and a spreadsheet's copy at once" in `jobs`.
 - **Left:** of a file's equal rows only the first carries it, or a month of equal daily invoices would take 30 rounds: `payrun.TestEachOfTwoEqualRowsIsRefusedIfItsRewritingRacesIt` is expected to fail.
   Nor does a row with three aliases already. `transfer`, the app and programs send none, since they would fail for an honest equal payment. A correction, as `INV-7` for 390 against `inv-7` for 400, cannot be caught, since the rules compare only equal amounts.
+
+Second reading: on real processes under editions 2 and 3, two keys paid a year of equal daily rows each, at once. A run of 0.3.0 was killed midway, and this release finished it. Each row was paid once.

@@ -630,6 +630,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL721](CL721-an-earlier-client-called-a-lost-withdrawal-paid.md) | a client of 0.3.0 called a lost withdrawal paid | fixed |
 | [RU720](RU720-a-revocation-by-number-missed-a-held-addition.md) | a revocation by number missed an addition that was on its way | fixed |
 | [PA720](PA720-a-groups-total-was-paid-in-other-layouts.md) | a group's total was paid in other layouts | fixed |
+| [PA790](PA790-a-long-number-counted-as-no-reference.md) | a long number counted as no reference beside a total | fixed |
+| [PA791](PA791-a-word-put-every-date-in-doubt.md) | one payment under a word put every date in doubt | fixed |
 | [SQ767](SQ767-two-branches-shared-a-term.md) | two branches shared a Raft term, and a payment in no block was called posted | fixed |
 | [GM766](GM766-tidewells-load-counted-as-heavy.md) | Tidewell's own load counted as heavy, so a dispute made gaps in history | fixed |
 

@@ -9,3 +9,5 @@ Status: fixed
 - **Not taken:** always revoking the public key too. That costs a second fee, and by force it would bar the key.
 - **Cost:** with `--force` it takes two minutes by number too.
 - **Test:** `jobs.TestARevocationOutlastsAnAdditionThatNoNodeReports`.
+
+Second reading: on real processes, a plain, a repeated and a forced revocation by number exited with 0, and another account's number was refused. There is one more cost, which a public key already had. If no ledger node is in reach, the key is revoked, but the command cannot read the inbox, and exits with 4 at its timeout.

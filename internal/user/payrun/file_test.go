@@ -140,6 +140,14 @@ func TestAGroupsTotalIsKnownByItsSum(t *testing.T) { // PA720
 	}
 }
 
+func TestALongNumberThatEndsInZeroIsAReferenceBesideATotal(t *testing.T) { // PA790
+	const group = heading + "3,50,USD,4000123412341238\n3,50,USD,4000123412341250\n"
+	_, err := tryRead(t, group+"3,100,USD,")
+	require.ErrorContains(t, err, "row 4: its amount is the sum")
+	_, err = tryRead(t, group+"3,25,USD,4000123412341261\n3,25,USD,4000123412341272\n")
+	require.NoError(t, err)
+}
+
 func TestAPlaceholderNamesNoInvoice(t *testing.T) {
 	for reference, want := range map[string]bool{"-": true, "N/A": true, "n.a.": true, "(none)": true, "TBD": true, "0": true, "NA-1": false, "10": false, "Nantes": false} {
 		require.Equal(t, want, rowUnder(t, reference).Rows[0].nameless(), reference)

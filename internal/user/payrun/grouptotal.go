@@ -32,12 +32,15 @@ func (f *File) addsUp(at, step int) bool {
 			return true
 		}
 	}
-	if !row.nameless() {
+	if row.looksReferenced() {
 		return false
 	}
-	sum, count := f.group(at, step, func(other *Row) bool { return !other.nameless() })
+	sum, count := f.group(at, step, (*Row).looksReferenced)
 	return sum == row.Amount && count > 1
 }
+
+// looksReferenced counts a long number that may have lost digits, since one in ten honest ones ends in 0 too.
+func (r *Row) looksReferenced() bool { return !r.nameless() || mayHaveLostDigits(r.reference) }
 
 // group adds up the payments of a row's asset that follow it in one direction, for as long as they are its account's and belong.
 // The sum cannot overflow, since the file's total does not.

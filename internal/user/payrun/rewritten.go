@@ -53,11 +53,15 @@ var digitRun = regexp.MustCompile(`\d+`)
 
 // mayBeSourceOf reports whether a reference in [spreadsheetsForm] may have been made from an earlier one, in a way that [rewritings] lacks.
 // One that is laid out alike is of the same series. Each number must be left, at least its last two digits, and in a known date no other.
+// Only a formula makes numbers out of none.
 func mayBeSourceOf(earlier, reference string) bool {
 	if digitRun.ReplaceAllString(earlier, "0") == digitRun.ReplaceAllString(reference, "0") {
 		return false
 	}
 	before, now := numberEnds(earlier), numberEnds(reference)
+	if len(before) == 0 && len(now) > 0 && !strings.HasPrefix(earlier, "=") {
+		return false
+	}
 	lost := slices.ContainsFunc(before, func(end string) bool { return !slices.Contains(now, end) })
 	return !lost && (slices.Equal(before, now) || len(rewritings(earlier)) == 0)
 }

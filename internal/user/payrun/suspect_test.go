@@ -244,6 +244,12 @@ func TestWhatASpreadsheetWritesIsADoubtBesideAPaymentOfAnotherKind(t *testing.T)
 	}
 }
 
+func TestAReferenceWithNoDigitIsNotTheSourceOfADate(t *testing.T) { // PA791
+	both := shown{aliases: true, line: true}
+	require.Equal(t, "-", doubts(rowUnder(t, "2027-03-02"), pastOf(both, "Deposit", "Rent March", "May")))
+	require.Equal(t, "1", doubts(rowUnder(t, "03/02/27"), pastOf(both, "=TODAY()")))
+}
+
 func TestANumberThatASpreadsheetWorkedOutIsADoubtWithNoJournal(t *testing.T) {
 	const symptom = "it passes for a new invoice"
 	knownbug.Expect(t, knownbug.Bug{ID: "PA721", Symptom: symptom}, func(t *testing.T) {
