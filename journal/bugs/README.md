@@ -177,6 +177,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [AP461](AP461-anothers-addition-hid-a-held-spare-key.md) | another holder's addition hid that a lost phone held the spare key | fixed |
 | [CL462](CL462-leave-gave-up-after-a-restore.md) | `leave` gave up after a restore, on a ledger that was making blocks | fixed |
 | [AP463](AP463-three-small-faults-of-the-app.md) | a delivered withdrawal had no receipt, Back lost a form, and advice misled | fixed |
+| [AP780](AP780-a-phone-closed-at-sign-up-kept-the-spare-key.md) | a phone that was closed as its sign-up ended kept the spare key through a takeover | fixed |
+| [AP781](AP781-no-phone-said-that-no-paper-worked.md) | no paper worked, and the app's advice was to do nothing | fixed |
 | [AP580](AP580-a-second-sign-up-keeps-a-lost-phones-key.md) | a second sign-up with one paper leaves the lost phone its key | fixed |
 | [AP600](AP600-a-takeovers-end-lost-a-form.md) | the end of a takeover or sign-up showed "signed out" for a moment, and lost a form | fixed |
 | [NT460](NT460-queued-answers-to-pings-were-not-charged.md) | unread answers to pings were hardly charged to the budget | fixed |

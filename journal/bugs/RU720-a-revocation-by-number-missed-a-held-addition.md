@@ -11,3 +11,6 @@ Status: fixed
 - **Test:** `jobs.TestARevocationOutlastsAnAdditionThatNoNodeReports`.
 
 Second reading: on real processes, a plain, a repeated and a forced revocation by number exited with 0, and another account's number was refused. There is one more cost, which a public key already had. If no ledger node is in reach, the key is revoked, but the command cannot read the inbox, and exits with 4 at its timeout.
+
+Without `--force`, a tester's lead of the same kind did not show on real processes, even before this fix. An addition by another key waited in a paused sole sequencer, in a paused leader of three, or in the inbox. Each time it landed before the revocation, which then ended both numbers.
+By reading, a signed addition that no sequencer has yet accepted can still land afterwards, whether the key is named by number or not. Only `--force` [watches for that](RU106-an-unseen-addition-outlasts-a-revocation.md).

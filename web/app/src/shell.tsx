@@ -13,7 +13,7 @@ import { KeyWarnings } from "./parts/key-warnings.js";
 import { NoAccess, NoAccount } from "./screens/outside.js";
 import { type Session, SessionContext } from "./session.js";
 import { hasHad, liveKey, readStanding, type Standing } from "./standing.js";
-import { changeDevice, onReading, type Stored } from "./store.js";
+import { changeDevice, onReading, shareReading, type Stored } from "./store.js";
 import { keepKeys } from "./upkeep.js";
 
 const FOLLOW_MS = 1000;
@@ -42,6 +42,11 @@ function sessionOf({ client, stored, refresh }: Props, { state, status }: Standi
     entry,
     available: (asset) => state.balances.find((balance) => balance.asset === asset)?.available ?? 0n,
     act: async (intent, options) => {
+      if (key === phone && spare && stored.device.madePaper) {
+        // A takeover takes this key's signature for proof that the spare is gone.
+        shareReading({ signingId: client.chain.signingId, state });
+        await changeDevice(() => ({ spare: undefined }));
+      }
       await act(client, key, entry, intent, options);
       await refresh().catch(() => undefined); // it is saved, so this call must not fail
     },

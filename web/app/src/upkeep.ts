@@ -43,6 +43,13 @@ export const endsSignUp = (operations: verifier.Operation[]) =>
     .slice(-2)
     .join() === "add_key,sweep";
 
+/** A takeover knows that the phone which signed up has let go of the spare key only once its own has signed something. */
+const owesProof = ({ device, state, entry }: View) =>
+  device.madePaper === true &&
+  liveKey(state, device.sparePublic)?.openedAccount === true &&
+  entry.publicKey === device.phone.publicKey &&
+  liveKey(state, entry.publicKey)?.nextSequence === 0n;
+
 const isFresh = ({ change }: Device) => change !== undefined && Math.abs(Date.now() - change.madeMs) < LIFE_MS;
 
 /** The next thing that the phone has to note from the chain. */
@@ -104,13 +111,18 @@ function stepIn({ chain }: Client, view: View): Intent | undefined {
         ...added.map((key) => addKey(key, { tradeOnly: false, maxFee })),
         ...(letsGo ? [sweep(entry.index)] : []),
       ];
+  const id = change?.id ?? [UPKEEP, chain.signingId, last?.serial ?? 0].join("-");
+  if (operations.length === 0) {
+    return owesProof(view) && chain.rulesEdition >= 2
+      ? { id, title: "Start using this phone’s key", operations: [sweep(entry.index)] }
+      : undefined;
+  }
   const title = added.includes(device.phone.publicKey)
     ? "Add this phone’s key"
     : added.length > 0
       ? "Add a new spare key"
       : "Revoke old keys";
-  const id = change?.id ?? [UPKEEP, chain.signingId, last?.serial ?? 0].join("-");
-  return operations.length > 0 ? { id, title, operations } : undefined;
+  return { id, title, operations };
 }
 
 /** Takes one step. A tab's own view may be old, so it only says when to read the phone and the chain afresh. */

@@ -3,10 +3,18 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { verifier } from "@tidewell/quayside";
+import type { APIResponse, Route } from "playwright-core";
 import { eventually } from "../../../sdk/typescript/test/devnet.js";
 import { review } from "./payments.js";
 import type { App, Phone } from "./stage.js";
 import { LEDGER_SUBMIT, ledgerBalance, newAddress, providerIsUp, reviewWithdrawal } from "./withdrawals.js";
+
+/** Passes a node's response on, with another body. */
+export const answer = (route: Route, response: APIResponse, body: Uint8Array) =>
+  route.fulfill({
+    headers: { ...response.headers(), "content-length": String(body.length), "content-encoding": "identity" },
+    body: Buffer.from(body),
+  });
 
 /** Has the nodes seem to state other terms. */
 export async function pretend({ page }: Phone, terms: Partial<verifier.GetChainResponse>): Promise<void> {
@@ -16,11 +24,7 @@ export async function pretend({ page }: Phone, terms: Partial<verifier.GetChainR
       return route.fulfill({ response });
     }
     const chain = fromBinary(verifier.GetChainResponseSchema, await response.body());
-    const body = Buffer.from(toBinary(verifier.GetChainResponseSchema, { ...chain, ...terms }));
-    await route.fulfill({
-      headers: { ...response.headers(), "content-length": String(body.length), "content-encoding": "identity" },
-      body,
-    });
+    await answer(route, response, toBinary(verifier.GetChainResponseSchema, { ...chain, ...terms }));
   });
 }
 

@@ -38,10 +38,10 @@ export async function takeOver(phone: Phone, spare: string, number = ""): Promis
   await phone.tap("Find my account");
 }
 
-/** Confirms a takeover, and leaves the page before its transaction is posted. */
-async function confirmAndLeave(phone: Phone): Promise<void> {
+/** Has the phone send a transaction, and leaves the page before that is posted. */
+export async function sendAndLeave(phone: Phone, send: () => Promise<unknown>): Promise<void> {
   const held = new Promise<Route>((hold) => void phone.page.route(SUBMIT, hold));
-  await phone.tap("Use this phone");
+  await send();
   const sent = (await held).request();
   await phone.page.goto("about:blank");
   await phone.page.unrouteAll({ behavior: "ignoreErrors" });
@@ -174,7 +174,7 @@ export function keyJobs({ devnet, client, origin, newPhone }: App): void {
         await eventually(async () => (await liveKeys(account)) === "true,true,true");
         await between.page.goto("about:blank");
       }
-      await confirmAndLeave(second);
+      await sendAndLeave(second, () => second.tap("Use this phone"));
       const own = await eventually(async () => (await client.account(account)).keys[intruded ? 3 : 2]);
       await first.open("account");
       const keep = first.page

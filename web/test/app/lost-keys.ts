@@ -3,13 +3,14 @@ import assert from "node:assert/strict";
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { cancelAfter, formatAddress } from "@tidewell/quayside";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { cancelAfter, formatAddress, verifier } from "@tidewell/quayside";
 import { readKeyFile } from "@tidewell/quayside/node";
 import type { Route } from "playwright-core";
 import { eventually, run } from "../../../sdk/typescript/test/devnet.js";
 import { expectKnownBug } from "../known-bug.js";
-import { pretend } from "./fees.js";
-import { liveKeysOf, STORED_DEVICE, takeOver } from "./keys.js";
+import { answer, pretend } from "./fees.js";
+import { liveKeysOf, sendAndLeave, STORED_DEVICE, takeOver } from "./keys.js";
 import { pay, review, SUBMIT } from "./payments.js";
 import type { App, Phone } from "./stage.js";
 
@@ -80,6 +81,58 @@ export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
     await keysBecome(account, "false,true,true");
     await lost.open();
     await lost.see("This phone is signed out");
+  });
+
+  test("a takeover replaces the spare key of a phone that was closed as its own key was added", async (t) => {
+    const [lost, next] = await Promise.all([phoneFor(t), phoneFor(t)]);
+    const { spare, account } = await signUpAndLose(lost, "5000", "USD");
+    await sendAndLeave(lost, () => lost.open());
+    await keysBecome(account, "true,true");
+    await takeOver(next, spare);
+    await next.see("Move to this phone");
+    assert.ok(await next.page.getByLabel("Replace this spare key").isVisible(), "the lost phone keeps a working key");
+    await next.tap("Use this phone");
+    await next.keepSpare("Finish");
+    await keysBecome(account, "false,false,true,true");
+  });
+
+  test("a phone lets go of the spare key before it signs with its own", async (t) => {
+    const phone = await phoneFor(t);
+    const { account } = await signUpAndLose(phone, "5000", "USD");
+    await sendAndLeave(phone, () => phone.open());
+    await keysBecome(account, "true,true");
+    await phone.page.route("**/GetAccount", async (route) => {
+      const response = await route.fetch();
+      const state = fromBinary(verifier.GetAccountResponseSchema, await response.body());
+      state.freshness = create(verifier.FreshnessSchema, { stale: true }); // so the upkeep does nothing
+      await answer(route, response, toBinary(verifier.GetAccountResponseSchema, state));
+    });
+    await pay(phone, "0A", "1.00");
+    await phone.reach("Posted");
+    const holds = await phone.page.evaluate<boolean>(`${STORED_DEVICE}.then(({ spare }) => !!spare)`);
+    await phone.page.unrouteAll({ behavior: "ignoreErrors" });
+    assert.ok(!holds, "a takeover would think that the spare key is gone");
+  });
+
+  test("a phone that revokes another's new paper says that no spare key works", async (t) => {
+    const [first, second] = await Promise.all([phoneFor(t), phoneFor(t)]);
+    const { spare, account } = await first.signUp();
+    await takeOver(second, spare);
+    await second.page.getByLabel("Revoke key").uncheck();
+    await second.tap("Use this phone");
+    await second.tap("Account");
+    await second.see(/^This phone[\da-f]/);
+    await replaceSpare(second);
+    await keysBecome(account, "false,true,true,true");
+    await first.see("Your spare key no longer works");
+    await first.tap("Account");
+    for (const live of ["false,true,false,true", "false,true,false,false"]) {
+      await first.tap("Revoke");
+      await first.tap("Revoke it");
+      await keysBecome(account, live);
+    }
+    await first.tap("Home");
+    await first.see("No spare key works");
   });
 
   test("somebody else's addition does not hide that the lost phone holds the spare key", async (t) => {

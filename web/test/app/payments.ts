@@ -92,6 +92,9 @@ export function paymentJobs({ client, newPhone, newTab }: App): void {
   test("what the app calls not sent has no effect, even if a sequencer gets it later", async () => {
     const phone = await newPhone();
     const { account } = await phone.signUp();
+    const { index: key, nextSequence: sequence } = await eventually(async () =>
+      (await client.account(account)).keys.find((one) => !one.openedAccount && one.nextSequence > 0n),
+    );
     await phone.page.route(SUBMIT, (route) => route.abort());
     const held = phone.page.waitForRequest(SUBMIT);
     // An order, since a payment would take ten minutes to end.
@@ -104,8 +107,7 @@ export function paymentJobs({ client, newPhone, newTab }: App): void {
     const request = await held;
     const headers = { "Content-Type": "application/proto" };
     await fetch(request.url(), { method: "POST", headers, body: new Uint8Array(request.postDataBuffer() ?? []) });
-    const key = (await client.account(account)).keys.at(-1)?.index ?? 0n;
-    const late = await eventually(() => client.transaction({ key, sequence: 0 }).catch(() => undefined));
+    const late = await eventually(() => client.transaction({ key, sequence }).catch(() => undefined));
     assert.equal(late.transaction?.operations[0]?.outcome, "expired");
     await phone.close();
   });

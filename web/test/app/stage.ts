@@ -90,9 +90,7 @@ function phoneOf(page: Page, origin: string) {
   async function signUp() {
     const spare = await makeKeys();
     await see("100 LAX");
-    await card("Sent from this phone")
-      .getByText(/Posted|Final/)
-      .waitFor();
+    await control(/^Start using this phone’s key.*(Posted|Final)$/).waitFor();
     await card("Balance").getByText(/^9,99/).waitFor();
     return { spare, number: await number(), account: parseAccount(await number()) };
   }

@@ -96,6 +96,22 @@ function Received() {
   );
 }
 
+/** A paper from another phone may have ended too. If other keys work, only that phone knows whether it is one of them. */
+function SpareEnded() {
+  const { state, device } = useSession();
+  const others = state.keys.filter((key) => !key.revoked && !key.tradeOnly && key.publicKey !== device.phone.publicKey);
+  const make = <a href={href("spare")}>make a new one</a>;
+  return others.length === 0 ? (
+    <Notice tone="bad" title="No spare key works, not even one from another phone.">
+      If you lose this phone, you lose the account. So {make} now.
+    </Notice>
+  ) : (
+    <Notice tone="bad" title="Your spare key no longer works.">
+      Unless another phone still lists its spare key under Account, {make}.
+    </Notice>
+  );
+}
+
 export function Home() {
   const chain = useChain();
   const { state, device, actions, available } = useSession();
@@ -104,11 +120,7 @@ export function Home() {
   return (
     <div class="home">
       <Screen title="Home">
-        {!liveKey(state, device.sparePublic) && !isSpareDue({ device, state }) && (
-          <Notice tone="bad" title="Your spare key no longer works.">
-            Unless you replaced it on another phone, <a href={href("spare")}>make a new one</a>.
-          </Notice>
-        )}
+        {!liveKey(state, device.sparePublic) && !isSpareDue({ device, state }) && <SpareEnded />}
         <section class="balance" aria-label="Balance">
           <span>Available</span>
           <strong>{chain.amount(0, available(0))}</strong>

@@ -43,7 +43,8 @@ const SEARCHED = 16n;
 
 /**
  * A phone holds the spare key until it has added its own, so it has let go only if the key last signed an addition.
- * Any holder can sign one, so that of the phone which signed up must be found too.
+ * Any holder can sign one, so that of the phone which signed up must be found too. That phone has the spare key on its
+ * disk until it learns of the addition, which it shows by signing with its own.
  */
 async function mayBeHeld(client: Client, { index, nextSequence, openedAccount }: verifier.Key): Promise<boolean> {
   if (nextSequence === 0n) {
@@ -54,12 +55,12 @@ async function mayBeHeld(client: Client, { index, nextSequence, openedAccount }:
   try {
     for (let back = 1n; back <= nextSequence && back <= SEARCHED; back++) {
       const operations = await signedAt(nextSequence - back);
-      const adds = operations.some(({ newKey }) => newKey !== undefined);
-      if (back === 1n && !adds) {
+      const added = operations.find(({ newKey }) => newKey !== undefined)?.newKey;
+      if (back === 1n && added === undefined) {
         return true;
       }
-      if (adds && (!openedAccount || endsSignUp(operations))) {
-        return false;
+      if (added !== undefined && (!openedAccount || endsSignUp(operations))) {
+        return openedAccount && (await client.key(added)).key?.nextSequence === 0n;
       }
     }
     return true;
@@ -145,7 +146,7 @@ function TakeOver({
           {held && (
             <label class="tick">
               <input type="checkbox" checked={replaces} onChange={() => setReplaces(!replaces)} />
-              Replace this spare key. Your old phone may still hold it, unless it got a key of its own.
+              Replace this spare key. Your old phone may still hold it.
             </label>
           )}
         </Card>
