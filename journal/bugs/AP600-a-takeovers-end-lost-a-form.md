@@ -10,3 +10,5 @@ Status: fixed
 - **Test:** "a form outlasts the end of a takeover that the screen has not yet read", in `web/test/app/keys.ts`. It holds the screen's read back, and without the fix fails as CI did. Two in `lost-keys.ts` do that to a second tab.
 
 Second reading of the first fix, of the code and the changed tests only: they are as strict as before. Nobody else has tried the fix in a browser.
+
+Second reading of the fix for a second tab: in Chromium, a sign-up with two tabs open ended as it should, and its first payment was posted. The end of a takeover with two tabs was only read.

@@ -9,3 +9,5 @@ Status: fixed
 - **Not chosen:** deleting the spare key before the addition leaves, which signs the phone out if that fails. Waiting for the user's first payment would give a new paper to every account that has only been paid.
 - **Cost:** each sign-up sends one more transaction, "Start using this phone’s key". A takeover offers a new paper if the phone was closed before that.
 - **Tests:** in `web/test/app/lost-keys.ts`, "a phone that was closed as its own key was added" and "a phone lets go of the spare key before it signs with its own".
+
+Second reading: in Chromium on real processes, under editions 2 and 3. A sign-up with two tabs sent one sweep, and a takeover then kept the paper. An account with only the fee sent it too, after being cut off and closed. The changed tests are as strict.

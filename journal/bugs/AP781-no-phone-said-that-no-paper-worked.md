@@ -8,3 +8,5 @@ Status: fixed
 - **Fix:** a phone that has the account's only key with full rights says that no spare key works. If there are others, it cannot tell a paper from a phone, and says to check that another phone still lists its spare key.
 - **Not chosen:** sparing the other phone's paper. It may be a thief's.
 - **Test:** "a phone that revokes another's new paper says that no spare key works", in `web/test/app/lost-keys.ts`.
+
+Second reading: of the code and the test only. Nothing was found.
