@@ -23,3 +23,18 @@ Holding the test up for 4 s provoked nothing, since the busy machine made too fe
 **What remains.** The tests of a hold have 30 blocks from their forced order to their cancel, which is the ledger's limit. They need about eight, and a pause of the process uses up none.
 `TestAStoppingNodeAnswersWhatItHasTaken` stays on the wall clock, since a closing port's 2 s would bind it anyway. It passed 8 of 8 under those stops.
 Tests that ask once and meet no gap, such as those through a gateway, have the whole 1.8 s.
+
+Second reading: as strict, except that these tests no longer bound an answer's time by the wall clock. With no source the clock returns the very times that were used before. The leader's alarm now makes a timer in each turn in which a gap waits.
+The product was broken in these ways, once each:
+
+| fault | what failed |
+| --- | --- |
+| a gap waits 0.9 s, 2 s or for ever; the deadline is 0.9 s | `TestAnswers`, `TestOnlyATrueGapIsRefused` |
+| a gap is refused 0.7 s before its alarm | `TestOnlyATrueGapIsRefused` |
+| nothing waits; a filled gap releases nothing | those two, and `TestOneKeyThroughThreeStreams` |
+| no deadline | `TestARequestThatIsStuckIsAnsweredUnknown` |
+| gateways that were never heard are not missed | the test of SQ200 |
+| no hold | that, and the three stories with a hold |
+| a tenth of the grace | not `TestCancelsGoFirstAfterAnOutage`, before this fix or after it |
+
+The clock could move before the hold had begun, and the forced order could come before the hold's blocks had passed. A new story waits for both, and in both editions fails with a tenth of the grace. The old stories are unchanged, since there the stale order is the first that comes.

@@ -49,6 +49,7 @@ func TestUnderEdition2CancelsGoFirstAndAForcedOrderThenTrades(t *testing.T) {
 
 func cancelsGoFirst(t *testing.T, edition func(*genesis.Genesis), lastCancel exchange.Outcome) {
 	t.Parallel()
+	const allButOver = "the hold is all but over"
 	outlast := func(c *cluster) {
 		for at, end := c.height(), c.height()+uint64(minPatience/c.genesis.BlockTime())+5; at < end; at = c.height() {
 			c.await("there is another block", func() bool { return c.height() > at })
@@ -80,6 +81,12 @@ func cancelsGoFirst(t *testing.T, edition func(*genesis.Genesis), lastCancel exc
 			c.stop(leader)
 			c.start(leader)
 		}, true},
+		allButOver: {func(c *cluster) {
+			c.stop(0, 1, 2)
+			outlast(c)
+			c.start(0, 1, 2)
+			c.post(0, c.pay(bystander, 0)) // so that it begins before the clock moves
+		}, true},
 		"the chain was only idle, and the leader changed": {func(c *cluster) {
 			outlast(c)
 			leader, _, _ := c.roles()
@@ -100,6 +107,9 @@ func cancelsGoFirst(t *testing.T, edition func(*genesis.Genesis), lastCancel exc
 			c.awaitReady(0, 1, 2)
 			grace := time.Duration(c.genesis.Limits.InboxBlocks) * c.genesis.BlockTime()
 			c.pass(grace - time.Millisecond)
+			if name == allButOver { // so that the hold's blocks have passed too
+				c.awaitHeight(0, c.height()+c.genesis.Limits.InboxBlocks+2)
+			}
 
 			stale, cancel := c.sign(taker, 0, take(150)), c.sign(maker, 1, frame.Op{Kind: frame.Cancel, OrderID: 1})
 			forced := frame.Sign(c.population.PrivateKey(taker), c.record.chain, frame.DomainForced, taker, 0, []frame.Op{take(150)})
