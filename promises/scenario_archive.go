@@ -102,14 +102,21 @@ func (r *Run) namesArchive(fault string) {
 }
 
 // healthyAgain counts rejoinLimit in blocks, as the other waits for a repair do: after a lying store, a node fetches a whole volume again.
+// One that is in time only because the ledger was slow breaks no promise, and is no pass either.
 func (r *Run) healthyAgain(after string) {
 	var done *Command
+	var waited time.Duration
+	began := time.Now()
 	healthy := r.within(Num(rejoinLimit/r.blocks(1)), func() bool {
 		time.Sleep(time.Second)
+		waited = time.Since(began)
 		done = r.command("status")
 		return done.Exit == 0
 	})
 	r.check("ARCH-4", "status is healthy after "+after, healthy, done)
+	if healthy && waited > rejoinLimit {
+		r.unjudged("status took %v to be healthy after %s", waited.Round(time.Second), after)
+	}
 }
 
 // failStore keeps the fault until a liar has come and gone. The liar must first replay the chain, past the nodes whose store fails.

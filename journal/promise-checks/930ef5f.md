@@ -37,3 +37,7 @@ A failing store costs nothing, so nothing is left of [GM202](../bugs/GM202-a-rea
 | beside 12 busy loops | 9.2 | 7.5 | 8.4 | 7.3 |
 
 A scenario that was killed used to report "nothing broken" whatever it had found, since its record ends in half an event. The events before that are now judged.
+
+Second reading of the mends, with no scenario run: one was looser. On a slow ledger ARCH-4's 450 blocks could pass a `status` that took up to 450 s. Over 45 s is now no pass, and over 450 blocks is broken.
+The other waits that became blocks only set a scene, the censor's least rate is unchanged, and the lying store flips the same bytes. `half-signed` no longer meets validators that stop two blocks apart.
+The test of a record that is cut short fails if that is not marked as no pass.
