@@ -11,35 +11,58 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 	"github.com/tidewell/quayside/internal/user/network"
 )
 
-// noKeys is far enough ahead that a command need not wait for blocks to believe it, for which a cancel has only a second.
 type noKeys struct {
 	apiconnect.UnimplementedVerifierServiceHandler
+	ledger *validatortest.Cluster
+	height uint64 // 0 if it keeps level with the ledger
 }
 
 func (noKeys) GetKey(context.Context, *api.GetKeyRequest) (*api.GetKeyResponse, error) {
 	return nil, connect.NewError(connect.CodeNotFound, errors.New("no such key"))
 }
 
-func (noKeys) GetEscrow(context.Context, *api.GetEscrowRequest) (*api.GetEscrowResponse, error) {
-	return &api.GetEscrowResponse{Position: &api.Position{Height: 1_000_000}}, nil
+func (v noKeys) GetEscrow(ctx context.Context, _ *api.GetEscrowRequest) (*api.GetEscrowResponse, error) {
+	if v.height > 0 {
+		return &api.GetEscrowResponse{Position: &api.Position{Height: v.height}}, nil
+	}
+	cursors, err := v.ledger.Client().Cursors(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &api.GetEscrowResponse{Position: &api.Position{Height: cursors.Height}}, nil
 }
 
+// The verifier is so far ahead that a command need not wait for blocks to believe it, for which a cancel has only a second.
 func TestACancelRefusesAKeyNumberThatDoesNotExist(t *testing.T) {
+	refusesAMissingNumber(t, 50, 1_000_000)
+}
+
+func TestACancelRefusesAMissingKeyNumberAtTheDefaultBlockTime(t *testing.T) {
+	knownbug.Expect(t, knownbug.Bug{ID: "RU800", Symptom: "it was not refused", Race: true}, func(t *testing.T) {
+		refusesAMissingNumber(t, genesis.Default().BlockMillis, 0)
+	})
+}
+
+func refusesAMissingNumber(t *testing.T, blockMillis int, height uint64) {
 	t.Chdir(t.TempDir())
 	keys := validatortest.Keys(1)
-	ledger := validatortest.Start(t, validatortest.Genesis(keys), keys, validatortest.Opening)
+	g := validatortest.Genesis(keys)
+	g.BlockMillis = blockMillis
+	ledger := validatortest.Start(t, g, keys, validatortest.Opening)
 	id := ledger.Genesis.ID()
-	only := []string{serveVerifier(t, noKeys{}, id, id)}
+	only := []string{serveVerifier(t, noKeys{ledger: ledger, height: height}, id, id)}
 	require.NoError(t, (&network.Network{Genesis: ledger.Genesis, Ledger: ledger.Addresses, Sequencers: only, Verifiers: only}).Save("."))
 	succeed(t, "key", "new", "a.key")
 	_, err := ledger.Client().Block(t.Context(), 1)
 	require.NoError(t, err)
 
-	_, stderr, code := try(strings.Fields("order cancel-all --force --key a.key --key-number 40000 --network .")...)
-	require.Equal(t, 2, code, stderr)
+	_, stderr, code := try(strings.Fields("order cancel-all --force --key a.key --key-number 40000 --timeout 5s --network .")...)
+	require.Equal(t, 2, code, "it was not refused: %s", stderr)
 	require.Contains(t, stderr, "there is no key number 40000")
 }
