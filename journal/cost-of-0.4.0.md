@@ -75,3 +75,16 @@ The commands were those above, with `--duration 20s`, 6 million transactions for
 - **Replay shows no loss that we can tell from the hosts' noise.** It was slower in three pairs, and level or faster in the other three.
 
 One trial of flags at 200 a second through two gateways, with all nodes on one core, had not ended after 50 s on 0.3.0. It passed on 0.4.0. We did not look into it.
+
+## Twenty minutes under attack
+
+These ran at 40,000 a second with `--faults --false-roots 200 --verifiers 1`, on 16 Zen 5 cores. They ran on different days, and builds and tests filled the other cores for 0.4.0's, so they do not show what the fixes cost.
+
+| build | withheld by the host | posted | refused attempts | p99 to `accepted`; to `posted` | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | unknown | 48 million | none | unknown; 2.20 s | passed |
+| 64534cd | about 45% | stopped after 9 minutes | 550,647 | | **failed,** by [GM766](bugs/GM766-tidewells-load-counted-as-heavy.md) |
+| b813f7f, seed 66806044 | 48% | 48 million | 17,707, as `UNAVAILABLE` | 684 ms; 3.33 s | passed |
+
+The last had 19 kills, and every node was ready within 38 s of its restart. All 200 false roots were removed, with at most 25 blocks of a clock used. Its 106,477 `unknown` answers were all settled by sending again.
+The refusals all came in the ten seconds around one pause of 2.2 s, while a sequencer was down. The audit held, and left four promises unexercised.
