@@ -16,6 +16,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL112](CL112-a-liar-under-two-names.md) | a lying ledger node that is listed under two names can be believed | partly fixed |
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | partly fixed |
 | [SQ765](SQ765-a-clock-that-was-ahead-revived-an-old-log.md) | a clock that was once ahead let an abandoned log win | partly fixed |
+| [SQ768](SQ768-a-lost-logs-chunk-voided-a-new-transaction.md) | a lost log's chunk voids a transaction that the new log accepted | open |
 | [LE260](LE260-a-restart-beside-two-absent-validators-halts-seven.md) | a restart while two of seven are down halts the ledger until all are up | open |
 | [ER764](ER764-a-drafter-whose-clock-was-ahead.md) | a drafter whose clock was ahead can sign no other act | open |
 | [LE201](LE201-an-advert-aimed-readers-anywhere.md) | a validator's advert aimed readers at any address | partly fixed |
