@@ -46,6 +46,7 @@ Every run of [the checker](../../promises/README.md), the failed and unfinished 
 | 5bc8a42 | 809372909; **its record was lost** | 24 of 69, beside a run of CI | | NODE-1 and so SPLIT-2: in `more-nodes` an emptied validator was 29 blocks behind after 45 s. No control ran. |
 | 6b263ea | [one for each](6b263ea.md) | 33 of 78, on starved cores | 70 min | NODE-2; POST-4 and so GATE-1 and BRIEF-4 |
 | 930ef5f | [751227463](930ef5f-751227463.txt), with [the causes](930ef5f.md) | **all 78;** `archive`, `censor` and `half-signed` did not finish | 21 min | ROOT-7 and so BRIEF-2; POST-4 and so GATE-1 and BRIEF-4; 169 held, and 211 were not exercised |
+| 9d0efb5 | [280993952](9d0efb5-280993952.txt), with [the causes](9d0efb5.md) | **all 78;** `idle` did not finish | 29 min | ROOT-7 and so BRIEF-2; POST-2 and POST-4, and so BRIEF-4 and GATE-1; NODE-6; 169 held, and 209 were not exercised |
 
 The runs on 494f8eb, b570798, e2817a0, b917c92, dd883eb and 7076eea were each four parts side by side, each on eight cores of its own. A promise has its worst verdict among the parts.
 On b570798, `gateways` did not exercise POST-5, which GATE-1 needs. GATE-2 held there, and POST-5 held in other parts.
