@@ -214,3 +214,8 @@ They shared six cores, of which the host withheld about 38%, and for a while two
 | `TestALedgerThatIsRestoredFromOldImagesWaitsForAChallenger`, `TestAVerifierThatNamesFalseHeightsDoesNotHaltARestartedLedgerForGood` | In one run, beside builds and a dozen other clusters, their ledgers made almost no block in 90 s, and peers were silent for 6 s. That it was only overload was not proved. | Not changed. They passed 5 and 7 other runs. |
 
 `node/sequencer` passed once as a whole. `TestNoBlockedLogOrFrozenDiskStopsTheCluster` and the tests of `core` and `gamesim` were not run.
+
+## A pause that ended a test's only link
+
+`TestTradeGoesOnWhileOnlyNewConnectionsToTheLeaderFail` failed once while the host withheld about 45% of the processor time. Its logs show an election, which ended the follower's link. The test lets no new one open, so nothing could be posted.
+Stopping the process for 4 s failed it in the same way, 3 times of 3. Its sequencers now wait 10 s before an election, where they waited 3, and it passed 4 of 4 such stops. Its fault, its wait and its assertion are unchanged.

@@ -95,7 +95,8 @@ func TestAFollowerThatHasLostTheLedgerGivesNoOldHeight(t *testing.T) { // SQ109
 
 func TestTradeGoesOnWhileOnlyNewConnectionsToTheLeaderFail(t *testing.T) { // SQ105
 	t.Parallel()
-	c := startSteadyCluster(t)
+	// An election would end the only link, which cannot be opened again. So no pause short of an outage may bring one.
+	c := startClusterWith(t, layout{leastTimeout: minPatience})
 	leader, a, b := c.roles()
 	c.post(a, c.sign(maker, 0, ask(1, 100)))
 	c.stop(b)
