@@ -638,6 +638,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PA791](PA791-a-word-put-every-date-in-doubt.md) | one payment under a word put every date in doubt | fixed |
 | [SQ767](SQ767-two-branches-shared-a-term.md) | two branches shared a Raft term, and a payment in no block was called posted | fixed |
 | [GM766](GM766-tidewells-load-counted-as-heavy.md) | Tidewell's own load counted as heavy, so a dispute made gaps in history | fixed |
+| [PA769](PA769-a-paid-file-was-refused-for-a-sum.md) | a file that an earlier release had paid was refused for a sum | fixed |
 
 ## Reported, and not in this code
 

@@ -180,8 +180,6 @@ func Read(path string, mark amount.Mark, assets []genesis.Asset) (*File, error) 
 	f.Totals = r.tally.Totals
 	if f.Unread, err = sheet.Read(path, columns, r.take); err == nil && len(f.Rows) == 0 {
 		err = fmt.Errorf("%s has no rows below its header", path)
-	} else if err == nil {
-		err = f.checkGroupTotals()
 	}
 	return f, err
 }

@@ -17,7 +17,11 @@ const heading = "account,amount,asset,reference\n"
 func tryRead(t *testing.T, text string) (*File, error) {
 	path := filepath.Join(t.TempDir(), "pay.csv")
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-	return Read(path, 0, []genesis.Asset{{Symbol: "USD", Decimals: 2}, {Symbol: "LAX"}})
+	f, err := Read(path, 0, []genesis.Asset{{Symbol: "USD", Decimals: 2}, {Symbol: "LAX"}})
+	if err != nil {
+		return f, err
+	}
+	return f, f.checkGroupTotals(new(journal))
 }
 
 func read(t *testing.T, text string) *File {
@@ -138,6 +142,17 @@ func TestAGroupsTotalIsKnownByItsSum(t *testing.T) { // PA720
 		_, err := tryRead(t, head+rows)
 		require.NoError(t, err, rows)
 	}
+}
+
+func TestARowThatWasSentIsNotRefusedAsATotal(t *testing.T) { // PA769
+	f, err := tryRead(t, heading+"3,1,USD,A1\n3,2,USD,A2\n3,3,USD,")
+	require.ErrorContains(t, err, "row 4: its amount is the sum")
+	tx := new(transaction)
+	j := &journal{Transactions: []*transaction{tx}}
+	tx.add(&f.Rows[0])
+	require.Error(t, f.checkGroupTotals(j))
+	tx.add(&f.Rows[2])
+	require.NoError(t, f.checkGroupTotals(j))
 }
 
 func TestALongNumberThatEndsInZeroIsAReferenceBesideATotal(t *testing.T) { // PA790

@@ -12,10 +12,18 @@ var errGroupTotal = errors.New("its amount is the sum of its account's rows next
 
 // checkGroupTotals refuses the rows that a report has added for a payee's total, with the account repeated.
 // No list of labels covers those, so it goes by their sums.
-func (f *File) checkGroupTotals() error {
-	problems := &sheet.RowsError{Path: f.Path}
+// It passes a row that the journal has sent: an earlier release took it, and its run must be able to end.
+func (f *File) checkGroupTotals(j *journal) error {
+	problems, sent := &sheet.RowsError{Path: f.Path}, map[Payment]bool{}
+	for _, tx := range j.Transactions {
+		for at, payment := range tx.Payments {
+			if tx.result(at) != Failed {
+				sent[payment.money()] = true
+			}
+		}
+	}
 	for i := range f.Rows {
-		if row := &f.Rows[i]; row.Amount > 0 && (f.addsUp(i, -1) || f.addsUp(i, +1)) {
+		if row := &f.Rows[i]; row.Amount > 0 && !sent[row.money()] && (f.addsUp(i, -1) || f.addsUp(i, +1)) {
 			problems.Add(row.Number, errGroupTotal)
 		}
 	}

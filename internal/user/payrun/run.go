@@ -74,6 +74,9 @@ func (r *Run) Pay(ctx context.Context, checkOnly bool) (err error) {
 	if r.journal, err = openJournal(r.Journal, r.Client.Genesis().ID().String(), r.Signer.Account); err != nil {
 		return refused(err)
 	}
+	if err := r.File.checkGroupTotals(r.journal); err != nil {
+		return refused(err)
+	}
 	if rules, err := r.Client.Rules(ctx); err != nil {
 		return err
 	} else if !rules.References {
