@@ -219,3 +219,4 @@ They shared six cores, of which the host withheld about 38%, and for a while two
 
 `TestTradeGoesOnWhileOnlyNewConnectionsToTheLeaderFail` failed once while the host withheld about 45% of the processor time. Its logs show an election, which ended the follower's link. The test lets no new one open, so nothing could be posted.
 Stopping the process for 4 s failed it in the same way, 3 times of 3. Its sequencers now wait 10 s before an election, where they waited 3, and it passed 4 of 4 such stops. Its fault, its wait and its assertion are unchanged.
+A second reader took out the code that it guards, and it failed 2 times of 2.

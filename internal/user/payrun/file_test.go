@@ -150,7 +150,8 @@ func TestARowThatWasSentIsNotRefusedAsATotal(t *testing.T) { // PA769
 	tx := new(transaction)
 	j := &journal{Transactions: []*transaction{tx}}
 	tx.add(&f.Rows[0])
-	require.Error(t, f.checkGroupTotals(j))
+	tx.add(&read(t, heading+"3,3,USD,A0").Rows[0])
+	require.Error(t, f.checkGroupTotals(j), "an equal invoice is another payment")
 	tx.add(&f.Rows[2])
 	require.NoError(t, f.checkGroupTotals(j))
 }

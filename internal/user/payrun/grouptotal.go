@@ -18,12 +18,12 @@ func (f *File) checkGroupTotals(j *journal) error {
 	for _, tx := range j.Transactions {
 		for at, payment := range tx.Payments {
 			if tx.result(at) != Failed {
-				sent[payment.money()] = true
+				sent[payment] = true
 			}
 		}
 	}
 	for i := range f.Rows {
-		if row := &f.Rows[i]; row.Amount > 0 && !sent[row.money()] && (f.addsUp(i, -1) || f.addsUp(i, +1)) {
+		if row := &f.Rows[i]; row.Amount > 0 && !sent[row.Payment] && (f.addsUp(i, -1) || f.addsUp(i, +1)) {
 			problems.Add(row.Number, errGroupTotal)
 		}
 	}
