@@ -63,6 +63,7 @@ func (b *builder) tryTurns(d *drafts, hurry bool) {
 	for _, arrange := range slices.Backward(arrangers) { // that core may have fallen behind, and this one is free now
 		arrange()
 	}
+	defer b.timer.Wait("framing").Busy()
 	d.completing.Wait()
 }
 
