@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -33,23 +32,14 @@ func nextRelease(t *testing.T) (binary string) {
 		require.Contains(t, string(text), old)
 		require.NoError(t, os.WriteFile(filepath.Join(source, path), []byte(strings.Replace(string(text), old, changed, 1)), 0o644))
 	}
-	const exchangeDir, transfer = "internal/core/exchange/", "func (x *exchange) transfer(op *frame.Op) Outcome {\n"
-	old := fmt.Sprint("edition", exchange.Edition)
-	require.NoError(t, os.CopyFS(filepath.Join(source, exchangeDir, old), os.DirFS(filepath.Join(source, exchangeDir, "rules"))))
-	lastRow := regexp.MustCompile(fmt.Sprintf(`(?s)\n\t%d:(.*?\n\t},)`, exchange.Edition))
-	for _, table := range []string{exchangeDir + "editions.go", "internal/core/execute/editions.go"} {
-		text, err := os.ReadFile(filepath.Join(source, table))
-		require.NoError(t, err)
-		row := lastRow.FindStringSubmatch(string(text))
-		edit(table, "import (", fmt.Sprintf("import (\n%s %q", old, "github.com/tidewell/quayside/"+exchangeDir+old))
-		edit(table, row[0], fmt.Sprintf("%s\n%d:%s", strings.ReplaceAll(row[0], "rules.", old+"."), exchange.Edition+1, row[1]))
-	}
-	edit(exchangeDir+"rules/upgrade.go", fmt.Sprint("const Edition = ", exchange.Edition), fmt.Sprint("const Edition = ", exchange.Edition+1))
-	edit(exchangeDir+"rules/balance.go", transfer, transfer+"if !x.pay(x.account, 0, FeeAsset, 1, ByFee) { return InsufficientFunds }\n")
+	const rules, transfer = "internal/core/exchange/rules/", "func (x *exchange) transfer(op *frame.Op) Outcome {\n"
+	edit(rules+"balance.go", transfer, fmt.Sprintf("%sif x.since(%d) && !x.pay(x.account, 0, FeeAsset, 1, ByFee) { return InsufficientFunds }\n", transfer, exchange.Draft))
 	build := exec.CommandContext(t.Context(), "sh", "-ec", `
 		cp ../../go.mod ../../go.sum "$0"; cd "$0/internal/core/machine"
+		go generate .
 		cp guest.img retired/images/$1.img; cp guest.sym retired/images/$1.sym
-		go generate .; go build -buildvcs=false -o "$0/quayside" ../../../cmd/quayside`, source, fmt.Sprint(exchange.Edition))
+		sed -i.old "s/^const Draft = $1$/const Draft = $(($1 + 1))/" ../exchange/rules/edition.go
+		go generate .; go build -buildvcs=false -o "$0/quayside" ../../../cmd/quayside`, source, fmt.Sprint(exchange.Draft))
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return filepath.Join(source, "quayside")

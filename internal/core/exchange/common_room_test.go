@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/machine"
 )
 
 const bidders, bidderMoney = 20, 1 << 40
@@ -40,7 +41,7 @@ func TestABusyLaneTakesTheReserveAndLeavesOthersTheirOwnRoom(t *testing.T) {
 		require.Equal(t, own, x.fillBook(busy-1-other, 0))
 	}
 
-	raise := frame.UpgradeItem{DayBlocks: 1, ReferenceRoom: 1, Orders: 2 * exchange.Groups * share}
+	raise := frame.UpgradeItem{Image: machine.ImageHash(), DayBlocks: 1, ReferenceRoom: 1, Orders: 2 * exchange.Groups * share}
 	x.apply(frame.Placed{Kind: frame.Upgrade, Bytes: raise.Append(nil)})
 	var more int
 	for lane := range uint16(exchange.Groups) {

@@ -15,7 +15,7 @@ import (
 // Recorder, unless that is nil, collects what happened. It is for one goroutine at a time.
 type Host struct {
 	*host.Base
-	runners [Edition + 1]runner // those that it has needed
+	runners [Draft + 1]runner // those that it has needed
 	frame   decoded.Frame
 	placed  frame.Placed // on the stack it would escape
 }
@@ -33,7 +33,7 @@ func (h *Host) Edition() uint32 { return rules.EditionIn(h.Peek(uint64(rules.Par
 
 func (h *Host) runner(edition uint32) runner {
 	if h.runners[edition] == nil {
-		h.runners[edition] = editions[edition].runner(h.Base)
+		h.runners[edition] = newRunner(h.Base, edition)
 	}
 	return h.runners[edition]
 }
@@ -72,7 +72,7 @@ func (h *Host) TryDecoded(f *decoded.Frame, txs []frame.Tx, height, paid uint64)
 // TryTurn is [rules.Host.TryTurn]. If the chain allows no turns, it keeps the order and finds none.
 func (h *Host) TryTurn(f *decoded.Frame, txs []frame.Tx, height, paid uint64, unposted *rules.Unposted, order []int) (_ []int, turn int) {
 	if h.Width() > 1 {
-		return h.runner(h.Edition()).(turner).TryTurn(f, txs, height, paid, unposted, order)
+		return h.runner(h.Edition()).(*rules.Host).TryTurn(f, txs, height, paid, unposted, order)
 	}
 	h.TryDecoded(f, txs, height, paid)
 	for i := range txs {

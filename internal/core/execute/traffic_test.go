@@ -208,7 +208,7 @@ func (g *traffic) addFrame() {
 		key, _ := g.Key(g.random.Uint64N(g.KeyCount()))
 		p = frame.Placed{Kind: frame.Forced, Bytes: unsigned(key.Index, key.NextForced, 0, g.ops()...)}
 	case roll == 20:
-		item := frame.UpgradeItem{TradesFrom: g.height + 3, DayBlocks: 1, ReferenceRoom: 50}
+		item := frame.UpgradeItem{Image: retired.Images()[exchange.Edition].Hash, TradesFrom: g.height + 3, DayBlocks: 1, ReferenceRoom: 50}
 		if g.Edition() == 0 {
 			item.Image = retired.Images()[1].Hash
 		}

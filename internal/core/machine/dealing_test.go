@@ -17,8 +17,12 @@ import (
 // deal runs every kind of order, grants, revocations and the operator's frames natively, in the guest and in the model. Odd seeds begin on edition 1.
 // Frames often have too little work, so that ended orders stay in the books.
 func deal(t *testing.T, seed uint64, frames int) *exchange.Recorder {
+	return dealOn(t, []uint32{exchange.Edition, 1}[seed%2], exchange.Edition, seed, frames)
+}
+
+func dealOn(t *testing.T, first, last uint32, seed uint64, frames int) *exchange.Recorder {
 	setup := testSetup(exchange.Room{NewKeys: 200, Orders: 45, CrowdFee: 5, Outbox: 1})
-	setup.Edition, setup.DayBlocks, setup.ReferenceRoom = []uint32{exchange.Edition, 1}[seed%2], 2, 24
+	setup.Edition, setup.DayBlocks, setup.ReferenceRoom = first, 2, 24
 	x, random := newExchangeWith(setup, slices.Repeat([][32]byte{publicKey(0)}, 3)), rand.New(rand.NewPCG(seed, 1))
 	view := exchange.NewView(x.host.State)
 	var finder exchange.Finder
@@ -28,8 +32,8 @@ func deal(t *testing.T, seed uint64, frames int) *exchange.Recorder {
 		key, _ := view.Key(index)
 		p := frame.Placed{First: true, Height: uint64(n + 1)}
 		switch roll := random.IntN(10); {
-		case n == frames/4 || n == 3*frames/4 && view.Edition() < exchange.Edition:
-			item := frame.UpgradeItem{Image: Editions()[min(view.Edition()+1, exchange.Edition)].Hash(), TradesFrom: p.Height + 5, DayBlocks: 2, ReferenceRoom: 24}
+		case n == frames/4 || n == 3*frames/4 && view.Edition() < last:
+			item := frame.UpgradeItem{Image: ofEdition(min(view.Edition()+1, last)).Hash(), TradesFrom: p.Height + 5, DayBlocks: 2, ReferenceRoom: 24}
 			p.Kind, p.Bytes = frame.Upgrade, item.Append(nil)
 		case n > frames/4 && n%40 == 0:
 			fees := frame.ListingItem{Action: frame.SetFees, Number: uint16(random.IntN(3)), FeeAccount: random.Uint64N(4)}

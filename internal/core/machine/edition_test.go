@@ -124,7 +124,11 @@ func cancelsAll(data []byte) bool {
 // threeWays runs a chain that begins on edition 0 and is upgraded through each, or that begins on the latest,
 // natively, in the guest and in the audit's model. The new encodings are sent all along.
 func threeWays(t *testing.T, seed uint64, frames int) *exchange.Recorder {
-	setup := crampedSetup(uint32(seed % 2 * exchange.Edition))
+	return threeWaysOn(t, uint32(seed%2*exchange.Edition), exchange.Edition, seed, frames)
+}
+
+func threeWaysOn(t *testing.T, first, last uint32, seed uint64, frames int) *exchange.Recorder {
+	setup := crampedSetup(first)
 	g := newTrafficWith(setup, seed)
 	height, paid := 1+seed%3<<32, uint64(0)
 	for n := range frames {
@@ -136,8 +140,8 @@ func threeWays(t *testing.T, seed uint64, frames int) *exchange.Recorder {
 			p.Bytes = withWork(p.Bytes, frame.MaxFrameWork) // under edition 0 the model cannot follow one that is left half done
 		}
 		if n == frames/3 || n == 2*frames/3 || n == 5*frames/6 && setup.Edition == 0 {
-			next := min(exchange.NewView(g.host.State).Edition()+1, exchange.Edition)
-			item := frame.UpgradeItem{Image: Editions()[next].Hash(), TradesFrom: height + 20, DayBlocks: setup.DayBlocks, ReferenceRoom: setup.ReferenceRoom}
+			next := min(exchange.NewView(g.host.State).Edition()+1, last)
+			item := frame.UpgradeItem{Image: ofEdition(next).Hash(), TradesFrom: height + 20, DayBlocks: setup.DayBlocks, ReferenceRoom: setup.ReferenceRoom}
 			p.Kind, p.First, p.Bytes = frame.Upgrade, true, item.Append(nil)
 		}
 		if p.First || n == 0 {
@@ -171,6 +175,19 @@ func TestGuestNativeAndModelAgreeOnEveryEdition(t *testing.T) {
 	t.Log(outcomes)
 	for outcome := exchange.Expired; outcome < exchange.Outcomes; outcome++ {
 		require.NotZero(t, outcomes[outcome], "no operation ended in %s", outcome)
+	}
+}
+
+// Each edition of package rules runs from genesis, and after its upgrade.
+func TestRulesAgreeWithEachRetiredImageAndTheDraft(t *testing.T) {
+	for edition := uint32(2); edition <= exchange.Draft; edition++ {
+		t.Run(fmt.Sprint("edition ", edition), func(t *testing.T) {
+			t.Parallel()
+			threeWaysOn(t, edition, edition, 10, 400)
+			threeWaysOn(t, edition-1, edition, 11, 400)
+			dealOn(t, edition, edition, 12, 800)
+			dealOn(t, edition-1, edition, 13, 400)
+		})
 	}
 }
 

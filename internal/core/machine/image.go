@@ -29,19 +29,29 @@ type Image struct {
 	packed  []instruction // code, for the interpreter
 }
 
-// Guest returns the exchange's rules, as this release was built with them.
-var Guest = sync.OnceValue(func() *Image { return builtIn(guestFile, guestSymbols) })
-
-// Editions returns the guests of all releases, by edition of the rules. The last is [Guest].
+// Editions returns the images that a chain can have, by edition of the rules.
 var Editions = sync.OnceValue(func() (images []*Image) {
 	for _, old := range retired.Images() {
 		images = append(images, builtIn(old.File, string(old.Symbols)))
 	}
-	return append(images, Guest())
+	return images
 })
 
-// Named returns the one of [Editions] that has this hash, or else [Guest].
-func Named(hash merkle.Hash) *Image { return Editions()[retired.Edition(hash)] }
+// Draft returns the image that is built from the source. It is the edition after [Editions], and no ledger judges by it.
+var Draft = sync.OnceValue(func() *Image { return builtIn(guestFile, guestSymbols) })
+
+// Guest returns the newest of [Editions].
+func Guest() *Image { return Editions()[len(Editions())-1] }
+
+// Named returns the one of [Editions] that has this hash, or else [Draft].
+func Named(hash merkle.Hash) *Image { return ofEdition(retired.Edition(hash)) }
+
+func ofEdition(edition uint32) *Image {
+	if int(edition) == len(Editions()) {
+		return Draft()
+	}
+	return Editions()[edition]
+}
 
 func builtIn(file []byte, symbols string) *Image {
 	image, err := LoadImage(file)
@@ -53,7 +63,7 @@ func builtIn(file []byte, symbols string) *Image {
 }
 
 // ImageHash returns the hash of [Guest], which a new chain's genesis names.
-func ImageHash() merkle.Hash { return sha256.Sum256(guestFile) }
+func ImageHash() merkle.Hash { return retired.Images()[len(retired.Images())-1].Hash }
 
 // LoadImage reads an image file, and keeps the slice.
 func LoadImage(file []byte) (*Image, error) {

@@ -47,7 +47,7 @@ func TestGuestNativeAndModelAgreeWhileGroupsUseUpTheReserve(t *testing.T) {
 		require.Greater(t, deal(34), uint64(share), "a closed market leaves its room to its group")
 		require.Less(t, deal(4), uint64(share), "the reserve is used up")
 
-		raise := frame.UpgradeItem{DayBlocks: 2, ReferenceRoom: 24, Orders: uint64(exchange.Groups * (share + 4))}
+		raise := frame.UpgradeItem{Image: Guest().Hash(), DayBlocks: 2, ReferenceRoom: 24, Orders: uint64(exchange.Groups * (share + 4))}
 		d.post(frame.Placed{Kind: frame.Upgrade, Bytes: raise.Append(nil)})
 		require.Greater(t, deal(4), uint64(share+4))
 		d.requireAllAgree(t, setup)

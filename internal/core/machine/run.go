@@ -26,11 +26,11 @@ type Run struct {
 
 // NewRun returns the trace of the exchange's rules on a frame, in the edition that is in force there.
 func NewRun(f Frame) (*Run, error) {
-	edition := int(exchange.EditionFor(f.Placed, f.State))
-	if edition >= len(Editions()) {
+	edition := exchange.EditionFor(f.Placed, f.State)
+	if edition > exchange.Draft {
 		return nil, fmt.Errorf("frame %d is under edition %d of the rules, which this release lacks", f.Index, edition)
 	}
-	return Editions()[edition].NewRun(f)
+	return ofEdition(edition).NewRun(f)
 }
 
 // NewRun is [NewRun] for any program.

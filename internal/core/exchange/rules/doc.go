@@ -1,5 +1,5 @@
-// Package rules is the present edition of the exchange: a total function from a state and a frame of
-// posted bytes to the next state.
+// Package rules is the exchange from edition 2 on: a total function from a state and a frame of
+// posted bytes to the next state. Under an edition whose image is retired, it must give that image's roots.
 //
 // It is written once and built twice. Natively it runs over a [state.Store] and
 // can record what happened. With the guest tag it is compiled for the machine

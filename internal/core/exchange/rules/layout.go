@@ -85,7 +85,7 @@ type params struct {
 	assets, markets uint64
 	fees            opening.Fees
 	Version         uint32       // of the books' layout
-	edition         uint32       // see [Edition]
+	edition         uint32       // in force
 	room            opening.Room // with NewKeys counted from key 0
 }
 
@@ -98,7 +98,7 @@ type terms struct {
 	oldKeys                  uint32 // the keys below this are not young
 	reopens                  uint64 // the first block in which orders may trade after the last pause
 	skips                    uint32 // how often account numbers have been skipped
-	held                     bool   // by the operator, so that no order trades
+	held                     bool   // by the operator, so that no order trades, or under edition 2 no sequenced one
 	upgraded                 bool   // the chain has had an edition before 2
 	width                    uint8  // of a turn, or 0 if there may be none
 	Unused                   uint8

@@ -1,9 +1,9 @@
-// Package retired holds the guest images of earlier releases.
+// Package retired holds the guest images that chains run. None ever changes.
 //
 // Images are numbered in the order of their release, and that number is the
 // edition of the rules. With two retired, they are editions 0 and 1, and the
-// guest of this release is edition 2. A ledger node needs an old image to judge
-// the disputes from before an upgrade, whether it sees them live or replays them.
+// guest that is built from the source is the draft of edition 2. A ledger node needs an old
+// image to judge the disputes from before an upgrade, whether it sees them live or replays them.
 package retired
 
 import (
@@ -17,7 +17,7 @@ import (
 //go:embed images
 var files embed.FS
 
-// Image is the guest of an earlier release.
+// Image is the guest of one edition.
 type Image struct {
 	Hash          [sha256.Size]byte
 	File, Symbols []byte
@@ -37,7 +37,7 @@ var Images = sync.OnceValue(func() (images []Image) {
 })
 
 // Edition returns the edition of the image with this hash. One that is not
-// retired is taken for this release's, since a node stops at any other.
+// retired is taken for the next edition's. A node stops where that comes into force.
 func Edition(hash [sha256.Size]byte) uint32 {
 	images := Images()
 	if at := slices.IndexFunc(images, func(image Image) bool { return image.Hash == hash }); at >= 0 {
