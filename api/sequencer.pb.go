@@ -109,21 +109,26 @@ const (
 	Refusal_PAUSED Refusal_Code = 8
 	// It needs a later edition of the rules than this chain has.
 	Refusal_OLD_RULES Refusal_Code = 9
+	// It could be posted after its last block, that of one of its orders, or that
+	// of the account's dead man's switch. Sign another under the same number. The
+	// same bytes are taken once that block has passed, and then answer as expired.
+	Refusal_TOO_SOON Refusal_Code = 10
 )
 
 // Enum value maps for Refusal_Code.
 var (
 	Refusal_Code_name = map[int32]string{
-		0: "CODE_UNSPECIFIED",
-		1: "MALFORMED",
-		2: "BAD_SIGNATURE",
-		3: "UNKNOWN_KEY",
-		4: "REVOKED_KEY",
-		5: "SEQUENCE_GAP",
-		6: "OVERLOADED",
-		7: "UNAVAILABLE",
-		8: "PAUSED",
-		9: "OLD_RULES",
+		0:  "CODE_UNSPECIFIED",
+		1:  "MALFORMED",
+		2:  "BAD_SIGNATURE",
+		3:  "UNKNOWN_KEY",
+		4:  "REVOKED_KEY",
+		5:  "SEQUENCE_GAP",
+		6:  "OVERLOADED",
+		7:  "UNAVAILABLE",
+		8:  "PAUSED",
+		9:  "OLD_RULES",
+		10: "TOO_SOON",
 	}
 	Refusal_Code_value = map[string]int32{
 		"CODE_UNSPECIFIED": 0,
@@ -136,6 +141,7 @@ var (
 		"UNAVAILABLE":      7,
 		"PAUSED":           8,
 		"OLD_RULES":        9,
+		"TOO_SOON":         10,
 	}
 )
 
@@ -1496,12 +1502,12 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"\x06POSTED\x10\x02\x12\v\n" +
 	"\aREFUSED\x10\x03\x12\b\n" +
-	"\x04USED\x10\x04\"\xd6\x02\n" +
+	"\x04USED\x10\x04\"\xe4\x02\n" +
 	"\aRefusal\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.quayside.v1.Refusal.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
 	"\x11expected_sequence\x18\x03 \x01(\x04R\x10expectedSequence\x12$\n" +
-	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\xae\x01\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\xbc\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tMALFORMED\x10\x01\x12\x11\n" +
@@ -1514,7 +1520,9 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\vUNAVAILABLE\x10\a\x12\n" +
 	"\n" +
 	"\x06PAUSED\x10\b\x12\r\n" +
-	"\tOLD_RULES\x10\t\"7\n" +
+	"\tOLD_RULES\x10\t\x12\f\n" +
+	"\bTOO_SOON\x10\n" +
+	"\"7\n" +
 	"\x12WatchPostedRequest\x12!\n" +
 	"\fafter_ticket\x18\x01 \x01(\x04R\vafterTicket\"S\n" +
 	"\n" +

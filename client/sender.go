@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/net/pass"
 )
@@ -35,11 +36,18 @@ type flight struct {
 	bytes []byte
 
 	doubtful bool // some attempt was not plainly refused
+	tooSoon  bool // it was refused for a deadline, and would hold up those behind it until that has passed
 	ticket   uint64
 	log      uint64
 	due      time.Time
 	accepted bool // sent.accepted is closed
 	settled  bool // sent.settled is closed
+}
+
+// expires reports whether the transaction names a last block. No node's word can withdraw another, such as a cancel.
+func (f *flight) expires() bool {
+	tx, _ := frame.ParseTx(f.bytes) // this signer made it
+	return tx.LastBlock != 0
 }
 
 func (f *flight) settle(err error) {
@@ -167,7 +175,7 @@ func (s *sender) giveUpIfUnwanted(f *flight) {
 	if f.settled || f.doubtful || f.sent.withdrawn {
 		return
 	}
-	if f.sent.lastRefusal() != nil && f.sent.wanted.Err() != nil {
+	if f.tooSoon || f.sent.lastRefusal() != nil && f.sent.wanted.Err() != nil {
 		f.sent.withdrawn, f.sent.contested = true, true
 	} else if err := f.sent.depart(); err != nil {
 		f.settle(err)
@@ -207,6 +215,7 @@ func (s *sender) take(batch []*flight, response *api.SubmitResponse) (again erro
 			refusal := &RefusalError{receipt.Refusal}
 			if !f.doubtful {
 				f.sent.refused(refusal)
+				f.tooSoon = receipt.Refusal.GetCode() == api.Refusal_TOO_SOON && f.expires()
 			}
 			if len(retry) == 0 {
 				again = refusal

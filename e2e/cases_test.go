@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"strings"
 	"testing"
 	"time"
 
@@ -128,7 +129,9 @@ func (a *actor) do(step cases.Step) error {
 			op = client.PlaceAtMarket(order, 50)
 		}
 		tx, err := a.send(op)
-		require.NotZero(a.t, tx.GetLastBlock(), err)
+		if !errors.Is(err, client.ErrNotTaken) {
+			require.NotZero(a.t, tx.GetLastBlock(), err)
+		}
 		return err
 	case "cancel_all":
 		canceller, err := a.Canceller(a.ctx, keyOf(a.name), nil)
@@ -208,6 +211,8 @@ func wordFor(err error) string {
 		return "unconfirmed"
 	case errors.Is(err, client.ErrUnknown) && !errors.Is(err, client.ErrNotTaken):
 		return "unknown"
+	case errors.Is(err, client.ErrNotTaken) && strings.Contains(err.Error(), "TOO_SOON"):
+		return "too_soon"
 	case errors.Is(err, client.ErrOtherChain):
 		return "other_chain"
 	case client.IsNotFound(err):

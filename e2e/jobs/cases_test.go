@@ -84,6 +84,9 @@ func (a answer) word() string {
 	if a.ExitCode == 4 && strings.Contains(a.Error, "it is posted. No verifier answers") {
 		return "unconfirmed"
 	}
+	if a.ExitCode == 3 && strings.Contains(a.Error, "TOO_SOON") {
+		return "too_soon"
+	}
 	return cmp.Or(map[int]string{0: "ok", 4: "unknown", 8: "not_found", 11: "short_history"}[a.ExitCode], a.Error)
 }
 

@@ -17,6 +17,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | partly fixed |
 | [SQ765](SQ765-a-clock-that-was-ahead-revived-an-old-log.md) | a clock that was once ahead let an abandoned log win | partly fixed |
 | [SQ768](SQ768-a-lost-logs-chunk-voided-a-new-transaction.md) | a lost log's chunk voids a transaction that the new log accepted | open |
+| [SQ801](SQ801-a-fill-can-still-be-reversed.md) | a provisional fill can still be reversed under a backlog, or by a payment to a new account | open |
 | [LE260](LE260-a-restart-beside-two-absent-validators-halts-seven.md) | a restart while two of seven are down halts the ledger until all are up | open |
 | [ER764](ER764-a-drafter-whose-clock-was-ahead.md) | a drafter whose clock was ahead can sign no other act | open |
 | [LE201](LE201-an-advert-aimed-readers-anywhere.md) | a validator's advert aimed readers at any address | partly fixed |
@@ -636,6 +637,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PA720](PA720-a-groups-total-was-paid-in-other-layouts.md) | a group's total was paid in other layouts | fixed |
 | [PA790](PA790-a-long-number-counted-as-no-reference.md) | a long number counted as no reference beside a total | fixed |
 | [PA791](PA791-a-word-put-every-date-in-doubt.md) | one payment under a word put every date in doubt | fixed |
+| [SQ800](SQ800-a-near-deadline-reversed-fills.md) | anybody could reverse others' provisional fills with a deadline of the next block | fixed |
 | [SQ767](SQ767-two-branches-shared-a-term.md) | two branches shared a Raft term, and a payment in no block was called posted | fixed |
 | [GM766](GM766-tidewells-load-counted-as-heavy.md) | Tidewell's own load counted as heavy, so a dispute made gaps in history | fixed |
 | [PA769](PA769-a-paid-file-was-refused-for-a-sum.md) | a file that an earlier release had paid was refused for a sum | fixed |

@@ -7,7 +7,7 @@ const OperatorKey = 1<<32 - 1
 // OperatorEdition is the first that takes such a frame.
 const OperatorEdition = 2
 
-// OperatorTx returns a transaction of the operator's. Its number only gives it an id of its own.
+// OperatorTx returns a transaction of the operator's. To the rules, its number only gives it an id of its own.
 func OperatorTx(number uint64, ops []Op) []byte {
 	return append(AppendBody(nil, OperatorKey, number, ops), make([]byte, SignatureSize)...)
 }

@@ -74,6 +74,7 @@ func StandIn(ctx context.Context, kind, chain, node string) (string, error) {
 		"boasts":     s.submits(s.deny(&api.Receipt{Status: api.Receipt_POSTED, Height: 1_000_000}, nil)),
 		"denies":     s.submits(s.deny(refused(api.Refusal_BAD_SIGNATURE), nil)), "denies_key": s.submits(s.deny(refused(api.Refusal_REVOKED_KEY), nil)),
 		"denies_call": s.submits(s.deny(nil, errMalformed)), "denies_chain": s.submitsAs(otherChain, s.deny(nil, errMalformed)),
+		"too_soon": s.submits(s.tooSoon(false)), "all_too_soon": s.submits(s.tooSoon(true)),
 		"denies_first": s.submits(s.deny(&api.Receipt{Status: api.Receipt_USED, Repeated: true}, nil)),
 	}[kind]
 	if !known {
@@ -238,9 +239,25 @@ func (s *standIn) late(ctx context.Context, r *api.SubmitRequest) (*api.SubmitRe
 	status, err := s.sequencer.Status(ctx, &api.SequencerStatusRequest{})
 	for _, raw := range r.Transactions {
 		if tx, _ := frame.ParseTx(raw); err != nil || tx.LastBlock > status.LedgerHeight {
-			return nil, connect.NewError(connect.CodeUnavailable, errors.New("this node is held up"))
+			return nil, errHeldUp
 		}
 	}
 	response, err := s.sequencer.Submit(ctx, r)
+	if slices.ContainsFunc(response.GetReceipts(), func(r *api.Receipt) bool { return r.GetRefusal().GetCode() == api.Refusal_TOO_SOON }) {
+		return nil, errHeldUp
+	}
 	return response, relayed(err)
+}
+
+var errHeldUp = connect.NewError(connect.CodeUnavailable, errors.New("this node is held up"))
+
+// tooSoon refuses a request for a deadline if it begins with a transaction that has one, or always.
+func (s *standIn) tooSoon(always bool) submit {
+	return func(ctx context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
+		if tx, _ := frame.ParseTx(r.Transactions[0]); always || tx.LastBlock != 0 {
+			return &api.SubmitResponse{Receipts: slices.Repeat([]*api.Receipt{refused(api.Refusal_TOO_SOON)}, len(r.Transactions))}, nil
+		}
+		response, err := s.sequencer.Submit(ctx, r)
+		return response, relayed(err)
+	}
 }

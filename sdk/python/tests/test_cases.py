@@ -104,7 +104,8 @@ class Telling(AsyncExitStack):
             except q.OutcomeError as error:
                 got = error.outcome
             except q.QuaysideError as error:
-                got = WORDS.get(type(error), repr(error))
+                too_soon = isinstance(error, q.NotTakenError) and "TOO_SOON" in str(error)
+                got = "too_soon" if too_soon else WORDS.get(type(error), repr(error))
             assert got == step["want"], f"step {number}"
         await self.bank.signer.execute(q.cancel_all())  # so that reads have seen it all
         assert await balance(self.honest, self.payee.account) == story.get("paid", 0)

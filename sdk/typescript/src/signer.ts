@@ -15,6 +15,7 @@ import {
   UnknownFateError,
   UnsoldError,
 } from "./errors.js";
+import { Refusal_Code } from "./gen/quayside/v1/sequencer_pb.js";
 import type { Key, Sale, Transaction } from "./gen/quayside/v1/verifier_pb.js";
 import type { SigningKey } from "./keys.js";
 import { checkCall } from "./names.js";
@@ -361,7 +362,10 @@ export class Signer {
     const salts = !this.#parts.key.signAfresh || (repeatable && this.#parts.reader.chain.rulesEdition > 0);
     const message = this.#messages.at(sequence, salts ? salted(operations) : operations, lastBlock);
     const sent = new Tracker(idOf(message), this.key, sequence, this.#parts.reader, this.#parts.clientLife);
-    this.#outbox.add(sent, this.#sign(message, sent), unwanted);
+    // It would hold up those behind it until its deadline has passed. No node's word can withdraw one with no last block.
+    const tooSoon = () =>
+      lastBlock > 0n && sent.refusal?.refusal.code === Refusal_Code.TOO_SOON ? sent.refusal : undefined;
+    this.#outbox.add(sent, this.#sign(message, sent), () => tooSoon() ?? unwanted());
     return sent;
   }
 

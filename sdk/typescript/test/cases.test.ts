@@ -106,6 +106,9 @@ function wordFor(error: unknown): string {
   if (error instanceof quayside.UnknownFateError) {
     return error instanceof quayside.UnconfirmedError ? "unconfirmed" : "unknown";
   }
+  if (error instanceof quayside.NotTakenError && error.message.includes("TOO_SOON")) {
+    return "too_soon";
+  }
   if (error instanceof quayside.OtherChainError) {
     return "other_chain";
   }

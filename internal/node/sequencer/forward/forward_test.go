@@ -2,6 +2,7 @@ package forward
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -88,4 +89,12 @@ func FuzzDecode(f *testing.F) {
 			t.Fatal("a reply does not encode back")
 		}
 	})
+}
+
+func TestARefusalForADeadlineReadsAsAnOverloadToRelease040(t *testing.T) {
+	sent := &job.Job{Answers: []job.Answer{{Verdict: job.TooSoon, Number: 7}, {Verdict: job.Overloaded}}}
+	data, got := appendReply(nil, sent), &job.Job{Answers: make([]job.Answer, 2)}
+	if err := decodeReply(data, got); err != nil || !slices.Equal(got.Answers, sent.Answers) || job.Verdict(data[8]) != job.Overloaded {
+		t.Errorf("%x reads as %v: %v", data, got.Answers, err)
+	}
 }

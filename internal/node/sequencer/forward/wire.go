@@ -15,6 +15,8 @@ import (
 //	message = u32 length ‖ u64 id ‖ (job | reply)
 //	job     = (u64 key ‖ u64 sequence ‖ challenge ‖ u16 length ‖ transaction)*
 //	reply   = u64 log id ‖ (u8 verdict ‖ u64 number)*
+//
+// [job.TooSoon] is written as [job.Overloaded] with a number, so that a node of release 0.4.0 tells its client to try later.
 const (
 	idSize     = 8
 	txHeadSize = 8 + 8 + len(sig.Challenge{}) + 2
@@ -61,6 +63,9 @@ func decodeJob(data []byte) ([]job.Tx, error) {
 func appendReply(dst []byte, j *job.Job) []byte {
 	dst = le.AppendUint64(dst, j.LogID)
 	for _, answer := range j.Answers {
+		if answer.Verdict == job.TooSoon {
+			answer.Verdict = job.Overloaded
+		}
 		dst = le.AppendUint64(append(dst, byte(answer.Verdict)), answer.Number)
 	}
 	return dst
@@ -77,6 +82,9 @@ func decodeReply(data []byte, j *job.Job) error {
 			return errGarbled
 		}
 		j.Answers[i] = job.Answer{Verdict: job.Verdict(answer[0]), Number: le.Uint64(answer[1:])}
+		if a := &j.Answers[i]; a.Verdict == job.Overloaded && a.Number > 0 {
+			a.Verdict = job.TooSoon
+		}
 	}
 	return nil
 }

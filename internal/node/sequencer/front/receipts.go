@@ -90,6 +90,10 @@ func (d *Desk) receipts(request *intake.Request) *api.SubmitResponse {
 					Message: fmt.Sprintf("earlier numbers are missing; send sequence number %d next", answer.Number)}
 			}
 			receipt.Status, receipt.Refusal = api.Receipt_REFUSED, gap
+		case job.TooSoon:
+			receipt.Status, receipt.Refusal = api.Receipt_REFUSED, &api.Refusal{Code: api.Refusal_TOO_SOON, RetryAfterMs: leastRetryMs,
+				Message: fmt.Sprintf("it could be posted after its last block, that of one of its orders, or that of the account's dead man's switch; "+
+					"name block %d or a later one", answer.Number)}
 		default:
 			if advised[answer.Verdict] == nil {
 				advised[answer.Verdict] = d.advise(answer.Verdict)

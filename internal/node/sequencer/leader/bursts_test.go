@@ -106,8 +106,8 @@ func cancelBehindASweepThatExpires(t *testing.T, quotesPosted bool) {
 	if quotesPosted {
 		r.post(t, quotes)
 	}
-	r.inOneBlock(t, 1, func(height uint64) {
-		r.order(t, quotes, sign(stranger, 0, height+1, frame.Op{Kind: frame.PlaceOrder, TimeInForce: frame.ImmediateOrCancel, Price: 100, Lots: 200}))
+	r.inOneBlock(t, 2, func(height uint64) {
+		r.accept(t, quotes, sign(stranger, 0, height+2, frame.Op{Kind: frame.PlaceOrder, TimeInForce: frame.ImmediateOrCancel, Price: 100, Lots: 200}))
 		require.Eventually(t, func() bool { return len(r.leader.replica.Log().Chunks) > 0 }, time.Minute, time.Millisecond) // or they would share its work
 		r.order(t, sign(maker, 1, 0, frame.Op{Kind: frame.CancelAll}))
 	})
@@ -128,8 +128,8 @@ func TestACancelAllThatExpiresStarvesNoLaterOne(t *testing.T) { // SQ522
 			if quotesPosted {
 				r.post(t, quotes)
 			}
-			r.inOneBlock(t, 1, func(height uint64) {
-				r.order(t, quotes, sign(maker, 1, height+1, frame.Op{Kind: frame.CancelAll}))
+			r.inOneBlock(t, 2, func(height uint64) {
+				r.accept(t, quotes, sign(maker, 1, height+2, frame.Op{Kind: frame.CancelAll}))
 				require.Eventually(t, func() bool { // or they would share its work
 					log := r.leader.replica.Log()
 					return len(log.Chunks) > 0 && log.PostedThrough(log.Chunks[len(log.Chunks)-1].Link) == log.Tickets

@@ -31,6 +31,13 @@ func (r *rig) order(t *testing.T, txs ...[]byte) (verdicts []job.Verdict) {
 	return verdicts
 }
 
+// accept has one request accepted, or known to be so.
+func (r *rig) accept(t *testing.T, txs ...[]byte) {
+	for _, verdict := range r.order(t, txs...) {
+		require.False(t, verdict.Refused(), verdict)
+	}
+}
+
 // inOneBlock stops the ledger at a height, and has all that is then accepted posted together, after some empty blocks.
 func (r *rig) inOneBlock(t *testing.T, empty int, accept func(height uint64)) {
 	func() {
@@ -38,21 +45,28 @@ func (r *rig) inOneBlock(t *testing.T, empty int, accept func(height uint64)) {
 		defer r.making.Unlock()
 		require.Eventually(t, func() bool { return r.leader.view.Ran().Height == r.made }, time.Minute, time.Millisecond)
 		accept(r.made)
-		require.Eventually(t, func() bool {
-			log := r.leader.replica.Log()
-			return slices.ContainsFunc(log.Chunks, func(c backlog.Chunk) bool {
-				end, _ := log.After(c.Link)
-				return end == log.End()
-			})
-		}, time.Minute, time.Millisecond)
+		r.awaitCut(t)
 		r.empty = empty
 	}()
 	r.awaitPosted(r.leader.replica.Log().Tickets)
 }
 
+// awaitCut returns once all that is accepted is in chunks.
+func (r *rig) awaitCut(t *testing.T) {
+	require.Eventually(t, func() bool {
+		log := r.leader.replica.Log()
+		return slices.ContainsFunc(log.Chunks, func(c backlog.Chunk) bool {
+			end, _ := log.After(c.Link)
+			return end == log.End()
+		})
+	}, time.Minute, time.Millisecond)
+}
+
 const doubtAccounts = 10
 
-func doubtRig(t *testing.T, edition, blockFrames int) (r *rig, sign func(key, sequence, lastBlock uint64, ops ...frame.Op) []byte) {
+type signFunc = func(key, sequence, lastBlock uint64, ops ...frame.Op) []byte
+
+func doubtRig(t *testing.T, edition, blockFrames int) (r *rig, sign signFunc) {
 	g, population := roomyGenesis(), workload.NewPopulation(1, doubtAccounts)
 	g.BlockMillis, g.Limits.BlockFrames, g.Limits.InboxItems = 100, blockFrames, 8
 	g.Image = machine.Editions()[edition].Hash()
@@ -92,7 +106,7 @@ func mislead(t *testing.T, edition int, life uint64) (rests bool) {
 			drain.Account, lastBlock = 0, height+life
 		}
 		r.order(t, sign(4, 0, 0, openAccount))
-		r.order(t, sign(user, 1, lastBlock, drain))
+		r.accept(t, sign(user, 1, lastBlock, drain))
 		r.order(t, sign(user, 2, 0, buy), sign(victim, 0, 0, pay), sign(victim, 1, 0, pay), sign(victim, 2, 0, bid, pay))
 	})
 	require.Less(t, balance(user, market.Base).Held, held, "the preview was not misled")
@@ -105,7 +119,7 @@ func mislead(t *testing.T, edition int, life uint64) (rests bool) {
 
 func TestAUserWhoMisleadsThePreviewSpoilsNobodyElsesTransfer(t *testing.T) {
 	t.Parallel()
-	for trick, life := range map[string]uint64{"a payee in the block that opens it": 0, "a payment that expires": 1} {
+	for trick, life := range map[string]uint64{"a payee in the block that opens it": 0, "a payment that expires": 2} {
 		for _, edition := range []int{1, exchange.Edition} {
 			t.Run(fmt.Sprint(trick, ", in edition ", edition), func(t *testing.T) {
 				t.Parallel()

@@ -24,7 +24,8 @@ type sequences struct {
 type keyState struct {
 	next uint64
 	// last holds the key's newest ticket, or 0, and the flag lookedUp.
-	last uint64
+	last    uint64
+	account uint64 // once it is looked up
 }
 
 // lookedUp says that next allows for the posted state. Until then it is what the log alone implies.
@@ -126,7 +127,7 @@ func (s *sequences) learn(keys []uint64, posted exchange.View) {
 				*k = keyState{} // what a standby read was posted, and had no effect
 			}
 			s.skip(index, k, key.NextSequence)
-			k.last |= lookedUp
+			k.last, k.account = k.last|lookedUp, key.Account
 		}
 	}
 }

@@ -223,8 +223,8 @@ func TestAGiftThatExpiresSpoilsNoMoveOfABid(t *testing.T) {
 			v.accept(v.sign(trader, 0, bid(0, 1, all)), v.sign(middleman, 0, bid(0, 1, all)))
 			v.replay()
 			var tickets []uint64
-			v.inOneBlock(t, 1, func(height uint64) {
-				for i, lastBlock := 1, height+1; i < len(path); i, lastBlock = i+1, 0 {
+			v.inOneBlock(t, 2, func(height uint64) {
+				for i, lastBlock := 1, height+2; i < len(path); i, lastBlock = i+1, 0 {
 					v.accept(v.sign(path[i-1], lastBlock, frame.Op{Kind: frame.Transfer, Account: path[i], Amount: all}))
 				}
 				tickets = v.acceptWhenBusy(v.sign(trader, 0, frame.Op{Kind: frame.Cancel, OrderID: 1}), v.sign(trader, 0, bid(1, 2, all)))
@@ -239,8 +239,8 @@ func TestAGiftThatExpiresSpoilsNoMoveOfABid(t *testing.T) {
 func TestOrdersOfATurnRestThoughTheOneThatOpenedTheirPriceExpires(t *testing.T) {
 	v := startVenue(t)
 	var tickets []uint64
-	v.inOneBlock(t, 1, func(height uint64) {
-		txs := [][]byte{v.sign(1, height+1, bid(0, 1, 1))}
+	v.inOneBlock(t, 6, func(height uint64) {
+		txs := [][]byte{v.sign(1, height+6, bid(0, 1, 1))}
 		for account := uint64(2); account < firstInCrowd; account++ {
 			txs = append(txs, v.sign(account, 0, bid(0, 1, 1)))
 		}

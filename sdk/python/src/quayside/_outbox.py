@@ -78,7 +78,7 @@ class Outbox:
                 id, data = self._pen.sign(sequence, operations, last_block, os.urandom(SALT_BYTES))
             except Exception as error:
                 raise NotTakenError(error) from error
-            return Flight(id, sequence, data, wanted_until)
+            return Flight(id, sequence, data, wanted_until, expires=last_block > 0)
 
         return self._numbering.add(sign)
 
@@ -123,7 +123,9 @@ class Outbox:
         If it has left, only the chain can tell which of the two runs. Later transactions keep their numbers: signing
         them again under lower ones would let a dishonest sequencer post both copies.
         """
-        if flight.doubtful or flight.fate or flight.withdrawn or monotonic() < flight.wanted_until:
+        # It would hold up those behind it until its deadline has passed.
+        too_soon = flight.expires and flight.refusal is not None and flight.refusal.code == Refusal.TOO_SOON
+        if flight.doubtful or flight.fate or flight.withdrawn or (monotonic() < flight.wanted_until and not too_soon):
             return
         try:
             flight.data = self._pen.sign(flight.sequence, self._nothing).data

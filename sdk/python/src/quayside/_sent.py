@@ -25,6 +25,8 @@ class Flight:
     sequence: int
     data: bytes
     wanted_until: float
+    expires: bool = False
+    """It names a last block. No node's word can withdraw another, such as a cancel."""
     left: bool = False
     """A node may have the caller's bytes, whatever that node said."""
     doubtful: bool = False

@@ -68,6 +68,7 @@ class Refusal(_message.Message):
         UNAVAILABLE: _ClassVar[Refusal.Code]
         PAUSED: _ClassVar[Refusal.Code]
         OLD_RULES: _ClassVar[Refusal.Code]
+        TOO_SOON: _ClassVar[Refusal.Code]
     CODE_UNSPECIFIED: Refusal.Code
     MALFORMED: Refusal.Code
     BAD_SIGNATURE: Refusal.Code
@@ -78,6 +79,7 @@ class Refusal(_message.Message):
     UNAVAILABLE: Refusal.Code
     PAUSED: Refusal.Code
     OLD_RULES: Refusal.Code
+    TOO_SOON: Refusal.Code
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
