@@ -24,6 +24,17 @@ func (t *Trial) Start(under *Store) *Writer {
 // Used returns the cells that have been read or written since Start.
 func (t *Trial) Used() []Index { return t.indexes }
 
+// Peek is [Store.Get] for a prefetcher. In a trial, a cell that has not been used looks empty, which ends the search.
+// Guesses can read several times as many cells as the rules do, and a witness would have to hold them all.
+func (s *Store) Peek(i Index) *Cell {
+	if s.via != nil {
+		if t := s.via.store.trial; t != nil && *t.slot(i) == 0 {
+			return &zeroPage[0]
+		}
+	}
+	return s.Get(i)
+}
+
 func (t *Trial) slot(i Index) *int32 {
 	for at := uint64(i) * spreader >> 32; ; at++ {
 		if slot := &t.places[at&uint64(len(t.places)-1)]; *slot == 0 || t.indexes[*slot-1] == i {

@@ -264,6 +264,7 @@ func (v *visit) place(stretch *wave, f uint32) Witness {
 
 // touchAll runs a frame as if it were authentic, which touches all that a skipped frame would.
 func touchAll(store *state.Store, f frame.Placed) {
+	exchange.NewView(store).Edition() // which chooses the image, even for a frame that the rules never look at
 	var key [32]byte
 	host, reader := exchange.NewHost(store), frame.NewReader(f.Kind, f.Bytes)
 	for tx := (frame.Entry{}); reader.Next(&tx); {

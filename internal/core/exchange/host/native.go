@@ -78,10 +78,10 @@ func (h *Base) Edit(index uint64) *[64]byte {
 // Commit ends a step.
 func (h *Base) Commit() { h.copies.commit(h) }
 
-// Peek returns a cell to read outside any step. It may miss the edits of one that is under way.
+// Peek returns a cell to read outside any step. It may miss the edits of one that is under way, and a witness leaves it out.
 func (h *Base) Peek(index uint64) *state.Cell {
 	if h.writer == nil {
-		return h.State.Get(state.Index(index))
+		return h.State.Peek(state.Index(index))
 	}
 	return (*state.Cell)(h.Get(index))
 }
