@@ -38,7 +38,7 @@ type benchDrillCmd struct {
 	BlockTime    time.Duration     `group:"A cluster of its own" default:"2s" help:"Time between ledger blocks. A run takes about 380 blocks."`
 	VerifierCPUs string            `group:"A cluster of its own" name:"verifier-cpus" placeholder:"LIST" help:"Hold the verifier to these CPUs, such as 0-7. Linux only."`
 	AVX512       bool              `group:"A cluster of its own" name:"avx512" default:"true" negatable:"" help:"Let the verifier use AVX-512, if the processor has it."`
-	Reads        bool              `group:"A cluster of its own" default:"true" negatable:"" help:"Have the challenger keep history too, as watch --key does. A new cluster's challengers keep none."`
+	Reads        bool              `group:"A cluster of its own" negatable:"" help:"Have the challenger keep history too, as watch --key --reads does."`
 	Disk         string            `group:"A cluster of its own" type:"existingdir" placeholder:"DIR" help:"Put the verifier's files under this folder, and not with the rest. It should be on a real disk."`
 	DiskGB       int               `group:"A cluster of its own" name:"disk-gb" placeholder:"N" help:"If that disk cannot hold a window: keep files past N GB in memory, and read as much from the disk whenever one is opened. It needs root."`
 	Keep         string            `group:"A cluster of its own" type:"path" help:"Put its files and logs in this new folder, and keep them."`

@@ -104,6 +104,9 @@ func (g *Gang) answer(p game.Params, d game.Duel, l *liar) *game.Move {
 	if part := (l.target - d.Start) / d.Span; l.target >= d.Start && (!ends || d.Span >= machine.FrameSteps) {
 		move.Pick = int(part % uint64(len(d.Cuts)-1))
 	}
+	if !ends && d.Span*uint64(p.Parts) == machine.FrameSteps {
+		move.Pick = lastWholePart(d.Cuts)
+	}
 	start, span := d.Position(move.Pick), d.Span/uint64(p.Parts)
 	roots := g.batches[d.Batch-1].roots
 	move.Hashes = make([]merkle.Hash, p.Parts)
@@ -123,6 +126,13 @@ func (g *Gang) answer(p game.Params, d game.Duel, l *liar) *game.Move {
 		end[0]++
 	}
 	return move
+}
+
+// lastWholePart returns the last part of the verifier's split of a frame in which the machine never halts. It is the
+// dearest to get to, and to split. A halted machine keeps its hash, until the frame's last step.
+func lastWholePart(cuts []merkle.Hash) int {
+	halted := slices.Index(cuts, cuts[len(cuts)-2])
+	return max(halted-2, 0)
 }
 
 func noise(salt, position uint64) merkle.Hash {
