@@ -170,7 +170,7 @@ func (s *site) duels() int {
 func (s *site) wantAnOutsiderToDefend(outsider []string) {
 	s.run("key", "new", "outsider.key")
 	s.run("send", "--key", "cluster/faucet.key", "--to", s.run("key", "show", "outsider.key"), fmt.Sprint(s.Genesis.Game.MinBond/100+1), "USD")
-	watching := s.spawn(s.binary, append(outsider, "--key", "outsider.key")...)
+	watching := s.spawn(s.binary, append(outsider, "--key", "outsider.key", "--reads")...)
 	s.hear(watching, "In step with the ledger")
 	traffic := s.pay()
 	s.node("verifier0").Stop()

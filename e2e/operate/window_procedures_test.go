@@ -45,7 +45,7 @@ func TestUnderALongWindowAStandbyWinsWhileAValidatorIsReplaced(t *testing.T) {
 	s.node("verifier0").Stop()
 	s.run("decree", "send", "change.json")
 	require.EqualValues(t, 1, s.provenEra())
-	standby, address := s.watch("standby", "--key", "cluster/verifier0/node.key")
+	standby, address := s.watch("standby", "--key", "cluster/verifier0/node.key", "--reads")
 	reader := s.reader(address, 0)
 	s.until("the liar is out", func() bool {
 		story, err := reader.Dispute(s.ctx, lied)

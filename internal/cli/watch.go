@@ -5,17 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/verifier"
 	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/gctune"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
@@ -36,7 +37,10 @@ type watchCmd struct {
 	// locks a bond, which an outage in a duel can forfeit. Give one to defend the chain. See journal/challenger.md.
 	Key string `type:"path" help:"A key with funds on the ledger. It makes the watcher a challenger, which locks a bond."`
 	// Off by default: see verifier.Config.Stake.
-	Stake  string `placeholder:"AMOUNT" help:"The most to lock as one stake, such as '50,000 USD'. By default, one bond."`
+	Stake string `placeholder:"AMOUNT" help:"The most to lock as one stake, such as '50,000 USD'. By default, one bond."`
+	// It spares a second process for the explorer and the API. It is off because history then takes the challenger's cores and
+	// disk, and it has failed the drill so. Turn it on with a machine for both jobs. See journal/split-verifier.md.
+	Reads  bool   `help:"With --key, also keep history and serve the explorer and the API, as a watcher does. That needs a larger machine."`
 	Dir    string `type:"path" help:"Where to keep the state. By default, a folder here that is named for the chain."`
 	Listen string `default:"127.0.0.1:7400" help:"Where to serve the explorer, the API and the metrics."`
 	// Off by default: see verifier.Config.Snapshot, and journal/one-follower.md.
@@ -70,7 +74,7 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 		}
 		kind = fmt.Sprintf("Staking with %x on", keyfile.Public(key))
 	}
-	// The verdicts are read through this port, so it must not be another node's.
+	// Other commands will ask this port, so it must not be another node's.
 	probe, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return fmt.Errorf("%w; choose another --listen", err)
@@ -91,16 +95,21 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 	if err := c.describe(n); err != nil {
 		return err
 	}
-	out.Progress("%s chain %s. Its state is in %s, and its explorer at %s.", kind, g.ID(), c.Dir, serve.URL(c.Listen))
+	served := "its explorer at " + serve.URL(c.Listen)
+	if c.onlyChallenges() {
+		served = "its metrics at " + serve.URL(c.Listen) + "/metrics. It serves no explorer or reads without --reads"
+	}
+	out.Progress("%s chain %s. Its state is in %s, and %s.", kind, g.ID(), c.Dir, served)
 	out.Progress("Other commands use it after: export QUAYSIDE_NETWORK=%s", c.Dir)
 
-	var teller sync.WaitGroup
-	defer teller.Wait()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	teller.Go(func() { tellVerdicts(ctx, out, c.Listen, g) })
-	return verifierCmd{nodeFlags{Home: c.Dir}}.Run(ctx, out)
+	gctune.Keep(ctx)
+	return runNode(ctx, out, nodeFlags{Home: c.Dir}, func(ctx context.Context, home string, config verifier.Config, log *slog.Logger) error {
+		config.Hear = newTeller(out).hear
+		return runVerifier(ctx, home, config, log)
+	})
 }
+
+func (c *watchCmd) onlyChallenges() bool { return c.Key != "" && !c.Reads }
 
 // stake returns the limit in the bond asset's smallest unit, or 0 if none is given.
 func (c *watchCmd) stake(g *genesis.Genesis, bondInForce func() uint64) (uint64, error) {
@@ -200,7 +209,7 @@ func (c *watchCmd) writeHome(g *genesis.Genesis, stake uint64) (err error) {
 		err = os.Symlink(c.Key, link)
 	}
 	config := verifier.Config{
-		Listen: c.Listen, Ledger: c.Ledger, Stake: stake, Snapshot: c.Snapshot,
+		Listen: c.Listen, Ledger: c.Ledger, Stake: stake, Snapshot: c.Snapshot, NoReads: c.onlyChallenges(),
 	}
 	return errors.Join(err, network.WriteTOML(filepath.Join(c.Dir, home.ConfigFile), config))
 }

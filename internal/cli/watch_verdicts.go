@@ -1,23 +1,15 @@
 package cli
 
 import (
-	"context"
-	"errors"
 	"time"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/api/apiconnect"
-	"github.com/tidewell/quayside/internal/core/genesis"
-	"github.com/tidewell/quayside/internal/sys/clock"
-	"github.com/tidewell/quayside/internal/sys/net/call"
-	"github.com/tidewell/quayside/internal/sys/net/serve"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/verifier"
 )
 
-const (
-	// A watcher says where it stands when that changes, and every reminder while it is not ready.
-	watchReminder = 10 * time.Second
-	watchBatches  = 1000 // the most that one read gives
-)
+// A watcher says where it stands when that changes, and every watchReminder while it is not ready.
+const watchReminder = 10 * time.Second
 
 // rootNews is one line of a watcher's output.
 type rootNews struct {
@@ -30,39 +22,41 @@ type rootNews struct {
 
 // teller prints what a verifier has come to think of each root.
 type teller struct {
-	out  *Output
-	node apiconnect.VerifierServiceClient
-	next uint64                         // the first batch that may have news; 0 until the node is first ready
-	told map[uint64]map[string]rootNews // by batch and root, from next on
+	out       *Output
+	signingID frame.ChainID                  // zero until the node has named one
+	next      uint64                         // the first batch that may have news; 0 until the node is first ready
+	told      map[uint64]map[string]rootNews // by batch and root, from next on
 
 	waiting  bool
 	reminded time.Time
 }
 
-func tellVerdicts(ctx context.Context, out *Output, address string, g *genesis.Genesis) {
-	http := serve.NewClient()
-	for ctx.Err() == nil { // a restore takes the batches' numbers back, so each history has a teller of its own
-		history := &call.SigningPin{Chain: g.ID()}
-		t := teller{
-			out: out, node: apiconnect.NewVerifierServiceClient(history.Hold(http), serve.URL(address)),
-			told: map[uint64]map[string]rootNews{}, waiting: true, reminded: time.Now(),
+func newTeller(out *Output) *teller {
+	return &teller{out: out, told: map[uint64]map[string]rootNews{}, waiting: true, reminded: time.Now()}
+}
+
+func (t *teller) hear(v verifier.Verdicts) {
+	if none := (frame.ChainID{}); v.SigningID != none {
+		if t.signingID != none && t.signingID != v.SigningID {
+			t.out.Progress("The ledger was restored from a backup. Any verdict on a batch that it lost no longer holds.")
+			*t = *newTeller(t.out)
 		}
-		for clock.Sleep(ctx, g.BlockTime()) {
-			if err := t.look(ctx); errors.Is(err, call.ErrRestored) {
-				out.Progress("The ledger was restored from a backup. Any verdict on a batch that it lost no longer holds.")
-				break
-			}
-			history.Keep()
-		}
+		t.signingID = v.SigningID
+	}
+	if t.tellStanding(v.Status); t.next == 0 {
+		return
+	}
+	for _, batch := range v.Decided {
+		t.tell(batch, v.Status.SafetyBlocks)
+		delete(t.told, batch.Number)
+		t.next = max(t.next, batch.Number+1)
+	}
+	for _, batch := range v.Open {
+		t.tell(batch, v.Status.SafetyBlocks)
 	}
 }
 
-// look returns a failed read, which needs no word: the node logs its own troubles, and the next look makes up for it.
-func (t *teller) look(ctx context.Context) error {
-	status, err := t.node.GetVerifierStatus(ctx, &api.GetVerifierStatusRequest{})
-	if err != nil {
-		return err
-	}
+func (t *teller) tellStanding(status *api.GetVerifierStatusResponse) {
 	switch {
 	case status.NotReady == "" && t.waiting:
 		t.out.Progress("In step with the ledger at block %d, with %d blocks of safety left.", status.Position.GetHeight(), status.SafetyBlocks)
@@ -74,17 +68,12 @@ func (t *teller) look(ctx context.Context) error {
 		t.out.Progress("Not ready, at block %d of %d: %s.", status.Position.GetHeight(), status.LedgerHeight, status.NotReady)
 		t.waiting, t.reminded = true, time.Now()
 	}
-	if t.next == 0 {
-		return nil
-	}
-	list, err := t.node.ListBatches(ctx, &api.ListBatchesRequest{From: t.next, Limit: watchBatches, Periods: true, Partial: true})
-	for _, batch := range list.GetBatches() {
-		t.tell(batch, status.SafetyBlocks)
-	}
-	return err
 }
 
 func (t *teller) tell(batch *api.Batch, safety int64) {
+	if batch.Number < t.next || len(batch.Roots) == 0 {
+		return
+	}
 	if t.told[batch.Number] == nil {
 		t.told[batch.Number] = map[string]rootNews{}
 	}
@@ -95,9 +84,5 @@ func (t *teller) tell(batch *api.Batch, safety int64) {
 			_ = t.out.Result(news, "batch %d: root %.16s is %s, and %s; %d blocks of safety left", // strings and numbers always encode
 				news.Batch, news.Root, news.Verdict, news.Standing, safety)
 		}
-	}
-	if batch.FinalHeight != 0 && batch.TrueRoot != "" {
-		delete(t.told, batch.Number)
-		t.next = batch.Number + 1
 	}
 }

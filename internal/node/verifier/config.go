@@ -32,7 +32,7 @@ type Config struct {
 	// with them. Set it alone only on a node that nobody asks for those. See journal/bugs/H3-history-of-ninety-minutes.md.
 	HistoryMiB uint64         `toml:"history_mib,omitempty" comment:"How much history stays in data/; 4096 by default. If you set it and name no archive, the rest is dropped."`
 	Archive    archive.Config `toml:"archive,omitempty" comment:"Where old history goes. By default, the folder archive in the node's home."`
-	// It keeps every reader from a challenger, and spares it history. It is off unless init or devnet has set it,
+	// It keeps every reader from a challenger, and spares it history. It is off unless init, devnet or watch has set it,
 	// since the homes of earlier releases have a key and must serve reads. Set it once other verifiers do. See journal/split-verifier.md.
 	NoReads bool `toml:"no_reads,omitempty" comment:"Only challenge: keep no history, and answer no read but the status."`
 
@@ -41,6 +41,8 @@ type Config struct {
 	// MayBack, if set, is asked in each block which batches the key may back. Its duels, releases and payouts go on regardless.
 	// Such a node guards nobody else's money, and never brakes.
 	MayBack func(batch uint64) bool `toml:"-"`
+	// Hear, if set, is given the node's verdicts once in each block time. The node goes on while it is busy.
+	Hear func(Verdicts) `toml:"-"`
 	// Explorer, if set, is served at every path that the API does not use.
 	Explorer http.Handler `toml:"-"`
 }

@@ -103,6 +103,9 @@ func newNode(homeDir string, cfg Config, log *slog.Logger) (*node, error) {
 		n.historian = reads.NewHistorian(n.Replica, keeping)
 		n.service = reads.NewService(n.historian, n.status)
 	}
+	if cfg.Hear != nil {
+		n.tellVerdicts(cfg.Hear)
+	}
 	return n, nil
 }
 

@@ -95,6 +95,9 @@ func (r *Replica) IsStarting(h *Head) bool {
 
 func (r *Replica) noteDecision(told *api.GetDisputeResponse) {
 	b := told.Batch
+	if r.OnDecision != nil {
+		r.OnDecision(b)
+	}
 	switch r.rootsRemoved.Add(float64(b.RemovedRoots)); {
 	case b.FinalRoot != b.TrueRoot:
 		r.Log.Error("a false root is final", "batch", b.Number, "root", b.FinalRoot, "true_root", b.TrueRoot)

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
@@ -42,6 +43,8 @@ type Replica struct {
 
 	Player   Player // nil if the node has no stake
 	Recorder Recorder
+	// OnDecision, if set, is given the last batch of each period once that is both decided and replayed. It must not wait.
+	OnDecision func(*api.Batch)
 	// The tasks to start with the run, and once the state is loaded.
 	early, late []Task
 
