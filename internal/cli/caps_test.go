@@ -12,14 +12,19 @@ import (
 
 func TestInitStatesMoreMemoryForTheLargestCaps(t *testing.T) {
 	require.Contains(t, succeed(t, found(filepath.Join(t.TempDir(), "c"))...), "with 29 GB of memory")
-	require.Contains(t, succeed(t, found(filepath.Join(t.TempDir(), "c"), "--caps", "1m")...), "with 57 GB of memory")
+	require.Contains(t, succeed(t, found(filepath.Join(t.TempDir(), "c"), "--caps", "1m", "--devnet")...), "with 57 GB of memory")
 }
 
 func TestInitTakesCapsByName(t *testing.T) {
 	refuse(t, "choose from 110k, 400k, 1m", found(filepath.Join(t.TempDir(), "c"), "--caps", "fast")...)
 	for _, size := range genesis.Sizes() {
 		dir := filepath.Join(t.TempDir(), "c")
-		succeed(t, found(dir, "--caps", size.Name)...)
+		args := found(dir, "--caps", size.Name)
+		if !size.Drilled {
+			refuse(t, "no challenger has passed the drill", args...)
+			args = append(args, "--devnet")
+		}
+		succeed(t, args...)
 		g, err := home.LoadGenesis(filepath.Join(dir, genesis.FileName))
 		require.NoError(t, err)
 		require.Equal(t, size.Floor, g.Limits.AtFloor())

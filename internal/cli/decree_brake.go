@@ -34,7 +34,7 @@ func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
 			if state.Edition() == 0 {
 				return errors.New("a new chain's floor is not safe under this chain's rules; upgrade them first, with `quayside decree upgrade`")
 			}
-			size, err := genesis.SizeNamed(cmp.Or(c.Caps, coveredSize(t.Limits).Name))
+			size, err := state.Genesis().OfferedSize(cmp.Or(c.Caps, coveredSize(t.Limits).Name))
 			if err != nil {
 				return usage(err)
 			}
@@ -56,7 +56,7 @@ func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
 // coveredSize asks no verifier to grow, unless the chain is below the smallest.
 func coveredSize(l genesis.Limits) genesis.Size {
 	covered, floor := genesis.Sizes()[0], l.AtFloor()
-	for _, size := range genesis.Sizes() {
+	for _, size := range genesis.DrilledSizes() {
 		if size.Floor.Signatures <= floor.Signatures && size.Floor.Work <= floor.Work && size.Width <= l.Width {
 			covered = size
 		}

@@ -135,7 +135,7 @@ func (c *initCmd) plan(out *Output) (plan deploy.Plan, err error) {
 		return plan, err
 	}
 	if c.Caps != "" {
-		size, err := genesis.SizeNamed(c.Caps)
+		size, err := g.OfferedSize(c.Caps)
 		if err != nil {
 			return plan, usage(err)
 		}

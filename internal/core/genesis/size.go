@@ -8,22 +8,29 @@ import (
 	"time"
 )
 
-// Size is a named set of caps, with a floor as high, and the verifier that has passed the drill of docs/watchers/drill.md at them.
+// Size is a named set of caps, with a floor as high, and the verifier that the drill of docs/watchers/drill.md gives them.
 type Size struct {
 	Name     string // the transactions a second that it serves, in 2 s blocks
 	Floor    Floor
 	Width    uint32
 	Cores    int // of AMD Zen 5
 	MemoryGB int // for the largest state of 3 million accounts, 13 assets and the default room
+	// Drilled says that such a verifier has passed with the slowest known attack. Otherwise the caps are only for measuring.
+	Drilled bool
 }
 
 // Sizes lists them, the smallest first.
 func Sizes() []Size {
 	return []Size{
-		{Name: "110k", Floor: Floor{Frames: 9216, Signatures: 220_000, Work: 1_700_000, Bytes: 12 << 20}, Cores: 8, MemoryGB: 36},
-		{Name: "400k", Floor: DefaultLimits().Floor, Cores: 12, MemoryGB: 36},
+		{Name: "110k", Floor: Floor{Frames: 9216, Signatures: 220_000, Work: 1_700_000, Bytes: 12 << 20}, Cores: 8, MemoryGB: 36, Drilled: true},
+		{Name: "400k", Floor: DefaultLimits().Floor, Cores: 12, MemoryGB: 36, Drilled: true},
 		{Name: "1m", Floor: Floor{Frames: 11_520, Signatures: 2_100_000, Work: 4_100_000, Bytes: 96 << 20}, Width: 4, Cores: 24, MemoryGB: 64},
 	}
+}
+
+// DrilledSizes lists those that a chain with real money is offered, the smallest first.
+func DrilledSizes() []Size {
+	return slices.DeleteFunc(Sizes(), func(s Size) bool { return !s.Drilled })
 }
 
 func (s Size) allWork() uint64 { return s.Floor.Work * uint64(max(s.Width, 1)) }
@@ -40,6 +47,22 @@ func SizeNamed(name string) (Size, error) {
 		names = append(names, size.Name)
 	}
 	return Size{}, fmt.Errorf("no caps are named %q; choose from %s", name, strings.Join(names, ", "))
+}
+
+// OfferedSize is [SizeNamed] for the chain's own caps. Only a devnet may have any that have not passed the drill.
+func (g *Genesis) OfferedSize(name string) (Size, error) {
+	size, err := SizeNamed(name)
+	if err == nil && !size.Drilled && !g.Devnet {
+		return Size{}, fmt.Errorf("no challenger has passed the drill at the caps %s, so only a devnet can have them; the largest that have passed are %s",
+			size.Name, LargestDrilledSize().Name)
+	}
+	return size, err
+}
+
+// LargestDrilledSize returns the last of [DrilledSizes].
+func LargestDrilledSize() Size {
+	sizes := DrilledSizes()
+	return sizes[len(sizes)-1]
 }
 
 // UseSize gives l those caps and that floor, and the room for their bytes. A width

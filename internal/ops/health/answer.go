@@ -63,6 +63,9 @@ func (a *Answer) problems(upgrade string) (problems []warning) {
 	if upgrade != "" && a.Role != deploy.Gateway && a.Role != deploy.Relay && !slices.ContainsFunc(a.Build.Images, func(h merkle.Hash) bool { return h.String() == upgrade }) {
 		problems = append(problems, warning{text: fmt.Sprintf("its release lacks image %.8s, so it will stop at the upgrade; install one that has it", upgrade)})
 	}
+	if a.Verifier.GetChallenger() != nil && a.Build.Release != "" && a.Build.Defends == "" {
+		problems = append(problems, warning{"a hostile operator and a mob of liars can beat a challenger of its release; install this one", true})
+	}
 	return problems
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/sys/home"
+	"github.com/tidewell/quayside/internal/sys/release"
 )
 
 // Where each role starts in a sound survey's nodes.
@@ -162,6 +163,17 @@ func TestAClusterIsStuckOnceMostSequencersCannotWrite(t *testing.T) { // ST62
 		strike(s.Nodes[sequencer0+1])
 		require.Contains(t, strings.Join(s.Diagnose().Stuck, "\n"), "sequencer0, sequencer1 cannot", name)
 	}
+}
+
+func TestAChallengerOfAReleaseThatLosesTheDrillIsNamed(t *testing.T) {
+	s := sound()
+	for _, a := range s.Nodes {
+		a.Build = release.Info{Release: "0.4.0"}
+	}
+	s.Nodes[verifier0].Build = release.This()
+	warnings := s.Diagnose().Warnings
+	require.Len(t, warnings, 1)
+	require.Regexp(t, "^verifier1: .*install this one", warnings[0])
 }
 
 func TestARowSaysThatOldRootsAreOnTrust(t *testing.T) {

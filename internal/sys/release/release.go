@@ -4,6 +4,7 @@ package release
 import (
 	"runtime/debug"
 
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
@@ -20,11 +21,13 @@ type Info struct {
 	Image merkle.Hash `json:"image"`
 	// Images are all that it can judge by, oldest first.
 	Images []merkle.Hash `json:"images"`
+	// Defends names the largest caps at which its challenger has passed the drill. Through 0.4.0 it is empty.
+	Defends string `json:"defends,omitempty"`
 }
 
 // This describes the running build.
 func This() Info {
-	info := Info{Release: Version, Image: machine.ImageHash()}
+	info := Info{Release: Version, Image: machine.ImageHash(), Defends: genesis.LargestDrilledSize().Name}
 	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "(devel)" {
 		info.Source = build.Main.Version
 	}

@@ -11,7 +11,7 @@ import (
 
 func TestAMachineIsTooSlowByItsCoresTheirSpeedTheCapsAndTheBlockTime(t *testing.T) {
 	const usual = 2 * time.Second
-	for _, size := range genesis.Sizes() {
+	for _, size := range genesis.DrilledSizes() {
 		l := genesis.DefaultLimits()
 		l.UseSize(size)
 		require.Empty(t, Speed{size.Cores, 1}.Shortfall(genesis.Terms{Limits: l}, usual))
@@ -21,6 +21,13 @@ func TestAMachineIsTooSlowByItsCoresTheirSpeedTheCapsAndTheBlockTime(t *testing.
 		l.BlockWork, l.Floor.Work = 2*l.BlockWork, 2*l.BlockWork
 		require.Contains(t, Speed{size.Cores * 7 / 8, 1}.Shortfall(genesis.Terms{Limits: l}, usual), TooSlow)
 	}
+}
+
+func TestNoMachineIsEnoughForCapsThatHaveNotPassedTheDrill(t *testing.T) {
+	l, largest := genesis.DefaultLimits(), genesis.LargestDrilledSize()
+	l.UseSize(largest)
+	l.BlockWork, l.Floor.Work = l.BlockWork+1, l.BlockWork+1
+	require.Contains(t, Speed{1000, 1}.Shortfall(genesis.Terms{Limits: l}, 2*time.Second), "decree caps caps.json --caps "+largest.Name)
 }
 
 func TestAMachineCanTimeItself(t *testing.T) {
