@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
 // adoptBlocks is how long a feeder that had to help a validator offers it each chunk at once.
@@ -195,6 +196,7 @@ func (f *feed) offer(ctx context.Context, due []Posting) (wanted []Posting, _ er
 }
 
 func (f *feed) upload(ctx context.Context, postings []Posting) error {
+	defer stage.Start("upload").Wait(stage.Sending).Stop()
 	answers, failures := make([]ledgerclient.Answer, len(postings)), make([]error, len(postings))
 	var uploads sync.WaitGroup
 	for i, p := range postings {

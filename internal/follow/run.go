@@ -18,6 +18,7 @@ import (
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
 const (
@@ -223,6 +224,7 @@ func (s *shell) stream(ctx context.Context, from uint64) (next Action, _ error) 
 		stop()
 	})
 	err := s.Data.Follow(streaming, from, func(signed ledgerclient.Block) error {
+		stage.Reached(stage.Fetched, signed.Height)
 		defer progress.run(signed.Height)()
 		s.Applying.Lock()
 		s.rounds, next = 0, s.core.Step(Fetched{Block: signed})

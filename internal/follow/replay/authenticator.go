@@ -8,6 +8,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/parallel"
+	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
 // authenticator checks blocks' signatures ahead of their execution. Of the blocks that
@@ -89,7 +90,9 @@ func (a *authenticator) pass(b *Block, young uint64) {
 			a.cores.await(b.turn)
 			running.Go(func() {
 				defer a.cores.release()
-				b.check(run, checking{b.signingID, keys.count, young, keys.read, func() { a.cores.offer(b.turn) }})
+				timer := stage.Start("signatures")
+				defer timer.Stop()
+				b.check(run, checking{b.signingID, keys.count, young, keys.read, func() { a.cores.offer(b.turn, timer) }})
 			})
 		}
 		running.Wait()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/execute"
 	"github.com/tidewell/quayside/internal/core/parallel"
+	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
 // cores shares the processors by hand, since Go's scheduler has no priorities: given more
@@ -89,8 +90,9 @@ func (c *cores) await(turn uint64) {
 }
 
 // offer is for a check that has a core. If something more urgent wants that, it waits for another, at the head of its turn's queue.
-func (c *cores) offer(turn uint64) {
+func (c *cores) offer(turn uint64, timer *stage.Timer) {
 	if turn > c.latest.Load() {
+		defer timer.Wait("core").Busy()
 		w := waiter{turn, make(chan struct{})}
 		c.change(func() { c.free, c.waiting = c.free+1, slices.Insert(c.waiting, 0, w) })
 		<-w.granted

@@ -45,7 +45,7 @@ func TestACheckGivesUpItsCore(t *testing.T) {
 		c.release()
 	})
 	c.awaitWaiters(t, 1)
-	c.offer(2) // not to a later block
+	c.offer(2, nil) // not to a later block
 
 	var hashed atomic.Bool
 	tasks.Go(func() {
@@ -54,12 +54,12 @@ func TestACheckGivesUpItsCore(t *testing.T) {
 		c.release()
 	})
 	c.awaitWaiters(t, 2)
-	c.offer(2)
+	c.offer(2, nil)
 	require.True(t, hashed.Load())
 
 	giveBack := c.lend(1)
 	tasks.Go(func() {
-		c.offer(2)
+		c.offer(2, nil)
 		c.release()
 	})
 	c.awaitWaiters(t, 2) // for execution

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
 // mirror is the head as readers see it: a second whole state, which stays at the end of
@@ -28,10 +29,12 @@ func (e *Engine) Read(read func(height uint64, store *state.Store)) {
 }
 
 // advance takes the mirror through the waves of a block that the head has run.
-func (e *Engine) advance(b *Block, waves []*wave, publish func()) error {
+func (e *Engine) advance(b *Block, waves []*wave, publish func(), timer *stage.Timer) error {
 	m, open, journals := &e.mirror, e.open, journalsOf(waves)
 	b.Changes = journals
+	timer.Wait("survey")
 	m.surveying.Wait()
+	timer.Busy()
 	open.Lean = open.Lean || len(waves) > 0 && (e.disk.Watcher || b.batch <= e.unsurveyedThrough.Load())
 	surveys := len(waves) > 0 && !open.Lean
 	if surveys {
@@ -40,7 +43,9 @@ func (e *Engine) advance(b *Block, waves []*wave, publish func()) error {
 		}
 	}
 
+	timer.Wait("readers")
 	m.mu.Lock()
+	timer.Busy()
 	defer m.mu.Unlock()
 	if err := m.store.Patch(journals...); err != nil {
 		return err
@@ -55,6 +60,7 @@ func (e *Engine) advance(b *Block, waves []*wave, publish func()) error {
 	}
 	survey, frames := m.store.Survey(journals), b.first
 	m.surveying.Go(func() {
+		defer stage.Start("survey").Stop()
 		roots, err := survey()
 		if err != nil {
 			e.stop(err)

@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
 // maxUnwrittenBytes of frames and journals may wait for the disk before Publish does: over five minutes at 40,000 transactions a second.
@@ -75,6 +77,7 @@ func (s *scribe) read(f file, buffer *[]byte, decode func([]byte) bool) error {
 
 // work does the tasks that wait, until one fails or ctx ends.
 func (s *scribe) work(ctx context.Context) error {
+	defer stage.Start("files").Wait(stage.Disk).Stop()
 	s.mu.Lock()
 	tasks := s.tasks
 	s.tasks = nil

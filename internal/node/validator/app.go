@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/comet"
 	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
 // app is the state machine and its pool, as consensus and the API see them.
@@ -144,6 +145,7 @@ func (a *app) submit(raw [][]byte) []error {
 }
 
 func (a *app) Propose(int32) [][]byte {
+	defer stage.Start("blocks").Stop()
 	a.closeProposal(false) // if the turn has come round again
 	a.proposedAt = time.Now()
 	if a.opening.at(a.state.Height() + 1) {
@@ -196,6 +198,7 @@ func (a *app) closeProposal(ours bool) {
 }
 
 func (a *app) Check(txs [][]byte) error {
+	defer stage.Start("blocks").Stop()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err := a.opening.check(txs, a.state.Height()+1); err != nil {
@@ -215,6 +218,7 @@ func (a *app) Progress() comet.Progress { return a.progress.Load().Progress }
 func (a *app) Urgent() bool { return a.urgent.Load() }
 
 func (a *app) Apply(b comet.Decided) error {
+	defer stage.Start("blocks").Stop()
 	a.closeProposal(b.Ours)
 	before := a.Progress()
 	var named []*ledger.Data

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell/quayside/internal/data"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/sys/net/budget"
+	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
 // maxUploads bounds the chunks of each standing that are arriving, at up to 8 MiB each. It is what five sequencers could send.
@@ -104,13 +105,17 @@ func (s *chunkService) serveUpload(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *chunkService) receive(label ledger.Label, body io.Reader) (ledgerclient.Answer, error) {
+	timer := stage.Start("chunks").Wait("upload")
+	defer timer.Stop()
 	frames := make([]byte, label.Bytes)
 	if _, err := io.ReadFull(body, frames); err != nil {
 		return ledgerclient.Answer{}, fmt.Errorf("the chunk did not arrive: %w", err)
 	}
+	timer.Busy()
 	s.metrics.uploaded.Add(float64(len(frames)))
 	d, err := label.Open(frames)
 	if err == nil {
+		timer.Wait(stage.Disk)
 		err = s.chunks.Put(label, d)
 	}
 	switch {

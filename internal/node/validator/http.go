@@ -21,6 +21,7 @@ import (
 	"github.com/tidewell/quayside/internal/node/validator/oldblocks"
 	"github.com/tidewell/quayside/internal/sys/net/budget"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
+	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
 const (
@@ -116,6 +117,7 @@ func (n *node) serveBlock(w http.ResponseWriter, r *http.Request) {
 }
 
 func (n *node) sendBlock(w http.ResponseWriter, height int64, withData bool) error {
+	defer stage.Start("serve").Wait(stage.Sending).Stop()
 	return n.store.stream(height, func(record storedRecord) error {
 		if withData && len(record.labels) > 0 {
 			n.sendWithData(w, height, record)

@@ -1,5 +1,6 @@
 // Package stage shows where a node's time goes. A stage is a loop that works on batches,
-// and each goroutine in it is either busy or waits for a named thing.
+// and each goroutine in it is either busy or waits for a named thing. The package also
+// reports when the node had each block, and what its machine did meanwhile.
 //
 // A change of state costs a lock and a reading of the clock. So time batches, and never single transactions.
 // The timers belong to the process, as its processor time does, and every node's metrics have them.
@@ -93,14 +94,7 @@ func (t *Timer) Wait(what string) *Timer {
 	return t
 }
 
-// Metrics collects every stage that has been started.
-func Metrics() prometheus.Collector { return collector{} }
-
-type collector struct{}
-
-func (collector) Describe(descriptions chan<- *prometheus.Desc) { descriptions <- seconds }
-
-func (collector) Collect(metrics chan<- prometheus.Metric) {
+func collectStages(metrics chan<- prometheus.Metric) {
 	stages.Range(func(name, s any) bool {
 		for state, spent := range s.(*stage).spent() {
 			metrics <- prometheus.MustNewConstMetric(seconds, prometheus.CounterValue, spent.Seconds(), name.(string), state)

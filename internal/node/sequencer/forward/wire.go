@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/sig"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
 // A link opens with one byte from the leader, once it is ready. Then:
@@ -109,7 +110,9 @@ func writeMessages(w io.Writer, queue <-chan message, stop <-chan struct{}, enco
 			return
 		}
 		if len(queue) == 0 || len(buffer) >= bufferSize {
-			if _, err := w.Write(buffer); err != nil {
+			timer := stage.Start("forward").Wait(stage.Sending)
+			_, err := w.Write(buffer)
+			if timer.Stop(); err != nil {
 				return
 			}
 			buffer = buffer[:0]

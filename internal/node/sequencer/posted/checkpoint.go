@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
 const maxLedgerState = 1 << 30
@@ -83,6 +84,7 @@ func (v *View) save(encoded []byte) {
 	v.writers.Go(func() {
 		defer v.saving.Store(false)
 		defer cells.Release()
+		defer stage.Start("checkpoint").Wait(stage.Disk).Stop()
 		err := checkpointFormat.Write(v.Path, func(w io.Writer) error {
 			for _, part := range []any{checkpointHead{Taken: uint64(len(taken)), LedgerBytes: uint64(len(encoded))}, taken, encoded} {
 				if err := binary.Write(w, le, part); err != nil {

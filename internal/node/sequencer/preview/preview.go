@@ -23,6 +23,7 @@ import (
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/posted"
 	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
 // syncPoll is how often the preview looks whether the view has caught up.
@@ -114,6 +115,7 @@ func sameStep(a, b backlog.Step) bool {
 
 // catchUp runs and publishes the committed steps that r has not seen.
 func (p *Preview) catchUp(r *run, log *backlog.Log) {
+	defer stage.Start("preview").Stop()
 	for r.position < log.End() {
 		steps := log.At(r.position)
 		if len(steps) == 0 {

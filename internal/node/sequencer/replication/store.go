@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell/quayside/internal/node/sequencer/wal"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/disk"
+	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
 // store is Raft's disk. It stops the node at the first error, where Raft would
@@ -126,6 +127,7 @@ func (s *store) write(change func() error) error {
 	began := new(time.Now())
 	s.writing.Store(began, nil)
 	defer s.writing.Delete(began)
+	defer stage.Start("raft_log").Wait(stage.Disk).Stop()
 	if err := change(); err != nil {
 		s.halt(fmt.Errorf("cannot write the Raft log in %s: %w", s.dir, err))
 	}

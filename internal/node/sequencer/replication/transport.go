@@ -8,6 +8,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/tidewell/quayside/internal/node/sequencer/peer"
+	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
 const (
@@ -113,6 +114,9 @@ func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, reque
 		}
 	}
 	request.Entries = fitting(request.Entries) // Raft reads from the request how far the follower has come
+	if len(request.Entries) > 0 {
+		defer stage.Start("replicate").Wait("follower").Stop()
+	}
 	for {
 		err := t.NetworkTransport.AppendEntries(id, to, request, response)
 		if count := len(request.Entries); err == nil && count > 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/node/verifier/replica"
 	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
 const (
@@ -50,6 +51,7 @@ func (h *Historian) Take(ctx context.Context, replayed *replica.Block) error {
 		return nil
 	}
 	b.bytes = min(b.bytes, h.QueueBytes)
+	defer stage.Start("mirror").Wait("history").Stop()
 	for len(h.toRecord) == cap(h.toRecord) || !h.historyRoom.TryAcquire(b.bytes) {
 		h.allowance.SetBurst(h.historyStretch(h.Ledger.Get().Params))
 		if h.historyHangs(replayed) || h.atRisk() && !h.allowance.Allow() {
@@ -100,9 +102,11 @@ func (h *Historian) record(ctx context.Context) error {
 		h.recording.Store(new(time.Now()))
 		defer h.recording.Store(nil)
 		h.Pause("record", b.Height)
+		defer stage.Start("history").Stop()
 		h.append(b)
 		h.historyRoom.Release(b.bytes)
 		h.publishHistory()
+		stage.Reached(stage.Recorded, b.Height)
 		h.storedBatch.Store(b.Final.Batch)
 		if b.Saved {
 			h.unsynced.Set(&b.Height)
@@ -118,7 +122,9 @@ func (h *Historian) syncHistory(ctx context.Context) error {
 		if height == nil {
 			return ctx.Err()
 		}
+		timer := stage.Start("history").Wait(stage.Disk)
 		_ = h.History.Sync() // the store is then out of service, and says so
+		timer.Stop()
 		done = *height
 		h.synced.Set(height)
 	}

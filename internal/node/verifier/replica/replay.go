@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/follow/replay"
 	"github.com/tidewell/quayside/internal/node/verifier/disputelog"
+	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
 // Head is what replay publishes: the position of the engine's state, and its opinions.
@@ -56,6 +57,7 @@ func (r *Replica) replay(ctx context.Context) error {
 				b.Results = r.Recorder.Results(b)
 			}
 			r.Engine.Run(b.prepared, b.Batch, b.Results)
+			defer stage.Start("execution").Wait("mirror").Stop()
 			return Send(ctx, ran, b)
 		})
 	})
@@ -89,6 +91,7 @@ func (r *Replica) apply(b *Block) error {
 	if err := r.Engine.Publish(b.prepared, func() { r.setHead(new(h)) }); err != nil {
 		return err
 	}
+	stage.Reached(stage.Executed, b.Height)
 	if before.Final.Batch < min(before.Agreed, b.Final.Batch) { // the snapshot that it started from was ahead of this decision
 		if err := r.checkEscrow(b.Facts, r.Engine); err != nil {
 			return err
