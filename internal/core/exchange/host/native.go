@@ -78,6 +78,9 @@ func (h *Base) Edit(index uint64) *[64]byte {
 // Commit ends a step.
 func (h *Base) Commit() { h.copies.commit(h) }
 
+// Fold is [state.Writer.Fold], between two steps.
+func (h *Base) Fold() { h.finder.Fold() }
+
 // Peek returns a cell to read outside any step. It may miss the edits of one that is under way, and a witness leaves it out.
 func (h *Base) Peek(index uint64) *state.Cell {
 	if h.writer == nil {

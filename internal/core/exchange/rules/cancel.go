@@ -27,6 +27,7 @@ func (x *exchange) cancelEach(m *market, name *path, found bool) Outcome {
 		}
 		m.cancel(name, ByCancel)
 		last, found = m.changes[0].last, false
+		x.prefetchRemovals(last)
 	}
 	return OK
 }
@@ -42,8 +43,10 @@ func (x *exchange) cancelAll(number uint16) Outcome {
 		if !x.work.affordsRemoval() {
 			return More
 		}
+		x.expectRemovals(number)
 		return x.tradeIn(number, &op)
 	}
+	x.expectRemovals(number)
 	outcome := OK
 	for bit := uint16(0); outcome == OK && x.openOrders() != 0; {
 		if !x.work.affordsRemoval() {

@@ -1,0 +1,106 @@
+//go:build !guest
+
+package rules
+
+import "github.com/tidewell/quayside/internal/core/frame"
+
+// scoutPlacement starts the searches of an order or a replacement.
+func (h *Host) scoutPlacement(account uint32, op *frame.Op) {
+	at, name := h.site(op.Market), toName
+	if op.Kind == frame.Replace {
+		name = toCancel
+	}
+	h.walk(name, &at, ordersOf(account), at.orderKey(account, op.OrderID))
+	if op.Kind == frame.Replace || op.TimeInForce.Rests() {
+		h.fetch(sweepIndex(account))
+		h.scoutPrice(toQueue, &at, op.Side, rank(op.Side, uint32(op.Price)))
+	}
+	h.fetchPresence(op.Market, account)
+	var founding search
+	s := &founding
+	if at.isListed {
+		s = h.search(toFronts, marketIndex(op.Market), op.Market)
+	}
+	s.account, s.side, s.link, s.key = account, uint8(op.Side.Opposite()), link(rank(op.Side.Opposite(), uint32(op.Price))), op.Lots
+	if op.TimeInForce == frame.PostOnly {
+		s.key = 0
+	}
+	if !at.isListed {
+		s.at, s.market = h.look(marketIndex(op.Market)), op.Market
+		h.advanceAtMarket(s)
+	}
+}
+
+// advanceAtMarket is for an order that could take so many lots of a side.
+func (h *Host) advanceAtMarket(s *search) {
+	m, part := as[marketCell](s.at), h.partOf(s.market)
+	h.scoutBalances(uint64(s.account), m.base(), m.quote())
+	if s.market >= h.founded {
+		h.fetch(m.front[(s.side+1)&1].in(part))
+	}
+	if front := m.front[s.side&1]; front != 0 {
+		to := h.search(toFront, front.in(part), s.market)
+		to.side, to.link, to.key = s.side, s.link, s.key
+	}
+}
+
+// scoutOrder starts the walk to an order by its name.
+func (h *Host) scoutOrder(g goal, market uint16, account, id uint32) {
+	at := h.site(market)
+	h.walk(g, &at, ordersOf(account), at.orderKey(account, id))
+}
+
+// scoutPrice leaves out a price near the best one of a small book. Ordinary orders are, and the few cells on their paths stay in the cache.
+func (h *Host) scoutPrice(g goal, at *site, side frame.Side, rank uint32) {
+	const nearBits, smallBook = 8, 1 << 16
+	if !at.isListed { // a thousand books do not fit
+		m := as[marketCell](h.look(marketIndex(at.number)))
+		front := m.front[side&1]
+		if front == 0 || m.orders <= smallBook && (*as[uint64](h.look(at.at(front)))-uint64(rank)+1<<nearBits)>>(nearBits+1) == 0 {
+			return
+		}
+	}
+	h.walk(g, at, at.pricesOf(side), uint64(rank))
+}
+
+// scoutRemoval starts the searches for what taking an order from its queue writes.
+func (h *Host) scoutRemoval(market uint16, order *restingCell) {
+	part := h.partOf(market)
+	h.search(toEmptied, order.queue.in(part), market).side = uint8(order.side)
+	h.fetch(order.older.in(part))
+	h.fetch(order.newer.in(part))
+	h.fetchGrant(part, order)
+}
+
+func (h *Host) scoutEmptied(market uint16, side uint8, queue *queueCell) {
+	if queue.orders <= 2 {
+		at := h.site(market)
+		h.scoutPrice(toLeaf, &at, frame.Side(side), uint32(queue.rank))
+	}
+}
+
+func (h *Host) fetchGrant(part uint64, order *restingCell) {
+	if order.by.grant != 0 {
+		h.fetch(order.by.grant.in(part))
+	}
+}
+
+// scoutGrant starts the search for a key's grant.
+func (h *Host) scoutGrant(market uint16, key uint64) {
+	at := h.site(market)
+	h.fetch(keyNoteIndex(key % MaxKeys))
+	h.walk(toLeaf, &at, at.grantsRoot(), key)
+}
+
+// prefetchSpares fetches the free cells that a market will take next.
+func (h *Host) prefetchSpares(m *market) {
+	if m.spare == 0 {
+		return
+	}
+	list := as[spareCell](h.look(m.at(m.spare)))
+	for _, r := range list.cells {
+		h.fetch(m.at(r))
+	}
+	h.fetch(m.at(list.next))
+	h.finishScouting()
+}
