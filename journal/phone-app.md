@@ -47,6 +47,9 @@ So the withdrawal pays a *purse*, which sells it and sends the price on. A purse
 key. A new phone reads the old phones' keys from the chain, and so finds what they left. One purse for all phones would have let a revoked
 phone take later withdrawals. The send costs one ledger fee, in asset 0, which is why no other asset goes fast.
 
+A purse cannot be revoked, and a paper can be replaced while its money is on its way.
+[AP901](bugs/AP901-a-purse-went-to-the-wrong-account-or-to-nobody.md) has what follows from that, and the designs that lost.
+
 ## Wrong guesses
 
 - Any `RestoredError` reloaded the page. A sequencer that has seen a restore before the verifiers would have kept it reloading, and a

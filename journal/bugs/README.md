@@ -182,6 +182,9 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [AP463](AP463-three-small-faults-of-the-app.md) | a delivered withdrawal had no receipt, Back lost a form, and advice misled | fixed |
 | [AP780](AP780-a-phone-closed-at-sign-up-kept-the-spare-key.md) | a phone that was closed as its sign-up ended kept the spare key through a takeover | fixed |
 | [AP781](AP781-no-phone-said-that-no-paper-worked.md) | no paper worked, and the app's advice was to do nothing | fixed |
+| [AP900](AP900-replacing-a-paper-could-leave-none.md) | replacing the spare key could leave no paper that worked | fixed |
+| [AP901](AP901-a-purse-went-to-the-wrong-account-or-to-nobody.md) | an unsold fast withdrawal went to the browser's next account, or to nobody | fixed |
+| [AP902](AP902-a-receipt-left-out-later-fills.md) | a receipt left out later fills, a reload lost a cancel, and smaller faults of the app | fixed |
 | [AP580](AP580-a-second-sign-up-keeps-a-lost-phones-key.md) | a second sign-up with one paper leaves the lost phone its key | fixed |
 | [AP600](AP600-a-takeovers-end-lost-a-form.md) | the end of a takeover or sign-up showed "signed out" for a moment, and lost a form | fixed |
 | [NT460](NT460-queued-answers-to-pings-were-not-charged.md) | unread answers to pings were hardly charged to the budget | fixed |

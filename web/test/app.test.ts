@@ -4,7 +4,9 @@ import { invoiceJobs } from "./app/invoices.js";
 import { keyJobs } from "./app/keys.js";
 import { lostKeyJobs } from "./app/lost-keys.js";
 import { mishapJobs } from "./app/mishaps.js";
+import { paperJobs } from "./app/papers.js";
 import { paymentJobs } from "./app/payments.js";
+import { purseJobs } from "./app/purses.js";
 import { restoreJob } from "./app/restore.js";
 import { reviewJobs } from "./app/reviews.js";
 import { openApp } from "./app/stage.js";
@@ -22,6 +24,8 @@ void describe("a carrier's jobs", { concurrency: 4 }, () => {
     await reviewJobs(t, app);
   });
   withdrawalJobs(app);
+  purseJobs(app);
+  paperJobs(app);
   paymentJobs(app);
   invoiceJobs(app);
   keyJobs(app);

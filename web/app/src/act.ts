@@ -15,7 +15,7 @@ import {
   type verifier,
 } from "@tidewell/quayside";
 import { type HeldKey, signerOf } from "./keys.js";
-import { type Action, advance, change, type Intent, inTurn, load } from "./store.js";
+import { type Action, advance, change, changeDevice, type Intent, inTurn, load } from "./store.js";
 
 /** How long a payment may take to reach the ledger. */
 export const LIFE_MS = 600_000;
@@ -55,16 +55,27 @@ function likeness([op]: Operation[]): string | undefined {
 export const isRecent = (client: Client, height: bigint) =>
   (client.verifiedHeight - height) * client.chain.blockTimeMs < TWIN_MS;
 
-const hasInvoice = ([op]: Operation[]) => op?.kind === "transfer" && op.reference !== undefined;
+const referenceIn = ([op]: Operation[]) => (op?.kind === "transfer" ? op.reference : undefined);
+
+/** The payment to an account under one of these references that is not yet posted, so that no verifier knows of it. */
+export const beingPaid = (actions: Action[], payee: bigint, references: string[]) =>
+  actions.find(
+    (action) =>
+      isUnderWay(action) &&
+      action.operations.some(
+        (op) => op.kind === "transfer" && BigInt(op.account) === payee && references.includes(op.reference ?? ""),
+      ),
+  );
 
 /** The newest action that these operations seem to repeat. The chain itself tells two invoices apart. */
 function twinOf(client: Client, actions: Action[], operations: Operation[]): Action | undefined {
-  const like = likeness(operations);
+  const [like, reference] = [likeness(operations), referenceIn(operations)];
   return actions.find(
     (other) =>
       like !== undefined &&
       likeness(other.operations) === like &&
-      !(hasInvoice(operations) && hasInvoice(other.operations)) &&
+      (reference === undefined ||
+        [undefined, isUnderWay(other) && reference].includes(referenceIn(other.operations))) &&
       mayHaveRun(other) &&
       (isUnderWay(other) || isRecent(client, other.posted?.height ?? other.lastBlock)),
   );
@@ -74,6 +85,7 @@ const onlyCancels = (operations: Operation[]) =>
   operations.every(({ kind }) => kind === "cancel" || kind === "cancel_all");
 
 class HeldUpError extends Error {}
+class SignedError extends Error {}
 
 /** The sequencers must have the earlier actions first, or the next would take a nonce of theirs. */
 async function offerUnsent(client: Client, key: HeldKey, actions: Action[]): Promise<void> {
@@ -130,16 +142,35 @@ export async function offer(client: Client, action: Action, key?: HeldKey): Prom
 export interface ActOptions {
   /** The id of the twin that the user has been shown. */
   besides?: string;
+  /** It is a cancel from the disk. Nobody would see an error, so it stays there until it is signed. */
+  again?: boolean;
 }
 
-/** Signs and saves an intent. If it throws, nothing was saved, and so nothing will be sent. */
-export function act(
-  client: Client,
-  key: HeldKey,
-  entry: verifier.Key,
-  intent: Intent,
-  options?: ActOptions,
-): Promise<void> {
+/**
+ * Signs and saves an intent. If it throws, nothing was saved, and so nothing will be sent.
+ * Signing waits for other tabs and for the nodes, so a cancel is on the disk before that.
+ */
+export async function act(client: Client, key: HeldKey, entry: verifier.Key, intent: Intent, options?: ActOptions) {
+  if (!onlyCancels(intent.operations)) {
+    return sign(client, key, entry, intent, options);
+  }
+  const note = (...own: Intent[]) =>
+    changeDevice(({ cancels = [] }) => ({ cancels: [...cancels.filter(({ id }) => id !== intent.id), ...own] }));
+  if (!options?.again) {
+    await note(intent);
+  }
+  try {
+    await sign(client, key, entry, intent, options);
+  } catch (error) {
+    if (!options?.again || error instanceof SignedError) {
+      await note();
+    }
+    throw error;
+  }
+  await note();
+}
+
+function sign(client: Client, key: HeldKey, entry: verifier.Key, intent: Intent, options?: ActOptions): Promise<void> {
   return inTurn(async () => {
     const { actions } = await load();
     if (actions.some(({ id }) => id === intent.id)) {
@@ -160,7 +191,7 @@ export function act(
     const place = { key: entry.index, sequence, lastBlock };
     const signed = await signTransaction(signerOf(key), { ...place, chainId: signingId, domain: "T", operations });
     if (actions.some(({ transactionId }) => transactionId === signed.id)) {
-      throw new Error("the very same is on its way already");
+      throw new SignedError("the very same is on its way already");
     }
     await change("actions", intent.id, () => ({
       ...intent,

@@ -59,13 +59,13 @@ function signOnward(client: Client, purse: HeldKey, action: Action, fast: Fast, 
   return inTurn(async () => {
     const holdsNonce = (other: Action) =>
       other.fast?.send && (!other.fast.delivered || other.signingId !== client.chain.signingId);
-    const { actions } = await load();
+    const stored = await load();
+    const actions = [...stored.actions, ...stored.errands].filter((one) => withdrawalOf(one)?.to === purse.publicKey);
     if (actions.some(holdsNonce)) {
       return;
     }
     const { balance, next, fee } = await ledgerAccount(client, purse.publicKey);
-    const sentAt = (sequence: bigint) => (other: Action) =>
-      withdrawalOf(other)?.to === purse.publicKey && other.fast?.send?.sequence === sequence;
+    const sentAt = (sequence: bigint) => (other: Action) => other.fast?.send?.sequence === sequence;
     const amount = (balance < arrived ? balance : arrived) - fee;
     if (amount <= 0n && arrived > fee && next > 0n && !actions.some(sentAt(next - 1n))) {
       await advance(action, { fast: { ...fast, delivered: true } }); // another phone has emptied the purse

@@ -62,6 +62,9 @@ async function afterRestore(client: Client, action: Action): Promise<void> {
   });
 }
 
+const signerFor = ({ phone, spare, successor }: Device, { publicKey }: Action) =>
+  [phone, spare, successor].find((key) => key?.publicKey === publicKey);
+
 async function carry(
   client: Client,
   device: Device,
@@ -83,7 +86,7 @@ async function carry(
       }
     };
     await Promise.all([
-      once(`offer ${action.id}`, () => offer(client, action, device.spare ?? device.phone)),
+      once(`offer ${action.id}`, () => offer(client, action, signerFor(device, action))),
       once(`settle ${action.id}`, settle),
     ]);
   } else if (action.stage === "unknown" && isRecent(client, action.lastBlock)) {
@@ -115,12 +118,13 @@ export async function once(name: string, work: () => Promise<unknown>): Promise<
 }
 
 /** Takes each action one step further. It is safe in any number of tabs at once. */
-export async function follow(client: Client, { device, actions }: Required<Stored>, agreedBatch: bigint) {
-  await Promise.all(
-    actions.map((action, age) =>
-      age >= KEPT_ACTIONS && !isUnderWay(action) && !awaitsPayout(action)
-        ? change("actions", action.id, () => undefined)
-        : carry(client, device, action, agreedBatch, isNeeded(action, actions)),
-    ),
-  );
+export async function follow(client: Client, { device, actions, errands }: Required<Stored>, agreedBatch: bigint) {
+  const step = (action: Action, forgotten: boolean) =>
+    forgotten && !isUnderWay(action) && !awaitsPayout(action)
+      ? change("actions", action.id, () => undefined)
+      : carry(client, device, action, agreedBatch, isNeeded(action, actions));
+  await Promise.all([
+    ...actions.map((action, age) => step(action, age >= KEPT_ACTIONS)),
+    ...errands.map((action) => step(action, true)),
+  ]);
 }

@@ -13,6 +13,8 @@ export interface HeldKey {
 export interface Purse extends HeldKey {
   /** The public key of the phone that it is for. */
   phone: string;
+  /** Its account, once the browser has gone on to another. */
+  account?: bigint;
 }
 
 const ED25519 = "Ed25519";

@@ -32,7 +32,7 @@ function App({ first }: { first: Stored }) {
       ) : client ? (
         <Shell key={device.phone.publicKey} client={client} stored={{ ...stored, device }} refresh={refresh} />
       ) : (
-        <Connecting error={error} actions={stored.actions} />
+        <Connecting error={error} stored={stored} />
       )}
     </ChainContext.Provider>
   );

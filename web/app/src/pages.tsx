@@ -5,6 +5,7 @@ import type { Tab } from "./parts/frame.js";
 import { lazy } from "./parts/lazy.js";
 import { Account } from "./screens/account.js";
 import { Home, Sent } from "./screens/home.js";
+import { FindWithdrawal } from "./screens/leftovers.js";
 import { Pay } from "./screens/pay.js";
 import { Receipt } from "./screens/receipt.js";
 import { Request, Requests } from "./screens/request.js";
@@ -20,7 +21,7 @@ export const TABS: Tab[] = [
   { label: "Home", icon: "home", pages: ["", "action", "sent", "pay", "request", "withdraw"] },
   { label: "Trade", icon: "trade", pages: ["trade"] },
   { label: "Activity", icon: "statement", pages: ["statement"] },
-  { label: "Account", icon: "account", pages: ["account", "spare"] },
+  { label: "Account", icon: "account", pages: ["account", "spare", "find"] },
 ];
 
 /** The page whose tab is lit. An order's receipt belongs with trading. */
@@ -41,6 +42,7 @@ export function page([name = "", ...route]: string[]): ComponentChildren {
     statement: <Statement route={route} />,
     account: <Account />,
     spare: <ReplaceSpare />,
+    find: <FindWithdrawal />,
   };
   return new Map(Object.entries(pages)).get(name) ?? <Nothing title="There is no such page">Check the link.</Nothing>;
 }

@@ -12,7 +12,7 @@ import { Connecting, Frame, Tabs } from "./parts/frame.js";
 import { KeyWarnings } from "./parts/key-warnings.js";
 import { NoAccess, NoAccount } from "./screens/outside.js";
 import { type Session, SessionContext } from "./session.js";
-import { hasHad, liveKey, readStanding, type Standing } from "./standing.js";
+import { hasHad, readStanding, signerOn, type Standing } from "./standing.js";
 import { changeDevice, onReading, shareReading, type Stored } from "./store.js";
 import { keepKeys } from "./upkeep.js";
 
@@ -28,11 +28,11 @@ interface Props {
 
 function sessionOf({ client, stored, refresh }: Props, { state, status }: Standing): Session | undefined {
   const { phone, spare } = stored.device;
-  const key = state && hasHad(state, phone.publicKey) ? phone : spare;
-  const entry = state && liveKey(state, key?.publicKey);
-  if (!state || !key || !entry) {
+  const signer = state && signerOn(state, stored.device);
+  if (!signer) {
     return undefined;
   }
+  const { key, entry } = signer;
   return {
     ...stored,
     client,
@@ -117,6 +117,9 @@ export function Shell(props: Props) {
     if (session && !session.state.freshness?.stale) {
       once("keys", () => keepKeys(session)).catch(console.warn);
     }
+    for (const intent of device.cancels ?? []) {
+      once(intent.id, async () => session?.act(intent, { again: true })).catch(console.warn);
+    }
   };
   useEffect(() => work.current?.(), [stored.actions]);
   useEffect(() => {
@@ -132,11 +135,11 @@ export function Shell(props: Props) {
   const isUnread =
     change?.signingId === client.chain.signingId && (change.posted?.height ?? 0n) > (state?.position?.height ?? 0n);
   if (!session && change && (isUnderWay(change) || isUnread)) {
-    return <Connecting error={error} actions={stored.actions} />;
+    return <Connecting error={error} stored={stored} />;
   }
   // A verifier that is behind may not have come to this account or key yet.
   if (!standing || (!session && (standing.state ?? standing.status).freshness?.stale)) {
-    return <Connecting error={error} behind={standing !== undefined} actions={stored.actions} />;
+    return <Connecting error={error} behind={standing !== undefined} stored={stored} />;
   }
   return (
     <SessionContext.Provider value={session}>
@@ -146,6 +149,11 @@ export function Shell(props: Props) {
       >
         <Warnings status={standing.status} offline={error !== undefined} restored={device.restored} />
         {session && <KeyWarnings />}
+        {stored.errands.length > 0 && (
+          <Notice tone="info" title="An earlier account’s withdrawal is not finished.">
+            While the app is open, it goes on to the address that was given then.
+          </Notice>
+        )}
         {session ? (
           page(route)
         ) : standing.state || !device.spare ? (

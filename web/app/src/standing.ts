@@ -1,7 +1,7 @@
 /** Where this phone stands on the chain. */
 import { Client, isNotFound, RestoredError, type verifier } from "@tidewell/quayside";
 import { settings } from "./settings.js";
-import { changeDevice, load } from "./store.js";
+import { changeDevice, type Device, load } from "./store.js";
 
 /** Long enough to try a second node after a silent one. */
 const PATIENCE_MS = 12_000;
@@ -85,3 +85,10 @@ export const liveKey = (state: verifier.GetAccountResponse, publicKey?: string) 
 
 export const hasHad = (state: verifier.GetAccountResponse, publicKey: string) =>
   state.keys.some((key) => key.publicKey === publicKey);
+
+/** The key with which a phone signs, if that works: its own once the account has had it, and until then a paper's. */
+export function signerOn(state: verifier.GetAccountResponse, { phone, spare, successor }: Device) {
+  const key = [phone, successor].find((one) => one && hasHad(state, one.publicKey)) ?? spare;
+  const entry = liveKey(state, key?.publicKey);
+  return key && entry && { key, entry };
+}

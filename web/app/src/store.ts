@@ -9,6 +9,8 @@ export interface Device {
   sparePublic: string;
   /** Held only until the chain has the phone's own key, which takes a fee. A takeover only borrows it. */
   spare?: HeldKey;
+  /** The paper that replaces `spare`, for a phone that cannot pay for a key of its own. It is only borrowed. */
+  successor?: HeldKey;
   /** This phone made the key that opens the account, so no earlier one holds that. */
   madePaper?: boolean;
   /** The spare is never to be added again, since another may have taken its place. */
@@ -19,10 +21,14 @@ export interface Device {
   purses: [Purse, ...Purse[]];
   /** Public keys that must not work. They are revoked again if a restore brings them back. */
   unwanted: string[];
+  /** Those of them that are earlier papers, or may be. They are spared while the present paper does not work. */
+  oldPapers?: string[];
   /** The other public keys that the user has chosen to keep. */
   kept?: string[];
   /** A takeover or a new spare that is not yet over, with the id of its transaction. It ends keys that the user did not see. */
-  change?: { id: string; madeMs: number };
+  change?: { id: string; madeMs: number; endsPapers?: boolean };
+  /** Cancels that have been tapped, and not yet signed. */
+  cancels?: Intent[];
   /** A price for the phone’s key that is above the usual one, and that the user has accepted. */
   agreedKeyFee?: bigint;
   account?: bigint;
@@ -55,6 +61,8 @@ export interface Intent {
   title: string;
   operations: Operation[];
   fast?: Fast;
+  /** A payment's invoice number as it was typed. Its reference may have an ending, or be a hash. */
+  invoice?: string;
 }
 
 /** A transaction that this phone has signed. It is saved before it leaves. */
@@ -79,6 +87,8 @@ export interface Action extends Intent {
   posted?: verifier.Transaction;
   /** The ledger has paid its withdrawal. */
   paid?: boolean;
+  /** Its account, once the browser has gone on to another. */
+  account?: bigint;
 }
 
 export interface PaymentRequest {
@@ -95,6 +105,8 @@ export interface Stored {
   /** Newest first, as are the requests. */
   actions: Action[];
   requests: PaymentRequest[];
+  /** Earlier accounts' fast withdrawals. They go on to the address that was confirmed, and nobody here can change that. */
+  errands: Action[];
 }
 
 interface Schema extends DBSchema {
@@ -116,7 +128,13 @@ let opened: Promise<IDBPDatabase<Schema>> | undefined;
 /** How long a takeover may sign with the spare key, as to sell something for the fee of its own. */
 const BORROWED_MS = 600_000;
 /** That never goes on the disk. If the account cannot pay for a key, nobody could take it from a lost phone. */
-let borrowed: { phone: string; spare?: HeldKey; sinceMs: number } | undefined;
+let borrowed: { phone: string; keys: Pick<Device, "spare" | "successor">; sinceMs: number } | undefined;
+
+export function borrow({ publicKey: phone }: HeldKey, keys: Pick<Device, "spare" | "successor">): void {
+  const loan = { phone, keys: { ...(borrowed?.phone === phone && borrowed.keys), ...keys }, sinceMs: Date.now() };
+  borrowed = loan;
+  setTimeout(() => borrowed === loan && giveBack(), BORROWED_MS);
+}
 
 export function giveBack(): void {
   borrowed = undefined;
@@ -142,8 +160,9 @@ export async function load(): Promise<Stored> {
     giveBack(); // a sleeping phone's timers stand still
   }
   return {
-    device: borrowed && device?.phone.publicKey === borrowed.phone ? { ...device, spare: borrowed.spare } : device,
-    actions: actions.sort((a, b) => b.serial - a.serial),
+    device: borrowed && device?.phone.publicKey === borrowed.phone ? { ...device, ...borrowed.keys } : device,
+    actions: actions.filter(({ account }) => account === undefined).sort((a, b) => b.serial - a.serial),
+    errands: actions.filter(({ account }) => account !== undefined),
     requests: requests.sort((a, b) => b.madeMs - a.madeMs),
   };
 }
@@ -181,33 +200,43 @@ export async function change<T extends Table>(
 }
 
 /**
- * Saves a new phone's keys. It never replaces those that another tab has made. It takes over the former purses,
- * which may be the only keys to some money, and for the same account also the receipts and requests.
+ * Saves a new phone's keys. It never replaces those that another tab has made. The former purses may be the only keys
+ * to some money, so they stay, with the withdrawals that are passing through them, but both remain their account's.
+ * Other receipts and requests stay only for the same account.
  */
-export async function createDevice(device: Device): Promise<void> {
+export async function createDevice({ spare, successor, ...device }: Device): Promise<void> {
   const write = (await database()).transaction(TABLES, "readwrite", { durability: "strict" });
-  const devices = write.objectStore("device");
-  const [present, former] = await Promise.all([devices.get(DEVICE), devices.get(FORMER)]);
+  const [devices, actions] = [write.objectStore("device"), write.objectStore("actions")];
+  const [present, former, receipts] = await Promise.all([devices.get(DEVICE), devices.get(FORMER), actions.getAll()]);
   if (present) {
     throw new Error("another tab has set up this phone already, so this spare key was not used");
   }
-  const loan = device.change && { phone: device.phone.publicKey, spare: device.spare, sinceMs: Date.now() };
-  borrowed = loan;
-  setTimeout(() => borrowed === loan && giveBack(), BORROWED_MS);
+  if (device.change) {
+    borrow(device.phone, { spare, successor });
+  }
+  const owned = <T extends { account?: bigint }>(one: T): T => {
+    const account = one.account ?? former?.account;
+    return { ...one, account: account === device.account ? undefined : account };
+  };
   const inherited = former?.purses.filter((old) => !device.purses.some(({ publicKey }) => publicKey === old.publicKey));
   const returns = device.account !== undefined && device.account === former?.account;
   await Promise.all([
     devices.put(
       {
         ...device,
-        spare: loan ? undefined : device.spare,
-        purses: [...device.purses, ...(inherited ?? [])],
+        spare: device.change ? undefined : spare,
+        purses: [...device.purses, ...(inherited ?? []).map(owned)],
         signingId: returns ? former.signingId : undefined,
       },
       DEVICE,
     ),
     devices.delete(FORMER),
-    ...(returns ? [] : [write.objectStore("actions").clear(), write.objectStore("requests").clear()]),
+    ...receipts.map((action) =>
+      returns || (action.fast && !action.fast.delivered)
+        ? actions.put(owned(action), action.id)
+        : actions.delete(action.id),
+    ),
+    ...(returns ? [] : [write.objectStore("requests").clear()]),
     write.done,
   ]);
   changes.postMessage(null);

@@ -1,13 +1,17 @@
 /**
  * Carries out the user's changes of keys.
  *
- * A change is one transaction, which revokes first, so that no want of a fee can leave an old key working. Afterwards
- * the phone revokes only public keys that the change ended. It asks about any other key, which may be a newer spare.
+ * A change revokes whether or not it can add, so that no want of a fee can leave a lost phone working. But some paper
+ * must always work, and the operations of a transaction fail separately. So an old paper ends only once the chain shows
+ * the new one, or in a transaction that it signs itself: the rules spare the signer if an addition fails. A new paper
+ * is added before the phone's own key, since there may be money for only one.
+ *
+ * Afterwards the phone revokes only public keys that the change ended. It asks about any other, which may be a newer spare.
  */
 import { addKey, type Client, type Operation, revokeKey, setKeys, sweep, type verifier } from "@tidewell/quayside";
 import { isUnderWay, LIFE_MS } from "./act.js";
 import type { Session } from "./session.js";
-import { hasHad, liveKey, readAccount } from "./standing.js";
+import { hasHad, liveKey, readAccount, signerOn } from "./standing.js";
 import { changeDevice, type Device, giveBack, type Intent, load, shareReading } from "./store.js";
 
 /** How long an addition that found no room is left alone. */
@@ -24,8 +28,19 @@ export const newChange = () => ({ id: `${UPKEEP}-${crypto.randomUUID()}`, madeMs
 const wantedBy = ({ phone, sparePublic, kept = [] }: Device) => [phone.publicKey, sparePublic, ...kept];
 
 /** The working keys that the user has given up. */
-export const oldKeys = ({ device, state }: View) =>
+const givenUp = ({ device, state }: Pick<View, "device" | "state">) =>
   state.keys.filter((key) => !key.revoked && device.unwanted.includes(key.publicKey));
+
+/** Release 0.4.0 did not note which keys were papers, but the one that opened the account is. */
+const isOldPaper = ({ oldPapers }: Device, key: verifier.Key) =>
+  oldPapers?.includes(key.publicKey) ?? key.openedAccount;
+
+/** Those of them that must stay, since the present paper does not work. */
+export const sparedPapers = (view: Pick<View, "device" | "state">) =>
+  liveKey(view.state, view.device.sparePublic) ? [] : givenUp(view).filter((key) => isOldPaper(view.device, key));
+
+/** The rest, which are to be revoked now. */
+export const oldKeys = (view: View) => givenUp(view).filter((key) => !sparedPapers(view).includes(key));
 
 /** The working keys that the user has neither kept nor given up, on this phone. */
 export function strangers({ device, state }: View): verifier.Key[] {
@@ -56,7 +71,7 @@ const isFresh = ({ change }: Device) => change !== undefined && Math.abs(Date.no
 function newsIn(view: View): Partial<Device> | undefined {
   const { device, state, actions } = view;
   const { phone, sparePublic, nextSpare, change, unwanted } = device;
-  if (device.spare && !change && hasHad(state, phone.publicKey)) {
+  if ((device.spare ?? device.successor) && !change && hasHad(state, phone.publicKey)) {
     return { spare: undefined };
   }
   if (nextSpare && liveKey(state, nextSpare.publicKey)) {
@@ -73,7 +88,13 @@ function newsIn(view: View): Partial<Device> | undefined {
     const added = action?.posted?.operations.find(({ newKey }) => newKey !== undefined)?.newKey ?? 0n;
     const between = strangers(view).filter(({ index }) => index < added);
     const spare = hasHad(state, phone.publicKey) ? { spare: undefined } : {};
-    return { ...spare, change: undefined, unwanted: [...unwanted, ...between.map(({ publicKey }) => publicKey)] };
+    // An old paper has outlasted the first transaction, so a second ends it, with any key that it has added since.
+    const goesOn = action?.posted && !change.endsPapers && oldKeys(view).some((key) => isOldPaper(device, key));
+    return {
+      ...spare,
+      change: goesOn ? { ...change, id: `${change.id}-end`, endsPapers: true } : undefined,
+      unwanted: [...unwanted, ...between.map(({ publicKey }) => publicKey)],
+    };
   }
   const mayBeReplaced = hasHad(state, sparePublic) || strangers(view).some(({ tradeOnly }) => !tradeOnly);
   return !device.spareEnded && !liveKey(state, sparePublic) && mayBeReplaced ? { spareEnded: true } : undefined;
@@ -92,18 +113,22 @@ function stepIn({ chain }: Client, view: View): Intent | undefined {
     last?.posted?.operations.some(({ outcome }) => outcome === "state_full") && Date.now() - last.madeMs < RETRY_MS;
   const money = state.balances.find(({ asset }) => asset === 0)?.available ?? 0n;
   const change = isFresh(device) && !actions.some(({ id }) => id === device.change?.id) ? device.change : undefined;
-  const kept = state.keys.filter((key) => !key.revoked && wantedBy(device).includes(key.publicKey));
+  const wanted = state.keys.filter((key) => !key.revoked && wantedBy(device).includes(key.publicKey));
+  const kept = [...wanted, ...sparedPapers(view)];
   // From edition 3 a change names the end state, and its first key that the account cannot pay for may be free.
   const atOnce = change !== undefined && chain.rulesEdition >= 3 && kept.length <= MOST_KEPT;
-  const added = [device.phone.publicKey, ...(device.spareEnded ? [] : [device.sparePublic])]
+  const added = [...(device.spareEnded ? [] : [device.sparePublic]), device.phone.publicKey]
     .filter((key) => !hasHad(state, key))
     .filter((_, before) => agreed && !isFull && BigInt(atOnce ? before : before + 1) * maxFee <= money);
   const revoked = oldKeys(view).filter(({ index }) => index !== entry.index);
-  const hasOwn = added.includes(device.phone.publicKey) || kept.some(({ index }) => index === entry.index);
+  const hasPaper = added.includes(device.sparePublic) || liveKey(state, device.sparePublic) !== undefined;
+  const signerEnds = hasPaper && device.unwanted.includes(entry.publicKey);
   const letsGo = device.madePaper === true && added.includes(device.phone.publicKey) && chain.rulesEdition >= 2;
   const operations: Operation[] = atOnce
     ? setKeys([
-        ...(hasOwn ? kept : [entry, ...kept]).map(({ publicKey, index }) => ({ publicKey, key: index })),
+        ...[...(signerEnds ? [] : [entry]), ...kept.filter(({ index }) => index !== entry.index)].map(
+          ({ publicKey, index }) => ({ publicKey, key: index }),
+        ),
         ...added.map((publicKey) => ({ publicKey, add: true, maxFee })),
       ])
     : [
@@ -147,8 +172,10 @@ export async function keepKeys(session: Session): Promise<void> {
     if (actions.some(({ id, stage }) => id === device.change?.id && stage === "dropped")) {
       giveBack(); // a later takeover cannot tell that this phone has the spare key
     }
-    await changeDevice((latest) => newsIn({ ...view, device: { ...latest, spare: device.spare } }) ?? {});
-  } else if (step && liveKey(state, entry.publicKey)) {
+    await changeDevice(
+      (latest) => newsIn({ ...view, device: { ...latest, spare: device.spare, successor: device.successor } }) ?? {},
+    );
+  } else if (step && signerOn(state, device)?.entry.index === entry.index) {
     await session.act(step);
   }
 }

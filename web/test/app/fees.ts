@@ -1,7 +1,7 @@
 /** Fees that are not those of the page's first moment, or that only a crowded exchange asks. */
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import { type DescMessage, fromBinary, type MessageShape, toBinary } from "@bufbuild/protobuf";
 import { verifier } from "@tidewell/quayside";
 import type { APIResponse, Route } from "playwright-core";
 import { eventually } from "../../../sdk/typescript/test/devnet.js";
@@ -16,20 +16,28 @@ export const answer = (route: Route, response: APIResponse, body: Uint8Array) =>
     body: Buffer.from(body),
   });
 
-/** Has the nodes seem to state other terms. */
-export async function pretend({ page }: Phone, terms: Partial<verifier.GetChainResponse>): Promise<void> {
-  await page.route("**/GetChain", async (route) => {
+/** Changes some fields in each of the verifiers' answers to a method. */
+export async function amend<D extends DescMessage>(
+  { page }: Phone,
+  method: string,
+  schema: D,
+  fields: Partial<MessageShape<D>>,
+) {
+  await page.route(`**/${method}`, async (route) => {
     const response = await route.fetch();
     if (!response.ok()) {
       return route.fulfill({ response });
     }
-    const chain = fromBinary(verifier.GetChainResponseSchema, await response.body());
-    await answer(route, response, toBinary(verifier.GetChainResponseSchema, { ...chain, ...terms }));
+    await answer(route, response, toBinary(schema, { ...fromBinary(schema, await response.body()), ...fields }));
   });
 }
 
+/** Has the nodes seem to state other terms. */
+export const pretend = (phone: Phone, terms: Partial<verifier.GetChainResponse>) =>
+  amend(phone, "GetChain", verifier.GetChainResponseSchema, terms);
+
 export function withdrawalTermsJob({ newPhone }: App): void {
-  test("a withdrawal's review has the date under a long window, and says that a fee is waived only once", async () => {
+  test("a withdrawal's review and receipt have the date under a long window, and it says that a fee is waived only once", async () => {
     const phone = await newPhone();
     const day = 864_000n;
     await pretend(phone, { windowBlocks: 7n * day, periodBlocks: day, withdrawalFee: 10n ** 9n });
@@ -37,6 +45,13 @@ export function withdrawalTermsJob({ newPhone }: App): void {
     const all = await phone.card("Balance").locator("strong").innerText();
     await reviewWithdrawal(phone, "Standard", all.replace(" USD", ""), await newAddress());
     await phone.see(/In 7 days 2\d h \(\d+ \w+ 20\d\d, .*\) at the soonest/, "After that it fails without the fee");
+    await amend(phone, "GetTransaction", verifier.GetTransactionResponseSchema, { blocksToFinal: 7n * day });
+    await phone.page.unroute("**/GetChain");
+    await phone.tap("Back");
+    await reviewWithdrawal(phone, "Standard", "5.00", await newAddress());
+    await phone.tap("Withdraw 5.00 USD");
+    await phone.see("Receipt");
+    await phone.see(/another 7 days \(\d+ \w+ 20\d\d, /);
     await phone.page.unrouteAll({ behavior: "ignoreErrors" });
     await phone.close();
   });

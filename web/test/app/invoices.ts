@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { placeOrder, transfer, withdraw } from "@tidewell/quayside";
 import { signerOf, Spare } from "../../app/src/keys.js";
-import { debits, pay, review } from "./payments.js";
+import { debits, pay, review, SUBMIT } from "./payments.js";
 import type { App, Phone } from "./stage.js";
 import { newAddress, reviewWithdrawal } from "./withdrawals.js";
 
@@ -83,8 +83,24 @@ export function invoiceJobs(app: App): void {
     await shipper.page.getByLabel("This is a further part").check();
     await shipper.look("further-part");
     await shipper.tap("Review");
+    await shipper.page.context().route(SUBMIT, (route) => route.abort());
     await shipper.tap("Pay 0.01 USD");
+    await shipper.see("Do not send it again");
+    const second = await app.newTab(shipper);
+    await review(second, number, "0.02", "INV-15");
+    await second.see("This invoice is being paid already");
+    await shipper.page.context().unrouteAll({ behavior: "ignoreErrors" });
     await shipper.reach("Posted");
+    await shipper.card("Details").getByText("INV-15", { exact: true }).waitFor();
+    for (const [phone, page] of [
+      [carrier, ""],
+      [carrier, "request/INV-15"],
+      [shipper, "statement"],
+    ] as const) {
+      await phone.open(page);
+      await phone.see(/0\.01 USD/, /^INV-15$/);
+      assert.doesNotMatch(await phone.page.locator("main").innerText(), /INV-15 @/);
+    }
     assert.deepEqual(await debits(client, account, "transfer"), [5000n, 5000n, 1n]);
     await Promise.all([carrier.close(), shipper.close()]);
   });

@@ -1,76 +1,22 @@
 /** A phone or a paper that its owner has given up must stop working, and no other key may. */
 import assert from "node:assert/strict";
-import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { test, type TestContext } from "node:test";
+import { test } from "node:test";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
-import { cancelAfter, formatAddress, verifier } from "@tidewell/quayside";
+import { cancelAfter, verifier } from "@tidewell/quayside";
 import { readKeyFile } from "@tidewell/quayside/node";
 import type { Route } from "playwright-core";
-import { eventually, run } from "../../../sdk/typescript/test/devnet.js";
+import { eventually } from "../../../sdk/typescript/test/devnet.js";
 import { expectKnownBug } from "../known-bug.js";
+import { accountTools, replaceSpare } from "./accounts.js";
 import { answer, pretend } from "./fees.js";
 import { liveKeysOf, sendAndLeave, STORED_DEVICE, takeOver } from "./keys.js";
 import { pay, review, SUBMIT } from "./payments.js";
-import type { App, Phone } from "./stage.js";
+import type { App } from "./stage.js";
 
-async function replaceSpare(phone: Phone): Promise<string> {
-  await phone.open("spare");
-  return phone.keepSpare("Replace the spare key");
-}
-
-export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
-  const keysBecome = (account: bigint, live: string) =>
-    eventually(async () => (await liveKeysOf(client, account)) === live);
-
-  async function phoneFor(t: TestContext): Promise<Phone> {
-    const phone = await newPhone();
-    t.after(phone.close);
-    return phone;
-  }
-
-  /** A key file with an account of its own. */
-  async function newOffice(): Promise<string> {
-    const file = `${crypto.randomUUID()}.key`;
-    const body = (await devnet.quayside("key", "new", file)).trim();
-    await fetch(`${devnet.addresses.app}/faucet`, { method: "POST", body });
-    return file;
-  }
-
-  async function keyFileOf(spare: string, name: string): Promise<string> {
-    const typing = run(join(devnet.folder, "quayside"), ["app", "spare-key", `${name}.key`], { cwd: devnet.folder });
-    typing.child.stdin?.end(spare);
-    await typing;
-    return `${name}.key`;
-  }
-
-  async function emptyWith(file: string, account: bigint): Promise<void> {
-    const all = client.catalog.formatAmount(0, (await client.account(account)).balances[0]?.available ?? 0n);
-    await devnet.quayside("transfer", "--key", file, "--to", "0", all);
-  }
-
-  /** Signs up, and closes the app before the account exists. So the phone still holds the spare key. */
-  async function leaveSignUp(phone: Phone) {
-    const asked = new Promise<string | null>(
-      (tell) => void phone.page.route("**/faucet*", (route) => tell(route.request().postData())),
-    );
-    const [spare, code, office] = await Promise.all([phone.makeKeys(), asked, newOffice()]);
-    await phone.page.goto("about:blank");
-    return { spare, code: code ?? "", office };
-  }
-
-  async function openFor({ code, office }: { code: string; office: string }, ...money: string[]): Promise<bigint> {
-    await writeFile(join(devnet.folder, `${office}.csv`), `public key\n${formatAddress(code)}\n`);
-    await devnet.quayside("onboard", "--key", office, `${office}.csv`);
-    const { account } = await eventually(async () => (await client.findKeys(code)).keys[0]);
-    await devnet.quayside("transfer", "--key", office, "--to", String(account), ...money);
-    return account;
-  }
-
-  async function signUpAndLose(phone: Phone, ...money: string[]) {
-    const left = await leaveSignUp(phone);
-    return { ...left, account: await openFor(left, ...money) };
-  }
+export function lostKeyJobs(app: App): void {
+  const { devnet, client, newTab } = app;
+  const { keysBecome, phoneFor, keyFileOf, emptyWith, works, leaveSignUp, openFor, signUpAndLose } = accountTools(app);
 
   test("a takeover replaces a spare key that the lost phone still holds", async (t) => {
     const [lost, next] = await Promise.all([phoneFor(t), phoneFor(t)]);
@@ -212,9 +158,13 @@ export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
     const { spare, account } = await signUpAndLose(lost, "40", "LAX");
     await takeOver(next, spare);
     await next.tap("Use this phone");
-    await next.keepSpare("Finish");
+    const newer = await next.keepSpare("Finish");
     await keysBecome(account, "false,true");
-    await next.see("40 LAX", "Your new spare key does not work yet");
+    assert.ok(await works(account, newer), "the free key did not go to the new paper");
+    await next.see("40 LAX");
+    await next.page.reload();
+    await next.see("Your new spare key works");
+    await next.look("new-paper-only");
   });
 
   test("before edition 3 too, a takeover with nothing for a fee ends a held spare key", async (t) => {
@@ -289,6 +239,8 @@ export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
     await first.see("Another key can use your account");
     await first.tap("Account");
     await first.look("new-key");
+    const name = await first.page.getByText("Another phone or program").boundingBox();
+    assert.ok(name && name.width >= 150, "the buttons squeeze the key's name, which breaks inside its words");
     await first.tap("It is mine");
     await first.control("It is mine").waitFor({ state: "detached" });
     await replaceSpare(first);
@@ -304,7 +256,7 @@ export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
     await keysBecome(account, "false,true,true,false,true");
   });
 
-  test("a paper that is replaced just after a revocation ends with the new one's addition", async (t) => {
+  test("a paper that is replaced just after a revocation ends next after the new one's addition", async (t) => {
     const [first, second] = await Promise.all([phoneFor(t), phoneFor(t)]);
     const { spare, account } = await first.signUp();
     await takeOver(second, spare);
@@ -315,24 +267,16 @@ export function lostKeyJobs({ devnet, client, newPhone, newTab }: App): void {
     await first.tap("Revoke it");
     await second.see("This phone is signed out");
     await replaceSpare(first);
-    const live = await eventually(async () => /^(\w+,){3}true$/.exec(await liveKeysOf(client, account))?.[0]);
-    assert.equal(live, "false,true,false,true");
-  });
-
-  test("a replacement that cannot pay still ends the old paper, and adds the new one later", async (t) => {
-    const phone = await phoneFor(t);
-    const [{ spare, account, number }, office] = await Promise.all([phone.signUp(), newOffice()]);
-    const file = await keyFileOf(spare, number);
-    await phone.page.route(SUBMIT, (route) => route.abort());
-    await Promise.all([phone.page.waitForRequest(SUBMIT), replaceSpare(phone)]);
-    await emptyWith(file, account);
-    await phone.page.unrouteAll({ behavior: "ignoreErrors" });
-    await keysBecome(account, "false,true,true"); // one key is free
-    await replaceSpare(phone);
-    await keysBecome(account, "false,true,false");
-    await phone.see("Your new spare key does not work yet");
-    await devnet.quayside("transfer", "--key", office, "--to", number, "20", "USD");
-    await keysBecome(account, "false,true,false,true");
+    const ended = await eventually(async () => {
+      const state = await client.account(account);
+      return state.keys[0]?.revoked && state.keys;
+    });
+    assert.equal(ended.map(({ revoked }) => !revoked).join(), "false,true,false,true");
+    // It has signed its proof, the revocation and these two, and nothing but its own reading came between them.
+    const heightOf = async (sequence: bigint) =>
+      (await client.transaction({ key: ended[1]?.index ?? 0n, sequence })).transaction?.height ?? 0n;
+    const blocks = (await heightOf(3n)) - (await heightOf(2n));
+    assert.ok(blocks * client.chain.blockTimeMs < 60_000n, `the old paper worked for another ${blocks} blocks`);
   });
 
   test("a hidden tab adds a new spare key only once", async (t) => {

@@ -10,7 +10,7 @@ import type { App } from "./stage.js";
 /** It uses the admin's key, so it does not run beside the trading jobs. */
 export async function reviewJobs(t: TestContext, { devnet, client, newPhone }: App): Promise<void> {
   const admin = (...args: string[]) => devnet.quayside("market", ...args, "--key", devnet.faucet);
-  const { page, open, tap, fill, see, reach, signUp, close } = await newPhone();
+  const { page, open, tap, fill, see, reach, look, signUp, close } = await newPhone();
   const keyFile = join(devnet.folder, "quoter.key");
   const [{ account }, key] = await Promise.all([signUp(), createKeyFile(keyFile)]);
   await devnet.deposit(keyFile, "50,000 USD", "2000 LAX");
@@ -81,6 +81,52 @@ export async function reviewJobs(t: TestContext, { devnet, client, newPhone }: A
     await see("Do not send it again").finally(() => page.context().setOffline(false));
     await see("Cancelled 6 LAX");
     assert.deepEqual((await client.orders(account, { market: "AWAY-USD" })).orders, []);
+  });
+
+  await t.test("a cancel that is tapped offline outlasts a reload at once", async () => {
+    const review = await list("GONE-USD", "sell", []);
+    await review("sell", "4", "25.00");
+    await tap("Sell 4 LAX");
+    await reach("Posted");
+    await tap("Done");
+    await see(/^Cancel$/);
+    await page.route("**/quayside.v1.*/*", (route) => route.abort());
+    await Promise.all([page.waitForRequest("**/NextSequence"), tap("Cancel")]);
+    await page.reload();
+    await see("this is saved, and is sent once the app connects").finally(() =>
+      page.unrouteAll({ behavior: "ignoreErrors" }),
+    );
+    await eventually(async () => (await client.orders(account, { market: "GONE-USD" })).orders.length === 0);
+  });
+
+  await t.test("a receipt adds up later fills, and a review allows for the rounding of each trade's fee", async () => {
+    const review = await list("LATE-USD", "buy", Array<number>(15).fill(2510));
+    await admin("fees", "LATE-USD", "--maker", "0.1%", "--taker", "0.2%", "--account", "0");
+    await review("sell", "40", "25.00");
+    await see("15 LAX would trade at once, for 375.74 USD after fees.", "may come to 0.14 USD more");
+    await tap("Sell 40 LAX");
+    await see("Sold 15 LAX for 376.50 USD, less a fee of 0.90 USD.");
+    const receipt = page.url();
+    const market = client.catalog.market("LATE-USD").id;
+    await maker.execute(
+      [8, 12].map((lots) => placeOrder({ market, orderId: 100 + lots, side: "buy", price: 2500, lots })),
+    );
+    const total = "Sold 35 LAX for 876.50 USD, less a fee of 1.40 USD.";
+    await see(total);
+    await open("spare");
+    await tap("I have kept it");
+    await see("Some of your open orders may end");
+    await open("trade/market/LATE-USD");
+    await tap("Cancel");
+    await see("Cancelled 5 LAX");
+    await page.goto(receipt);
+    await see(total, "Of that, 20 LAX traded later.", "it was cancelled");
+    await look("later-fills");
+    const id = (await client.statement(account, { latest: true, limit: 1 })).lines.at(-1)?.fill?.orderId ?? 0;
+    assert.match(
+      await devnet.quayside("order", "show", "--account", String(account), "LATE-USD", String(id)),
+      /35 LAX has traded/,
+    );
   });
 
   await t.test("a cancel is saved behind an action that is still sending, and outlasts its expiry", async () => {

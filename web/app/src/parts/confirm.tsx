@@ -11,7 +11,7 @@ import type { Action, Fast, Intent } from "../store.js";
 import { plainly } from "../words.js";
 import { Form, Screen } from "./form.js";
 
-interface Props extends Pick<Intent, "title" | "operations"> {
+interface Props extends Pick<Intent, "title" | "operations" | "invoice"> {
   fast?: Pick<Fast, "to" | "maxFee">;
   label: string;
   onBack: () => void;
@@ -43,7 +43,7 @@ function useBrowserBack(onBack: (() => void) | undefined): void {
 }
 
 /** The last look before signing. However often its button is pressed, it signs once. */
-export function Confirm({ title, operations, fast, label, onBack, onSent, children }: Props) {
+export function Confirm({ title, operations, invoice, fast, label, onBack, onSent, children }: Props) {
   const session = useSession();
   const { act } = session;
   const look = () => doneElsewhere(session, operations[0]);
@@ -64,7 +64,7 @@ export function Confirm({ title, operations, fast, label, onBack, onSent, childr
         setSince(latest);
         throw new Error("tick the box if you mean to do it a second time");
       }
-      await act({ id, title, operations, fast: fast && { ...fast, offering: true } }, { besides });
+      await act({ id, title, operations, invoice, fast: fast && { ...fast, offering: true } }, { besides });
     } catch (error) {
       setSigning(false);
       if (!(error instanceof TwinError) || error.twin.id === twin?.id) {

@@ -4,7 +4,7 @@ import { Loaded, Nothing, Notice } from "../../../src/parts/states.js";
 import { href } from "../../../src/route.js";
 import { isUnderWay } from "../act.js";
 import { settings } from "../settings.js";
-import type { Action } from "../store.js";
+import type { Stored } from "../store.js";
 import { plainly } from "../words.js";
 import { Icon, type IconName } from "./icon.js";
 
@@ -43,7 +43,7 @@ export function Tabs({ tabs, section }: { tabs: Tab[]; section: string }) {
   );
 }
 
-export function Connecting({ error, behind, actions }: { error?: Error; behind?: boolean; actions: Action[] }) {
+export function Connecting({ error, behind, stored }: { error?: Error; behind?: boolean; stored: Stored }) {
   return (
     <Frame>
       <div class="stack connecting">
@@ -56,7 +56,12 @@ export function Connecting({ error, behind, actions }: { error?: Error; behind?:
         ) : (
           <Loaded from={{}}>{() => null}</Loaded>
         )}
-        {actions.filter(isUnderWay).map(({ title }) => (
+        {stored.device?.cancels?.map(({ title }) => (
+          <Notice tone="warn" title={`${title}:`}>
+            this is saved, and is sent once the app connects.
+          </Notice>
+        ))}
+        {stored.actions.filter(isUnderWay).map(({ title }) => (
           <Notice tone="warn" title={`${title}:`}>
             this may have gone through. Do not send it again.
           </Notice>

@@ -2,22 +2,26 @@ import { useChain } from "../../../src/chain.js";
 import { Notice } from "../../../src/parts/states.js";
 import { href } from "../../../src/route.js";
 import { useSession } from "../session.js";
-import { isSpareDue, oldKeys, strangers } from "../upkeep.js";
+import { isSpareDue, oldKeys, sparedPapers, strangers } from "../upkeep.js";
 
 /** Where the account's keys on the chain differ from what the user has asked for. */
 export function KeyWarnings() {
   const chain = useChain();
   const session = useSession();
   const { device } = session;
-  const old = oldKeys(session);
   const fee = chain.amount(0, chain.params.addKeyFee);
   return (
     <>
-      {old.length > 0 && (
+      {oldKeys(session).length > 0 && (
         <Notice tone="warn" title="An old key can still spend your money.">
           Keep the app open until this message goes.
-          {old.some(({ publicKey }) => publicKey === device.spare?.publicKey) &&
-            ` The account needs ${fee} for that. Keep your old paper until then.`}
+          {oldKeys(session).includes(session.entry) && ` That may need ${fee} in the account.`}
+        </Notice>
+      )}
+      {sparedPapers(session).length > 0 && (
+        <Notice tone="warn" title="Keep your old paper: it still works.">
+          The open app ends it once the new one works. If somebody else has it, see{" "}
+          <a href={href("account")}>your keys</a>.
         </Notice>
       )}
       {strangers(session).length > 0 && !device.change && (

@@ -97,7 +97,7 @@ export function Steps({ stage, transaction }: { stage: Stage; transaction?: bigi
       <Step done={reached >= 2} name="Final">
         {reached >= 2
           ? "The exchange’s sums have stood through the time for checking them."
-          : `First, anyone may check the exchange’s sums and have a wrong one thrown out.${blocks ? ` That takes at least another ${inDays(chain.time(blocks))}.` : ""}`}
+          : `First, anyone may check the exchange’s sums and have a wrong one thrown out.${blocks ? ` That takes at least another ${inDays(chain.wait(blocks))}.` : ""}`}
       </Step>
     </ol>
   );

@@ -17,7 +17,9 @@ export function useTicks(keys: verifier.Key[], keptAtFirst: string[] = []) {
             setKept(currentTarget.checked ? kept.filter((one) => one !== publicKey) : [...kept, publicKey])
           }
         />
-        Revoke {tradeOnly && "trading "}key <Hash of={publicKey} />
+        <span>
+          Revoke {tradeOnly && "trading "}key <Hash of={publicKey} />
+        </span>
       </label>
     )),
   };

@@ -10,11 +10,13 @@ import { useSession } from "../session.js";
 import { askFaucet, settings } from "../settings.js";
 import { liveKey } from "../standing.js";
 import { changeDevice } from "../store.js";
-import { isSpareDue, strangers } from "../upkeep.js";
+import { isSpareDue, sparedPapers, strangers } from "../upkeep.js";
 
 function Revoke({ entry: { publicKey }, onBack }: { entry: verifier.Key; onBack: () => void }) {
+  const { device, state } = useSession();
   const revoke = async () => {
-    await changeDevice(({ kept, unwanted }) => ({
+    await changeDevice(({ kept, unwanted, oldPapers = [] }) => ({
+      oldPapers: oldPapers.filter((key) => key !== publicKey),
       kept: kept?.filter((key) => key !== publicKey),
       unwanted: [...unwanted, publicKey],
     }));
@@ -27,6 +29,11 @@ function Revoke({ entry: { publicKey }, onBack }: { entry: verifier.Key; onBack:
           <Facts of={{ Key: <Hash of={publicKey} whole /> }} />
           <p>The phone, program or paper that has this key loses the account for good, and its open orders end.</p>
         </section>
+        {liveKey(state, publicKey) && !liveKey(state, device.sparePublic) && (
+          <Notice tone="bad" title="This may be the only spare key that works.">
+            Without one, losing this phone loses the account. Go on only if somebody else may have it.
+          </Notice>
+        )}
       </Form>
     </Screen>
   );
@@ -81,6 +88,7 @@ export function Account() {
   if (revoking) {
     return <Revoke entry={revoking} onBack={() => setRevoking(undefined)} />;
   }
+  const spared = sparedPapers(session);
   const names = new Map([
     [device.phone.publicKey, "This phone"],
     [device.sparePublic, "Spare key, on paper"],
@@ -100,13 +108,14 @@ export function Account() {
         <Share text={formatAccount(account)} what="number" />
       </section>
       <Card title="Keys that can use this account">
-        <ul class="rows">
+        <ul class="rows keys">
           {state.keys
             .filter(({ revoked }) => !revoked)
             .map((key) => (
               <li>
                 <span>
                   {names.get(key.publicKey) ?? (key.tradeOnly ? "A trading program" : unnamed)}
+                  {spared.includes(key) && <small>It stays until the new spare key works.</small>}
                   <small>
                     <Hash of={key.publicKey} />
                   </small>
@@ -116,10 +125,11 @@ export function Account() {
                     It is mine
                   </button>
                 )}
-                {device.unwanted.includes(key.publicKey) ? (
+                {device.unwanted.includes(key.publicKey) && !spared.includes(key) ? (
                   <Badge tone="warn">Being revoked</Badge>
                 ) : (
-                  !names.has(key.publicKey) && (
+                  !names.has(key.publicKey) &&
+                  key.index !== session.entry.index && (
                     <button class="button danger" onClick={() => setRevoking(key)}>
                       Revoke
                     </button>
@@ -134,6 +144,11 @@ export function Account() {
         </a>
         <p class="quiet">Do that if the paper is lost, or someone else may have seen it.</p>
       </Card>
+      {state.keys.some(({ revoked }) => revoked) && (
+        <a class="button" href={href("find")}>
+          Find a lost phone’s fast withdrawal
+        </a>
+      )}
       {state.cancelAfter > 0n && <DeadMansSwitch />}
       {settings.faucet && opener && (
         <Form

@@ -1,4 +1,4 @@
-import { formatAccount, referenceOf } from "@tidewell/quayside";
+import { formatAccount } from "@tidewell/quayside";
 import { useChain } from "../../../src/chain.js";
 import { moment } from "../../../src/format.js";
 import { Card } from "../../../src/parts/layout.js";
@@ -7,9 +7,9 @@ import { usePoll } from "../../../src/poll.js";
 import { href } from "../../../src/route.js";
 import { isUnderWay } from "../act.js";
 import { awaitsPayout } from "../follow.js";
-import { referencesOf } from "../invoice.js";
 import { Screen } from "../parts/form.js";
 import { Icon } from "../parts/icon.js";
+import { useInvoices } from "../parts/invoices.js";
 import { StageBadge } from "../parts/progress.js";
 import { useSession } from "../session.js";
 import { liveKey } from "../standing.js";
@@ -51,10 +51,8 @@ export function Sent() {
 
 function Received() {
   const chain = useChain();
-  const { client, account, state, requests } = useSession();
-  const asAsked = (posted: string) =>
-    requests.find(({ reference }) => referencesOf(reference, account).all.map(referenceOf).includes(posted))
-      ?.reference ?? posted;
+  const { client, account, state } = useSession();
+  const invoiceIn = useInvoices();
   const polled = usePoll(
     (call) => client.statement(account, { ...call, latest: true, limit: LINES }),
     [state.balances.map(({ available }) => available).join()],
@@ -80,7 +78,7 @@ function Received() {
                       {line.counterparty === undefined ? "Deposit" : `From ${formatAccount(line.counterparty)}`}
                       {line.reference && (
                         <small>
-                          <bdi>{line.reference.startsWith("sha256:") ? asAsked(line.reference) : line.reference}</bdi>
+                          <bdi>{invoiceIn(line)}</bdi>
                         </small>
                       )}
                       <small>{moment(line.timeMs)}</small>

@@ -8,6 +8,7 @@ import { awaitsPayout } from "../follow.js";
 import { Form, Screen } from "../parts/form.js";
 import { QrCode, Share } from "../parts/share.js";
 import { askFaucet, settings } from "../settings.js";
+import { hasHad, liveKey } from "../standing.js";
 import { type Device, signOut, type Stored } from "../store.js";
 
 const FAUCET_RETRY_MS = 5000;
@@ -56,6 +57,7 @@ export function NoAccount({ device }: { device: Device }) {
 export function NoAccess({ device, actions, state }: Required<Stored> & { state?: verifier.GetAccountResponse }) {
   const own = (device.spare ?? device.phone).publicKey;
   const revoked = state?.keys.some((key) => key.revoked && key.publicKey === own);
+  const replaced = state && !hasHad(state, device.phone.publicKey) && device.oldPapers?.[0] !== undefined;
   const account = formatAccount(device.account ?? state?.account ?? 0n);
   return (
     <Screen title="This phone is signed out">
@@ -66,6 +68,16 @@ export function NoAccess({ device, actions, state }: Required<Stored> & { state?
             ? `Its key for account ${account} has been revoked, as when another phone takes over. If that was not you, use your spare key now.`
             : `Account ${account} does not have its key, as after a restore of the exchange, a move that did not get through, or one whose fee it could not pay. Use your spare key now, since a phone that you had revoked may work again.`}
       </p>
+      {replaced && liveKey(state, device.sparePublic) && (
+        <Notice tone="info" title="Your new spare key works.">
+          Start again with it and the account number. The phone gets a key of its own once the account can pay for one.
+        </Notice>
+      )}
+      {replaced && !hasHad(state, device.sparePublic) && (
+        <Notice tone="warn" title="Your new spare key was not added.">
+          Keep the old paper, and start again with that.
+        </Notice>
+      )}
       {actions.filter(isUnderWay).map(({ title }) => (
         <Notice tone="warn" title={`${title}:`}>
           this may have gone through. Check your activity before you send it again.

@@ -12,6 +12,7 @@ import { useState } from "preact/hooks";
 import { useChain } from "../../../src/chain.js";
 import { Notice } from "../../../src/parts/states.js";
 import { href } from "../../../src/route.js";
+import { beingPaid } from "../act.js";
 import { countedFor, readInvoice, referencesOf } from "../invoice.js";
 import { Confirm } from "../parts/confirm.js";
 import { crowdFeeFor, PaymentFacts, type PaymentFees } from "../parts/fee.js";
@@ -55,10 +56,14 @@ function readPayee(text: string): bigint {
   return parseAccount(text);
 }
 
-async function planInvoice({ client, account }: Session, payment: Payment) {
+async function planInvoice({ client, account, actions }: Session, payment: Payment) {
   const { payee, received, follows } = payment;
   const invoice = invoiceOf(payment.invoice, payee);
   const { shared, parts, all } = referencesOf(invoice, payee);
+  const sending = beingPaid(actions, payee, all);
+  if (sending) {
+    throw new Error(`this invoice is being paid already: “${sending.title}” is on its way. Wait for its receipt`);
+  }
   const { used, fee, rulesEdition, nextNumber } = await client.references(account, all);
   const paid = used.filter(({ to }) => to === payee);
   const sumOf = (payments: { asset: number; amount: bigint }[]) =>
@@ -149,6 +154,7 @@ export function Pay({ route: [account = "", text, symbol, reference = "", counte
       <Confirm
         title={`Pay ${sum} to ${formatAccount(plan.payee)}`}
         operations={[plan.operation]}
+        invoice={plan.invoice}
         label={`Pay ${sum}`}
         onBack={() => setPlan(undefined)}
       >

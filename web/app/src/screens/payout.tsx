@@ -1,6 +1,6 @@
 /** Where the money of a posted withdrawal is. */
 import type { verifier } from "@tidewell/quayside";
-import { useChain } from "../../../src/chain.js";
+import { type Chain, useChain } from "../../../src/chain.js";
 import { Notice } from "../../../src/parts/states.js";
 import { usePoll } from "../../../src/poll.js";
 import { Form } from "../parts/form.js";
@@ -37,6 +37,27 @@ function Unsold({ action, payout, fast }: Props & { fast: Fast }) {
       )}
     </>
   );
+}
+
+/** What a fast withdrawal has cost, or at most will, between the account and the address. */
+export function feeForSpeed(chain: Chain, { fast }: Action, { asset, amount }: verifier.Payout): string | undefined {
+  if (fast?.send) {
+    return chain.amount(asset, amount - fast.send.amount);
+  }
+  return fast?.offering ? `up to ${chain.amount(asset, fast.maxFee + chain.params.ledgerFee)}` : undefined;
+}
+
+/** What the statement shows, since a fee can change or be waived after the review. */
+export function WithdrawalFee({ action: { posted, signingId } }: { action: Action }) {
+  const chain = useChain();
+  const { client, account } = useSession();
+  const { data, error } = usePoll(
+    (call) => client.statement(account, { ...call, from: posted?.number, signingId, limit: 1 }),
+    [posted?.number],
+    (page) => (page ? Infinity : 5 * chain.blockMs),
+  );
+  const fee = data?.lines.find(({ transaction, reason }) => transaction === posted?.number && reason === "fee");
+  return <>{fee ? chain.amount(fee.asset, fee.debit) : data ? "None" : error && "Not known"}</>;
 }
 
 export function Payout({ action, payout }: Props) {

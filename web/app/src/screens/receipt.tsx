@@ -1,4 +1,4 @@
-import { formatAddress, type Operation } from "@tidewell/quayside";
+import { formatAddress, invoiceOf, type Operation } from "@tidewell/quayside";
 import { useState } from "preact/hooks";
 import { useChain } from "../../../src/chain.js";
 import { moment } from "../../../src/format.js";
@@ -14,9 +14,9 @@ import { Icon } from "../parts/icon.js";
 import { Progress, StageBadge, useVerdict } from "../parts/progress.js";
 import { useSession } from "../session.js";
 import type { Action } from "../store.js";
-import { tradingPage, tradingResult } from "../trade/result.js";
-import { Since } from "../trade/since.js";
-import { Payout } from "./payout.js";
+import { tradingPage } from "../trade/result.js";
+import { TradingResult } from "../trade/since.js";
+import { feeForSpeed, Payout, WithdrawalFee } from "./payout.js";
 import { destinationOf } from "./withdraw.js";
 
 type Transfer = Operation & { kind: "transfer" };
@@ -27,12 +27,18 @@ function Shown({ action }: { action: Action }) {
   const { tone, why } = useVerdict(action);
   const [anyway, setAnyway] = useState<PaymentFees & { operation: Transfer }>();
   const [op] = action.operations;
-  const invoice = op?.kind === "transfer" && op.reference && <bdi>{op.reference}</bdi>;
+  const invoice = action.invoice ?? (op?.kind === "transfer" ? invoiceOf(op.reference ?? "", op.account) : "");
   if (anyway) {
     const { operation } = anyway;
     return (
-      <Confirm title={action.title} operations={[operation]} label="Pay it as well" onBack={() => setAnyway(undefined)}>
-        <PaymentFacts {...anyway} invoice={operation.reference} asset={operation.asset} />
+      <Confirm
+        title={action.title}
+        operations={[operation]}
+        invoice={invoice}
+        label="Pay it as well"
+        onBack={() => setAnyway(undefined)}
+      >
+        <PaymentFacts {...anyway} invoice={invoice} asset={operation.asset} />
         <p>Go on only if this is not the invoice that you paid before.</p>
       </Confirm>
     );
@@ -50,7 +56,6 @@ function Shown({ action }: { action: Action }) {
   };
   const payout = withdrawalOf(action);
   const to = destinationOf(action);
-  const result = tradingResult(chain, action);
   const onward = tradingPage(chain, action) ?? href();
   return (
     <Screen title="Receipt" back={onward}>
@@ -62,8 +67,7 @@ function Shown({ action }: { action: Action }) {
         <span role="status">
           <StageBadge action={action} />
         </span>
-        {result && <p>{result}</p>}
-        <Since action={action} />
+        <TradingResult action={action} />
         {payout && !why && <Payout action={action} payout={payout} />}
         <Progress action={action} />
         {op?.kind === "transfer" && failureOf(action) === "similar_reference" && (
@@ -73,9 +77,11 @@ function Shown({ action }: { action: Action }) {
       <Card title="Details">
         <Facts
           of={{
-            Invoice: invoice,
+            Invoice: invoice && <bdi>{invoice}</bdi>,
             To: to && <Hash of={formatAddress(to)} whole />,
             Withdrawal: payout && `Number ${payout.number}`,
+            "Fee for speed": payout && feeForSpeed(chain, action, payout),
+            "Exchange’s fee": payout && <WithdrawalFee action={action} />,
             Signed: moment(action.madeMs),
             Transaction: <Hash of={action.transactionId} whole />,
           }}

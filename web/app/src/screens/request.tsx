@@ -11,6 +11,7 @@ import { usePoll } from "../../../src/poll.js";
 import { href } from "../../../src/route.js";
 import { countedIn, likenessTo, type Received as Line, readInvoice, withAliases } from "../invoice.js";
 import { Field, Form, Screen, useAmount } from "../parts/form.js";
+import { useInvoices } from "../parts/invoices.js";
 import { Steps } from "../parts/progress.js";
 import { QrCode, Share } from "../parts/share.js";
 import { useSession } from "../session.js";
@@ -118,6 +119,7 @@ function standingOf(request: PaymentRequest, requests: PaymentRequest[], income?
 
 function Payment({ line }: { line: Line }) {
   const chain = useChain();
+  const invoiceIn = useInvoices();
   const { data: final } = usePoll(
     async (call) =>
       (await chain.reader.transaction(line.transaction, { ...call, signingId: chain.reader.signingId })).state ===
@@ -130,7 +132,7 @@ function Payment({ line }: { line: Line }) {
       title={`Received ${chain.amount(line.asset, line.credit)} from ${formatAccount(line.counterparty ?? 0n)}`}
       note={moment(line.timeMs)}
     >
-      <Facts of={{ "Posted under": <bdi>{line.reference}</bdi> }} />
+      <Facts of={{ "Posted under": <bdi>{invoiceIn(line)}</bdi> }} />
       <Steps stage={final ? "final" : "posted"} transaction={line.transaction} />
     </Card>
   );

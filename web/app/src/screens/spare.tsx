@@ -1,28 +1,51 @@
 import { useChain } from "../../../src/chain.js";
 import { Card } from "../../../src/parts/layout.js";
 import { Notice } from "../../../src/parts/states.js";
+import { usePoll } from "../../../src/poll.js";
 import { href } from "../../../src/route.js";
 import type { Spare } from "../keys.js";
-import { NewSpare } from "../parts/paper.js";
+import { NewSpare, OldPaperAdvice } from "../parts/paper.js";
 import { useTicks } from "../parts/ticks.js";
 import { useSession } from "../session.js";
-import { liveKey } from "../standing.js";
-import { changeDevice } from "../store.js";
-import { newChange } from "../upkeep.js";
+import { liveKey, signerOn } from "../standing.js";
+import { borrow, changeDevice } from "../store.js";
+import { newChange, sparedPapers } from "../upkeep.js";
 
 export function ReplaceSpare() {
   const chain = useChain();
-  const { device, state, available } = useSession();
+  const { client, account, device, state, entry, available } = useSession();
   const own = [device.phone.publicKey, device.sparePublic, ...device.unwanted];
   const others = state.keys.filter((key) => !key.revoked && !own.includes(key.publicKey));
   // If another phone has replaced the paper, any key with full rights may be the present one.
-  const knowsPaper = liveKey(state, device.sparePublic) !== undefined;
+  const knowsPaper = liveKey(state, device.sparePublic) !== undefined || sparedPapers({ device, state }).length > 0;
   const { kept, unwanted, list } = useTicks(
     others,
     device.kept?.filter((key) => others.some((one) => one.publicKey === key) && (knowsPaper || !liveKey(state, key))),
   );
+  const hasOwnKey = entry.publicKey === device.phone.publicKey;
+  const { data: open } = usePoll(
+    (call) => client.orders(account, { ...call, limit: 1 }),
+    [],
+    () => Infinity,
+  );
+  // An order does not say which key placed it, but a key that has never signed has none.
+  const ending = [...unwanted, ...device.unwanted, device.sparePublic];
+  const mayEndOrders =
+    open?.orders[0] !== undefined &&
+    state.keys.some(
+      (key) => !key.revoked && ending.includes(key.publicKey) && key.nextSequence + key.nextForcedSequence > 0n,
+    );
   const replace = async (spare: Spare) => {
-    const [{ publicKey }, purse] = await Promise.all([spare.key(), spare.purse(device.phone.publicKey)]);
+    const [successor, purse] = await Promise.all([spare.key(), spare.purse(device.phone.publicKey)]);
+    const { publicKey } = successor;
+    const papers = [
+      ...sparedPapers({ device, state }).map((key) => key.publicKey),
+      ...(knowsPaper ? [] : unwanted.filter((key) => liveKey(state, key))),
+    ];
+    if (!hasOwnKey) {
+      // The phone must go on signing with whichever paper it does now, until the new one works.
+      borrow(device.phone, { spare: signerOn(state, device)?.key, successor });
+    }
     await changeDevice((old) => ({
       sparePublic: publicKey,
       spareEnded: false,
@@ -30,6 +53,7 @@ export function ReplaceSpare() {
       purses: [purse, ...old.purses],
       kept,
       unwanted: [...old.unwanted, old.sparePublic, ...unwanted].filter((key) => key !== publicKey),
+      oldPapers: [...papers, old.sparePublic],
       change: newChange(),
     }));
     location.replace(href());
@@ -52,11 +76,13 @@ export function ReplaceSpare() {
         </Card>
       )}
       <p class="quiet">It costs {chain.amount(0, fee)}. Your old spare key then stops working.</p>
-      {available(0) < fee && (
-        <Notice tone="warn" title="The account cannot pay that yet.">
-          The new key may then work only once it can. Keep this phone and the old paper safe while the app says so.
+      {mayEndOrders && (
+        <Notice tone="warn" title="Some of your open orders may end.">
+          An order ends with the key that placed it, and a phone places orders with the spare key until it has its own.
+          Look at your orders afterwards.
         </Notice>
       )}
+      <OldPaperAdvice isPoor={available(0) < fee} hasOwnKey={hasOwnKey} />
     </NewSpare>
   );
 }

@@ -2,12 +2,14 @@
 import { type Client, formatAccount, isDropped, parseAccount, type verifier } from "@tidewell/quayside";
 import { useState } from "preact/hooks";
 import { Card, Facts } from "../../../src/parts/layout.js";
+import { Notice } from "../../../src/parts/states.js";
 import { newKey, Spare } from "../keys.js";
 import { Field, Form, Screen } from "../parts/form.js";
 import { Frame } from "../parts/frame.js";
 import { Icon } from "../parts/icon.js";
-import { NewSpare } from "../parts/paper.js";
+import { NewSpare, OldPaperAdvice, unfinishedPaper } from "../parts/paper.js";
 import { useTicks } from "../parts/ticks.js";
+import { pursesOf } from "../purses.js";
 import { accountOpenedBy, connect, liveKey, readAccount } from "../standing.js";
 import { createDevice, type Device } from "../store.js";
 import { endsSignUp, newChange } from "../upkeep.js";
@@ -84,7 +86,7 @@ async function find(code: string, number: string): Promise<Found> {
     const entry = state && liveKey(state, publicKey);
     if (account !== undefined && !entry) {
       throw new Error(
-        `this key does not work for account ${formatAccount(account)}. It may have been replaced by a newer one`,
+        `this key does not work for account ${formatAccount(account)}. It may have been replaced by a newer one. Use that, and keep this one for any fast withdrawal that has not arrived`,
       );
     }
     if (!state && (await client.findKeys(publicKey)).keys.length > 0) {
@@ -107,7 +109,10 @@ function TakeOver({
 }) {
   const others = state?.keys.filter((key) => !key.revoked && key.publicKey !== publicKey) ?? [];
   const { kept, unwanted, list } = useTicks(others);
-  const [replaces, setReplaces] = useState(held);
+  const isPoor = (state?.balances.find(({ asset }) => asset === 0)?.available ?? 0n) < (client?.chain.addKeyFee ?? 0n);
+  // A later paper is held only once the free key is spent, so another would not work.
+  const opened = state && liveKey(state, publicKey)?.openedAccount;
+  const [replaces, setReplaces] = useState(held && (opened === true || !isPoor));
   const [printing, setPrinting] = useState(false);
   if (!state) {
     return (
@@ -122,15 +127,23 @@ function TakeOver({
   }
   const takeOver = async (paper?: Spare) => {
     const device = await newDevice(spare, paper);
-    const phones = state.keys.filter((key) => !key.tradeOnly && !key.openedAccount);
-    device.purses.push(...(await Promise.all(phones.map((key) => spare.purse(key.publicKey)))));
-    const ended = paper ? [...unwanted, publicKey] : unwanted;
-    await createDevice({ ...device, account: state.account, kept, unwanted: ended, change: newChange() });
+    device.purses.push(...(await pursesOf(spare, state)));
+    const oldPapers = paper ? [publicKey] : [];
+    await createDevice({
+      ...device,
+      successor: await paper?.key(),
+      account: state.account,
+      kept,
+      unwanted: [...unwanted, ...oldPapers],
+      oldPapers,
+      change: newChange(),
+    });
   };
   if (printing) {
     return (
       <NewSpare account={state.account} label="Finish" onBack={() => setPrinting(false)} onKept={takeOver}>
         <KeyFee client={client} twice />
+        <OldPaperAdvice isPoor={isPoor} hasOwnKey={false} />
       </NewSpare>
     );
   }
@@ -164,6 +177,11 @@ function Recover({ client, onBack }: { client?: Client; onBack: () => void }) {
     <TakeOver found={found} client={client} onBack={() => setFound(undefined)} />
   ) : (
     <Screen title="Use your spare key" back={onBack}>
+      {unfinishedPaper()?.account && (
+        <Notice tone="warn" title="The new spare key that you began does not work yet.">
+          Type the old one again to finish.
+        </Notice>
+      )}
       <Form label="Find my account" onSubmit={async () => setFound(await find(code, number.trim()))}>
         <Field label="Spare key" value={code} onInput={setCode} code hint="The 32 letters and digits on your paper." />
         <Field label="Account number" value={number} onInput={setNumber} hint="Only if your paper shows one." />
@@ -173,7 +191,10 @@ function Recover({ client, onBack }: { client?: Client; onBack: () => void }) {
 }
 
 export function Welcome({ client }: { client?: Client }) {
-  const [way, setWay] = useState<"new" | "spare">();
+  const [way, setWay] = useState<"new" | "spare" | undefined>(() => {
+    const paper = unfinishedPaper();
+    return paper && (paper.account ? "spare" : "new");
+  });
   const back = () => setWay(undefined);
   return (
     <Frame>

@@ -138,10 +138,12 @@ export function Withdraw() {
   const { windowBlocks, periodBlocks } = chain.params;
   const blocks = windowBlocks + (periodBlocks && periodBlocks - (session.client.verifiedHeight % periodBlocks));
   const wait = inDays(chain.wait(blocks));
-  if (plan) {
+  // The paper may be replaced during a review, and the money must not pass through the old one's purse.
+  if (plan && (plan.maxFee === undefined || liveKey(state, device.sparePublic))) {
     return <Review plan={plan} wait={wait} onBack={() => setPlan(undefined)} />;
   }
   const review = async () => {
+    setPlan(undefined);
     const money = amount.read();
     const address = await readAddress(session, to);
     await session.client.refreshFees();

@@ -7,6 +7,7 @@ import { Loaded } from "../../../src/parts/states.js";
 import { usePoll } from "../../../src/poll.js";
 import { useFinality } from "../parts/finality.js";
 import { Screen } from "../parts/form.js";
+import { useInvoices } from "../parts/invoices.js";
 import { useSession } from "../session.js";
 import { Download } from "./download.js";
 
@@ -33,6 +34,7 @@ export function Statement() {
   const chain = useChain();
   const { client, account } = useSession();
   const finality = useFinality();
+  const invoiceIn = useInvoices();
   const [limit, setLimit] = useState(FIRST_LINES);
   const polled = usePoll(
     (call) => client.statement(account, { ...call, latest: true, limit: limit + 1 }),
@@ -45,7 +47,7 @@ export function Statement() {
         {describe(chain, line)}
         {line.reference && (
           <small>
-            <bdi>{line.reference}</bdi>
+            <bdi>{invoiceIn(line)}</bdi>
           </small>
         )}
         <small>{minute(line.timeMs)}</small>

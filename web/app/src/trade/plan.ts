@@ -10,6 +10,7 @@ import {
   isFarPast,
   type Rates,
   reaches,
+  rounding,
   type Terms,
   worstPrice,
 } from "./terms.js";
@@ -112,6 +113,7 @@ export async function planOrder(reader: Reader, account: bigint, typed: Typed) {
     rates,
     worst,
     likely: estimate(terms, market.tick, rates, others),
+    rounding: rounding(terms, market.tick, rates, others),
     /** The best price, if the limit is far past it. */
     farPast: best !== undefined && isFarPast(terms, best) ? best : undefined,
     meetsOwn,

@@ -13,8 +13,8 @@ export function tradingPage({ catalog }: Chain, { operations: [op] }: Action): s
   return op?.kind === "cancel" || op?.kind === "cancel_all" ? href("trade", "orders") : undefined;
 }
 
-/** What it did in the block that posted it. A title alone would pass a waiting order off as a trade. */
-export function tradingResult(chain: Chain, { posted, stage }: Action): string {
+/** A title alone would pass a waiting order off as a trade. `later` has its fills since it was posted, once they are known. */
+export function tradingResult(chain: Chain, { posted, stage }: Action, later?: verifier.OrderEvent[]): string {
   const op = stage === "posted" || stage === "final" ? posted?.operations[0] : undefined;
   const [first, ...others] = op?.orderEvents ?? [];
   if (op?.kind === "cancel_all" || (op?.kind === "cancel" && first)) {
@@ -25,19 +25,22 @@ export function tradingResult(chain: Chain, { posted, stage }: Action): string {
     return "";
   }
   const size = (lots?: bigint) => (lots ? chain.catalog.formatLots(market.id, lots) : "");
-  const lotsThat = (what: string) => size(op.orderEvents.find(({ kind }) => kind === what)?.lots);
-  const sum = (of: (trade: verifier.Trade) => bigint) => op.trades.reduce((all, trade) => all + of(trade), 0n);
-  const [traded, rested, dropped] = [size(sum(({ lots }) => lots)), lotsThat("rested"), lotsThat("dropped")];
+  const lotsThat = (what: string) => op.orderEvents.find(({ kind }) => kind === what)?.lots;
+  const fills = [...op.trades.map((trade) => ({ ...trade, fee: trade.takerFee })), ...(later ?? [])];
+  const sum = (of: (fill: (typeof fills)[number]) => bigint) => fills.reduce((all, fill) => all + of(fill), 0n);
+  const [traded, rested, dropped] = [sum(({ lots }) => lots), lotsThat("rested"), lotsThat("dropped")].map(size);
+  const since = size(later?.reduce((all, { lots }) => all + lots, 0n));
   const value = chain.amount(market.quote, market.tick * sum(({ lots, price }) => lots * price));
-  const fee = sum(({ takerFee }) => takerFee);
+  const fee = sum((fill) => fill.fee);
   const [verb, sign] = op.side === verifier.OrderSide.BUY ? ["Bought", "plus"] : ["Sold", "less"];
   return [
     traded &&
-      `${verb} ${traded} for ${value}${fee > 0n ? `, ${sign} a fee of ${chain.amount(market.quote, fee)}` : ""}.`,
+      `${verb} ${traded}${rested && !later ? " at once" : ""} for ${value}${fee > 0n ? `, ${sign} a fee of ${chain.amount(market.quote, fee)}` : ""}.`,
     ...op.orderEvents
       .filter(({ kind, reason, incoming }) => kind === "cancelled" && reason === "self_trade" && !incoming)
       .map((own) => `It cancelled your own order of ${chain.deal(own)}.`),
     rested && `${rested} did not trade at once, and became an open order.`,
+    since && `Of that, ${since} traded later.`,
     dropped && `${dropped} did not trade, and was dropped.`,
   ]
     .filter(Boolean)

@@ -21,7 +21,7 @@ const WORDS = {
 
 export function Review({ plan, onBack }: { plan: Plan; onBack: () => void }) {
   const chain = useChain();
-  const { market, order, terms, rates, worst, likely, farPast, meetsOwn } = plan;
+  const { market, order, terms, rates, worst, likely, rounding, farPast, meetsOwn } = plan;
   const recent = useRecent(plan.madeMs, ESTIMATE_MS);
   const words = WORDS[terms.side];
   const money = (units: bigint) => chain.amount(market.quote, units);
@@ -63,6 +63,7 @@ export function Review({ plan, onBack }: { plan: Plan; onBack: () => void }) {
             : "nothing would trade at once."}
           {rest > 0n &&
             ` ${size(rest)} would ${mayRest ? "wait until someone takes it, or you cancel" : "be dropped"}.`}
+          {rounding > 0n && ` Each trade’s fee is rounded up, so they may come to ${money(rounding)} more.`}
         </Notice>
         {farPast !== undefined && (
           <Notice tone="warn" title="Check the price.">

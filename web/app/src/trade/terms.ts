@@ -44,14 +44,33 @@ export function bound({ side, price, lots, slippageBps }: Terms, tick: bigint, {
   return { fee, total: net(side, lots * price * tick, fee) };
 }
 
-/** What would trade at once with these offers, which come best first. */
+/** The part of each of these offers, which come best first, that would trade at once. */
+function taken(terms: Terms, offers: Levels["asks"]) {
+  let left = terms.lots;
+  return offers
+    .filter((offer) => offer.lots > 0n && reaches(terms, offer.price))
+    .map(({ price, lots: offered }) => {
+      const lots = offered < left ? offered : left;
+      left -= lots;
+      return { price, lots };
+    });
+}
+
+/** What would trade at once with these offers, if each price is one order's. */
 export function estimate(terms: Terms, tick: bigint, { takerRate }: Rates, offers: Levels["asks"]) {
   let [lots, value, fee] = [0n, 0n, 0n];
-  for (const level of offers.filter((offer) => offer.lots > 0n && reaches(terms, offer.price))) {
-    const taken = level.lots < terms.lots - lots ? level.lots : terms.lots - lots;
-    lots += taken;
-    value += taken * level.price * tick;
-    fee += feeOn(taken * level.price * tick, takerRate);
+  for (const part of taken(terms, offers)) {
+    lots += part.lots;
+    value += part.lots * part.price * tick;
+    fee += feeOn(part.lots * part.price * tick, takerRate);
   }
   return { lots, fee, total: net(terms.side, value, fee) };
+}
+
+/** How much more than that the fee can be. A book does not show how many orders share a price, and each one's is rounded up. */
+export function rounding(terms: Terms, tick: bigint, { takerRate }: Rates, offers: Levels["asks"]): bigint {
+  return taken(terms, offers).reduce(
+    (all, { price, lots }) => all + lots * feeOn(price * tick, takerRate) - feeOn(lots * price * tick, takerRate),
+    0n,
+  );
 }
