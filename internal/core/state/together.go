@@ -15,7 +15,7 @@ type mark struct {
 // Lanes that are cut by [Join] may write the same cell in different steps, with no cut between.
 func (w *Writer) Step(step uint64) {
 	if e := w.edits; e != nil {
-		e.marks = append(e.marks, mark{step, len(e.indexes)})
+		e.marks = append(e.marks, mark{step, w.kept.count})
 	}
 }
 

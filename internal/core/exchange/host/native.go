@@ -3,9 +3,9 @@
 package host
 
 import (
-	"cmp"
 	"crypto/sha512"
 	"encoding/binary"
+	"unsafe"
 
 	"github.com/tidewell/quayside/internal/core/exchange/events"
 	"github.com/tidewell/quayside/internal/core/sig"
@@ -18,19 +18,21 @@ type Base struct {
 	Recorder *events.Recorder // nil records nothing
 
 	writer *state.Writer // nil if the store is only loaded and set
-	finder *state.Writer // the same, or else one that finds nothing
+	slabs  *state.Directory
 	copies copies
 }
 
 // On returns a base that edits a store in place, through one of its writers. With none, it loads and sets whole cells, as the guest does.
 func On(store *state.Store, writer *state.Writer) *Base {
-	return &Base{State: store, writer: writer, finder: cmp.Or(writer, &noWriter)}
+	h := &Base{State: store, writer: writer, slabs: state.NoSlabs}
+	if writer != nil {
+		h.slabs = writer.Directory()
+	}
+	return h
 }
 
-var noWriter state.Writer
-
 // Find is the part of Get and Peek that a caller can inline. It returns nil if the rest is needed.
-func (h *Base) Find(index uint64) *state.Cell { return h.finder.Find(state.Index(index)) }
+func (h *Base) Find(index uint64) *state.Cell { return h.slabs.Find(state.Index(index)) }
 
 // Load copies a cell out of the state.
 func (h *Base) Load(index uint64, c *[64]byte) {
@@ -38,7 +40,8 @@ func (h *Base) Load(index uint64, c *[64]byte) {
 		h.State.Load(state.Index(index), (*state.Cell)(c))
 		return
 	}
-	*c = *h.writer.Get(state.Index(index))
+	value := *h.Get(index) // or Go would call a function, in case the two overlap
+	*c = value
 }
 
 // Store copies a cell into the state.
@@ -51,12 +54,19 @@ func (h *Base) Store(index uint64, c *[64]byte) {
 }
 
 // Get returns a cell to read, until the next Commit.
-func (h *Base) Get(index uint64) *[64]byte {
+func (h *Base) Get(index uint64) *[64]byte { return h.getOr(index, (*Base).getSlowly) }
+
+// getOr can be inlined, since Go counts a call of a parameter as cheap. So can editBy.
+func (h *Base) getOr(index uint64, slowly func(*Base, uint64) *cell) *cell {
+	if slab := h.slabs.Slab(index); slab != nil {
+		return (*cell)(unsafe.Add(slab, uint32(uint16(index))*state.CellBytes))
+	}
+	return slowly(h, index)
+}
+
+func (h *Base) getSlowly(index uint64) *cell {
 	if h.writer == nil {
 		return h.copies.get(h, index)
-	}
-	if c := h.writer.Find(state.Index(index)); c != nil {
-		return (*cell)(c)
 	}
 	return (*cell)(h.writer.Get(state.Index(index)))
 }
@@ -69,17 +79,25 @@ func (h *Base) Glance(index uint64) *[64]byte { return h.Get(index) }
 
 // Edit returns a cell to change, until the next Commit.
 func (h *Base) Edit(index uint64) *[64]byte {
+	return h.editBy(index, (*copies).edit, (*state.Writer).Edit)
+}
+
+func (h *Base) editBy(index uint64, copied func(*copies, *Base, uint64) *cell, inPlace func(*state.Writer, state.Index) *state.Cell) *cell {
 	if h.writer == nil {
-		return h.copies.edit(h, index)
+		return copied(&h.copies, h, index)
 	}
-	return (*cell)(h.writer.Edit(state.Index(index)))
+	return (*cell)(inPlace(h.writer, state.Index(index)))
 }
 
 // Commit ends a step.
 func (h *Base) Commit() { h.copies.commit(h) }
 
 // Fold is [state.Writer.Fold], between two steps.
-func (h *Base) Fold() { h.finder.Fold() }
+func (h *Base) Fold() {
+	if h.writer != nil {
+		h.writer.Fold()
+	}
+}
 
 // Peek returns a cell to read outside any step. It may miss the edits of one that is under way, and a witness leaves it out.
 func (h *Base) Peek(index uint64) *state.Cell {

@@ -226,7 +226,7 @@ func edit[T any](h *Host, index uint64) *T { return (*T)(unsafe.Pointer(h.Edit(i
 func glance[T any](h *Host, index uint64) *T { return (*T)(unsafe.Pointer(h.glance(index))) }
 
 func (h *Host) glance(index uint64) *cell {
-	if h.CanGlance() {
+	if glances && h.CanGlance() {
 		return h.Glance(index)
 	}
 	return h.Get(index)
