@@ -23,8 +23,9 @@ func (*Host) recordWithdrawal(uint64, uint32, *frame.Withdrawal)                
 func (*Host) recordKey(uint64, *keyCell)                                              {}
 func (*Host) recordLapse(*restingCell)                                                {}
 
-func (*exchange) expectRemovals(uint16) {}
-func (*exchange) prefetchRemovals(bool) {}
+func (*Host) foundHolding(uint32, uint16) uint64 { return 0 }
+func (*exchange) expectRemovals(uint16)          {}
+func (*exchange) prefetchRemovals(bool)          {}
 
 func (*Host) isAtDesk() bool                                      { return false }
 func (*Host) postsAdjustment(uint32, uint16, uint64, uint64) bool { return false }

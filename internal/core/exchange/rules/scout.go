@@ -30,9 +30,10 @@ type scout struct {
 	// These bound what a frame's cancel-alls and takers spread into, by the work that could follow them.
 	branches, fills int
 
-	makers       makerScout
-	removals     removalScout
-	layer, below []branch
+	holdingsFound [1 << guessBits]ref // by a hash of the account and the asset
+	makers        makerScout
+	removals      removalScout
+	layer, below  []branch
 }
 
 // fetchGroup cells are asked for at a time, so that memory works while the next are found.

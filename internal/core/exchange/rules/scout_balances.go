@@ -77,7 +77,7 @@ func (h *Host) stepHoldings() {
 		if holding := as[holdingCell](at.cell); at.at == 0 {
 			next = *holdingsOf(as[annexCell](at.cell), at.account)
 		} else if holding.name.low == uint64(at.asset) {
-			*at.found = at.at
+			*at.found, *s.holdingFound(at.account, at.asset) = at.at, at.at
 		} else {
 			next, digits = holding.children[digits&3], digits>>2
 		}
@@ -96,6 +96,20 @@ func (h *Host) stepHoldings() {
 		}
 	}
 	s.holdings = holdings[:left]
+}
+
+func (s *scout) holdingFound(account uint32, asset uint16) *ref {
+	return &s.holdingsFound[guessAt(uint64(account)<<16|uint64(asset))]
+}
+
+// foundHolding returns the index of a holding that the scout has lately come to, or 0. A cell that names the account and the asset
+// is that holding, since one that is freed is cleared. A witness needs the whole path, and in a team another host may be writing the cell.
+func (h *Host) foundHolding(account uint32, asset uint16) uint64 {
+	index := h.scout.holdingFound(account, asset).in(holdingRegion)
+	if c := as[holdingCell](h.Find(index)); c != nil && h.post.team == nil && c.account == account && c.name.low == uint64(asset) {
+		return index
+	}
+	return 0
 }
 
 // fewChanges are settled sooner without a scout.

@@ -13,6 +13,7 @@ type Scratch struct {
 	*decoded.Frame
 	scout   *Host // it fetches for the operations from scouted on, when they are reached
 	scouted uint32
+	current uint32  // the operation that was last read
 	ahead   []uint8 // the transactions that the scout has yet to finish
 }
 
@@ -47,6 +48,7 @@ func (r *opReader) Next(op *frame.Op) bool {
 		s.scout.scoutFrom(s, r.next)
 	}
 	s.OpAt(r.next, op)
+	s.current = r.next
 	r.next++
 	return true
 }
