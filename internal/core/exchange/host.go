@@ -29,7 +29,11 @@ func NewHostOn(store *state.Store, writer *state.Writer) *Host {
 }
 
 // Edition returns the one in force.
-func (h *Host) Edition() uint32 { return rules.EditionIn(h.Peek(uint64(rules.ParamsCell))) }
+func (h *Host) Edition() uint32 {
+	var params state.Cell
+	h.Load(uint64(rules.ParamsCell), (*[state.CellBytes]byte)(&params))
+	return rules.EditionIn(&params)
+}
 
 func (h *Host) runner(edition uint32) runner {
 	if h.runners[edition] == nil {

@@ -24,7 +24,7 @@ func (t *Trial) Start(under *Store) *Writer {
 // Used returns the cells that have been read or written since Start.
 func (t *Trial) Used() []Index { return t.indexes }
 
-// Peek is [Store.Get] for a prefetcher. In a trial, a cell that has not been used looks empty, which ends the search.
+// Peek is [Store.Get] for a prefetcher, and is not watched. In a trial, a cell that has not been used looks empty, which ends the search.
 // Guesses can read several times as many cells as the rules do, and a witness would have to hold them all.
 func (s *Store) Peek(i Index) *Cell {
 	if s.via != nil {
@@ -32,7 +32,7 @@ func (s *Store) Peek(i Index) *Cell {
 			return &zeroPage[0]
 		}
 	}
-	return s.Get(i)
+	return s.cell(i)
 }
 
 func (t *Trial) slot(i Index) *int32 {
