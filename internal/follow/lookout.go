@@ -15,10 +15,11 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/net/retry"
 )
 
 const (
-	// A lookout saves its header no oftener than lookInterval. It shows it that often, or every retryInterval while no node answers.
+	// A lookout saves its header no oftener than lookInterval. It shows it that often, or backs off from retryInterval while no node answers.
 	lookInterval  = time.Second
 	retryInterval = 100 * time.Millisecond
 	showPatience  = 2 * lookInterval
@@ -247,14 +248,16 @@ func (l *Lookout) keepShown(ctx context.Context) {
 func inRounds(ctx context.Context, round func(context.Context) (answered bool)) {
 	var rounds sync.WaitGroup
 	defer rounds.Wait()
-	for ctx.Err() == nil {
+	for wait := (retry.Backoff{First: 2 * retryInterval}); ctx.Err() == nil; {
 		due, ended := time.Now().Add(lookInterval), make(chan bool, 1)
 		rounds.Go(func() { ended <- round(ctx) })
 		select {
 		case answered := <-ended:
 			pause := time.Until(due)
-			if !answered {
-				pause = min(pause, retryInterval)
+			if answered {
+				wait.Reset()
+			} else {
+				pause = min(pause, wait.Next())
 			}
 			clock.Sleep(ctx, pause)
 		case <-time.After(lookInterval):

@@ -79,7 +79,7 @@ func (c *Client) Meet(adverts ...Advert) {
 	next := &roster{adverts: known, all: slices.Clone(c.listed)}
 	if !slices.Equal(set, c.genesis.Validators) {
 		for _, a := range known {
-			if !c.identity.is(a.Key) {
+			if !c.gate.is(a.Key) {
 				next.seat(c, old, call.URL(a.Address))
 			}
 		}

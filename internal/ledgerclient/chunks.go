@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/net/retry"
 )
 
 const (
@@ -139,7 +140,7 @@ func (c *Client) tryChunk(ctx context.Context, of ledger.Summary, timeout time.D
 	d, err := first(ctx, c, hedge, func(ctx context.Context, n *node) (*ledger.Data, error) {
 		d, err := c.chunkFrom(ctx, n, of, timeout)
 		go func(err error) {
-			for mayPass(err) && clock.Sleep(ctx, patience) {
+			for wait := (retry.Backoff{First: patience, Longest: 2 * patience}); mayPass(err) && wait.Wait(ctx); {
 				var d *ledger.Data
 				if d, err = c.chunkFrom(ctx, n, of, timeout); err == nil {
 					retried.Store(d)

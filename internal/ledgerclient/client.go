@@ -42,8 +42,6 @@ const (
 	callTimeout = 5 * time.Second
 	// pollTimeout bounds a call that a node may hold for 20 s.
 	pollTimeout = time.Minute
-	// retryPause follows a try in which every node failed.
-	retryPause = 50 * time.Millisecond
 )
 
 // ErrUnreachable means that no ledger node gave a usable answer. Try again.
@@ -57,7 +55,7 @@ type Client struct {
 	chain    frame.ChainID
 	signers  signers
 	http     *http.Client
-	identity identity
+	gate     gate
 	listed   []*node
 	roster   atomic.Pointer[roster]
 	meeting  sync.Mutex // keeps the roster and the ranking in step
@@ -77,10 +75,13 @@ type Client struct {
 }
 
 type node struct {
-	url    string
-	api    apiconnect.LedgerServiceClient
-	outbox outbox
-	held   held
+	url   string
+	api   apiconnect.LedgerServiceClient
+	held  held
+	moves sentMoves
+
+	// The game's transactions have a queue of their own, so that they wait behind nothing else.
+	plays, others outbox
 
 	answers, timing atomic.Bool // it gave its last status; watchTip is asking for one
 }
@@ -97,8 +98,9 @@ func New(g *genesis.Genesis, addresses []string) (*Client, error) {
 	transport := c.http.Transport.(*http.Transport)
 	bounds := &fence{faulty: c.faulty, resolve: net.DefaultResolver.LookupNetIP, connect: transport.DialContext}
 	transport.DialContext = bounds.dial
-	c.identity.init(transport, c.chain)
-	c.http.Transport = &c.identity
+	c.gate.init(transport, c.chain)
+	c.gate.blockTime, c.gate.faulty, c.gate.doors = g.BlockTime(), c.faulty, map[string]*door{}
+	c.http.Transport = &c.gate
 	var err error
 	if c.Client, err = light.New(g, c.http, addresses); err != nil {
 		return nil, err

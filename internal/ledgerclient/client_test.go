@@ -24,6 +24,7 @@ import (
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
+	"github.com/tidewell/quayside/internal/sys/net/call"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
@@ -48,12 +49,26 @@ func start(t testing.TB, validators int) (*validatortest.Cluster, context.Contex
 }
 
 func mockNode(t *testing.T, handler http.HandlerFunc) string {
-	server := httptest.NewUnstartedServer(handler)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		handler(&namesAChain{w}, r)
+	}))
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()
 	t.Cleanup(func() { _ = server.Config.Close() })
 	return server.URL
+}
+
+// namesAChain makes a mock's refusals a node's, and not a proxy's.
+type namesAChain struct{ http.ResponseWriter }
+
+func (w *namesAChain) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *namesAChain) WriteHeader(status int) {
+	if status >= http.StatusBadRequest && w.Header().Get(call.ChainHeader) == "" {
+		w.Header().Set(call.ChainHeader, "any")
+	}
+	w.ResponseWriter.WriteHeader(status)
 }
 
 // relay is a node that gives what the one at address gives, changed by edit.

@@ -92,11 +92,11 @@ func (c *Client) Show(ctx context.Context, header []byte, answered func(judged b
 
 // SigningID returns the id that the next block's signatures must cover, as the nodes agree on it. It keeps trying until ctx ends.
 func (c *Client) SigningID(ctx context.Context) (frame.ChainID, error) {
-	for {
+	for wait := c.Backoff(); ; {
 		at, err := c.Cursors(ctx)
 		if err == nil {
 			return frame.ReadSigningID(at.SigningId, c.chain)
-		} else if errors.Is(err, call.ErrOtherChain) || ctx.Err() != nil {
+		} else if errors.Is(err, call.ErrOtherChain) || !wait.Wait(ctx) {
 			return frame.ChainID{}, err
 		}
 	}

@@ -2,6 +2,7 @@ package ledgerclient
 
 import (
 	"context"
+	"net/http"
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/ledger"
@@ -23,4 +24,13 @@ func (c *Client) CheckpointWithSlack(ctx context.Context, slack int) (Checkpoint
 
 func (c *Client) AskFirst(node int) {
 	c.ranking.replace(c.ranking.order(time.Now())[0], node, time.Now())
+}
+
+func (c *Client) RegisterProtocol(scheme string, transport http.RoundTripper) {
+	c.gate.RegisterProtocol(scheme, transport)
+}
+
+func (c *Client) Get(ctx context.Context, url string) error {
+	_, err := download(ctx, c.http, url, 0)
+	return err
 }

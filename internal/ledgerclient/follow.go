@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
 	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/net/retry"
 )
 
 const (
@@ -45,7 +46,7 @@ func (c *Client) Follow(ctx context.Context, from uint64, fn func(Block) error) 
 
 	next := max(from, 1)
 	var last *blockPlace
-	for {
+	for wait := c.Backoff(); ; {
 		err := c.stream(ctx, next, func(eras era.List, b *Block) error {
 			switch {
 			case last != nil && !last.in(eras):
@@ -58,6 +59,7 @@ func (c *Client) Follow(ctx context.Context, from uint64, fn func(Block) error) 
 			err := fn(*b)
 			if err == nil {
 				last, next = new(b.place()), next+1
+				wait.Reset()
 			}
 			return err
 		})
@@ -65,7 +67,7 @@ func (c *Client) Follow(ctx context.Context, from uint64, fn func(Block) error) 
 			return err
 		}
 		c.Rotate()
-		clock.Sleep(ctx, retryPause) // the next stream notices if ctx has ended
+		wait.Wait(ctx) // the next stream notices if ctx has ended
 	}
 }
 
@@ -127,7 +129,7 @@ func (c *Client) prefetch(ctx context.Context, height uint64, ready chan<- fetch
 // Block returns the block at height, and waits for it if need be. It fails only
 // with the context's error or [ErrPruned].
 func (c *Client) Block(ctx context.Context, height uint64) (Block, error) {
-	for timeout := c.blockTimeout; ; {
+	for timeout, wait := c.blockTimeout, c.Backoff(); ; {
 		block, err := c.tryBlock(ctx, height, timeout)
 		if err == nil {
 			c.tip.raise(block.place())
@@ -140,10 +142,16 @@ func (c *Client) Block(ctx context.Context, height uint64) (Block, error) {
 		if errors.Is(err, errThinLink) {
 			timeout *= 2
 		}
-		if !clock.Sleep(ctx, retryPause) {
+		if !wait.Wait(ctx) {
 			return Block{}, ctx.Err()
 		}
 	}
+}
+
+// Backoff is for asking the nodes again after all have failed. It costs a fraction of a block once they are back.
+// The client itself keeps to each node's Retry-After.
+func (c *Client) Backoff() *retry.Backoff {
+	return &retry.Backoff{First: minPatience, Longest: min(max(c.genesis.BlockTime()/2, 4*minPatience), retry.Longest)}
 }
 
 // errThinLink means that downloads ran out of time as they were arriving. With no more time, they might never come.

@@ -19,8 +19,8 @@ import (
 // Identify proves key to the nodes from now on. If it is a validator's, the
 // operator's or a staker's, they give this client room that strangers cannot take.
 func (c *Client) Identify(key ed25519.PrivateKey) {
-	c.identity.key.Store(&key)
-	c.identity.passes.Purge()
+	c.gate.key.Store(&key)
+	c.gate.passes.Purge()
 }
 
 // Identified returns a client that proves the same key, if there is one, to any node of the chain.
@@ -32,7 +32,7 @@ type identified struct {
 }
 
 func (i identified) Do(request *http.Request) (*http.Response, error) {
-	if key := i.ledger.identity.key.Load(); key != nil {
+	if key := i.ledger.gate.key.Load(); key != nil {
 		request.Header.Set(pass.Header, pass.Sign(*key, i.ledger.chain, request.URL.Host))
 	}
 	return i.http.Do(request)

@@ -11,7 +11,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/sys/net/retry"
 )
 
 const (
@@ -27,17 +28,19 @@ const (
 
 var errOutboxFull = errors.New("too much is already waiting for this node")
 
-// outbox is the queue for one node. A sender runs while it is not empty.
+// outbox is a queue for one node. A sender runs while it is not empty.
 type outbox struct {
 	mu      sync.Mutex
 	parcels []parcel
 	bytes   int
 	sending bool
-	moves   sentMoves
 }
 
 func (c *Client) post(n *node, p parcel) {
-	o := &n.outbox
+	o := &n.others
+	if p.plays {
+		o = &n.plays
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.dropRepeats(p)
@@ -50,7 +53,7 @@ func (c *Client) post(n *node, p parcel) {
 	o.parcels, o.bytes = append(o.parcels, p), o.bytes+p.bytes
 	if !o.sending {
 		o.sending = true
-		go c.drain(n)
+		go c.drain(n, o)
 	}
 }
 
@@ -80,8 +83,10 @@ func (o *outbox) dropRepeats(p parcel) {
 	o.parcels = slices.DeleteFunc(o.parcels, func(p parcel) bool { return len(p.txs) == 0 })
 }
 
-func (c *Client) drain(n *node) {
-	for parcels := n.outbox.take(); len(parcels) > 0; parcels = n.outbox.take() {
+// drain asks a node that is away again with the transactions themselves. Under a rate limit, a probe would take their turn.
+func (c *Client) drain(n *node, o *outbox) {
+	wait := retry.Backoff{Longest: playPause(c.genesis.BlockTime())}
+	for parcels := o.take(); len(parcels) > 0; parcels = o.take() {
 		var calls sync.WaitGroup
 		groups := requests(parcels)
 		failures := make([]error, len(groups))
@@ -89,15 +94,21 @@ func (c *Client) drain(n *node) {
 			calls.Go(func() { failures[i] = c.send(n, groups[i]) })
 		}
 		calls.Wait()
-		failed := false
+		var failure error
 		for i, err := range slices.Backward(failures) {
 			if away(err) {
-				failed = true
-				n.outbox.putBack(groups[i])
+				failure = err
+				o.putBack(groups[i])
 			}
 		}
-		if failed {
-			c.awaitNode(n)
+		if failure == nil {
+			wait.Reset()
+			continue
+		}
+		if o.review(failure, time.Now()); wait.Wait(c.life) {
+			o.review(nil, time.Now())
+		} else {
+			o.review(c.life.Err(), time.Now().Add(keepBlocks*c.genesis.BlockTime()))
 		}
 	}
 }
@@ -106,18 +117,6 @@ func (c *Client) drain(n *node) {
 func away(err error) bool {
 	code := connect.CodeOf(err)
 	return err != nil && code != connect.CodeResourceExhausted && code != connect.CodeInvalidArgument
-}
-
-// awaitNode returns once the node takes requests again, or nothing waits for it. It asks with
-// empty ones, since a node that is catching up needs its link for that.
-func (c *Client) awaitNode(n *node) {
-	for clock.Sleep(c.life, retryPause) {
-		_, err := c.request(n, nil)
-		if left := n.outbox.review(err, time.Now()); left == 0 || err == nil {
-			return
-		}
-	}
-	n.outbox.review(c.life.Err(), time.Now().Add(keepBlocks*c.genesis.BlockTime()))
 }
 
 // putBack returns parcels, whose callers have had their answer, to the head of the queue.
@@ -132,7 +131,7 @@ func (o *outbox) putBack(parcels []parcel) {
 }
 
 // review gives a failure to the callers who wait, and drops what has failed and is too old.
-func (o *outbox) review(failure error, now time.Time) (left int) {
+func (o *outbox) review(failure error, now time.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for i := range o.parcels {
@@ -148,7 +147,6 @@ func (o *outbox) review(failure error, now time.Time) (left int) {
 		}
 		return stale
 	})
-	return len(o.parcels)
 }
 
 // take removes as many parcels as would fit in one request.
@@ -170,20 +168,15 @@ func (o *outbox) take() []parcel {
 // requests puts the game's parcels in small requests of their own. They can go
 // side by side, since none of its transactions waits for another.
 func requests(parcels []parcel) (groups [][]parcel) {
-	var others []parcel
+	if !parcels[0].plays {
+		return [][]parcel{parcels}
+	}
 	room := 0
 	for _, p := range parcels {
-		if !p.plays {
-			others = append(others, p)
-			continue
-		}
 		if p.bytes > room {
 			groups, room = append(groups, nil), playBytes
 		}
 		groups[len(groups)-1], room = append(groups[len(groups)-1], p), room-p.bytes
-	}
-	if len(others) > 0 {
-		groups = append(groups, others)
 	}
 	return groups
 }
@@ -200,7 +193,7 @@ func (c *Client) send(n *node, parcels []parcel) error {
 	}
 	now := time.Now()
 	for i, tx := range all {
-		isCopy := offered[i].Before(n.outbox.moves.cover(tx, now))
+		isCopy := offered[i].Before(n.moves.cover(tx, now))
 		if !isCopy && !n.held.has(tx, now) && !c.inBlocks.has(tx, now) {
 			txs, places = append(txs, tx), append(places, i)
 		}
@@ -209,7 +202,7 @@ func (c *Client) send(n *node, parcels []parcel) error {
 	refusals := make([]*api.LedgerRefusal, len(all))
 	if len(txs) > 0 {
 		var refused []*api.LedgerRefusal
-		refused, err = c.request(n, txs)
+		refused, err = c.request(n, txs, parcels[0].plays)
 		for i, refusal := range refused {
 			var kept time.Duration
 			refusals[places[i]] = refusal
@@ -217,7 +210,7 @@ func (c *Client) send(n *node, parcels []parcel) error {
 				kept = heldBlocks * c.genesis.BlockTime()
 				n.held.add(txs[i], now.Add(kept))
 			}
-			n.outbox.moves.cover(txs[i], time.Now().Add(kept))
+			n.moves.cover(txs[i], time.Now().Add(kept))
 		}
 	}
 	for _, p := range parcels {
@@ -230,13 +223,19 @@ func (c *Client) send(n *node, parcels []parcel) error {
 }
 
 // request returns a refusal, or nil, for each transaction.
-func (c *Client) request(n *node, txs [][]byte) ([]*api.LedgerRefusal, error) {
+func (c *Client) request(n *node, txs [][]byte, plays bool) ([]*api.LedgerRefusal, error) {
 	ctx, cancel := context.WithTimeout(c.life, callTimeout)
 	defer cancel()
+	if plays {
+		ctx = asPlay(ctx)
+	}
+	if slices.ContainsFunc(txs, ledger.IsMove) {
+		c.gate.moved()
+	}
 	response, err := n.api.Submit(ctx, &api.LedgerSubmitRequest{Transactions: txs})
 	if err != nil {
 		n.held.forget() // it may be restarting
-		n.outbox.moves.forget()
+		n.moves.forget()
 		return nil, fmt.Errorf("%s: %w", n.url, err)
 	}
 	refusals := make([]*api.LedgerRefusal, len(txs))

@@ -6,9 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tidewell/quayside/api"
 )
+
+// limitPatience is how long a roll call keeps asking a node whose proxy turns it away.
+const limitPatience = time.Second
 
 // NodeStatus is what one node says of itself, or why it said nothing.
 type NodeStatus struct {
@@ -26,6 +30,10 @@ func (c *Client) Statuses(ctx context.Context) []NodeStatus {
 	for i, n := range r.all {
 		calls.Go(func() {
 			status, err := c.status(ctx, n)
+			// A limit that the nodes share may never let so many calls through at once.
+			for wait, end := c.Backoff(), time.Now().Add(limitPatience); mayBeLimit(err) && time.Now().Before(end) && wait.Wait(ctx); {
+				status, err = c.status(ctx, n)
+			}
 			statuses[i] = NodeStatus{Address: n.url, Status: status, Err: err}
 		})
 	}

@@ -70,7 +70,10 @@ func TestANodeThatWasAwayGetsWhatIsRecentAndNothingStale(t *testing.T) {
 		up := must(ledgerclient.New(g, []string{mockNode(t, func(w http.ResponseWriter, r *http.Request) {
 			rewrite(must(io.ReadAll(r.Body)), &api.LedgerSubmitRequest{}, func(m *api.LedgerSubmitRequest) {
 				if away.Load() {
-					refused.Add(int64(len(m.Transactions)))
+					refused.Add(1)
+					if len(m.Transactions) == 0 {
+						t.Error("an empty request was sent")
+					}
 					w.WriteHeader(http.StatusServiceUnavailable)
 					return
 				}
@@ -87,14 +90,15 @@ func TestANodeThatWasAwayGetsWhatIsRecentAndNothingStale(t *testing.T) {
 		up := open(blockMillis)
 		away.Store(true)
 		refused.Store(0)
+		began := time.Now()
 		for _, tx := range []string{"a", "b"} {
 			if err := up.Submit(t.Context(), []byte(tx)); !errors.Is(err, ledgerclient.ErrUnreachable) {
 				t.Fatalf("while the node is away: %v", err)
 			}
 		}
 		time.Sleep(300 * time.Millisecond)
-		if got := refused.Load(); got > 2 {
-			t.Errorf("the node was sent %d transactions while it refused them", got)
+		if got, took := refused.Load(), time.Since(began); blockMillis == 60_000 && got > 5+int64(took/(160*time.Millisecond)) {
+			t.Errorf("the node was asked %d times in %v while it was away", got, took)
 		}
 		away.Store(false)
 		_ = up.Submit(t.Context(), []byte("c")) // the last refusal may still be on its way

@@ -15,8 +15,8 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/merkle"
-	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/net/call"
+	"github.com/tidewell/quayside/internal/sys/net/retry"
 )
 
 // Account returns an address's balances and next sequence number, as more nodes
@@ -100,7 +100,8 @@ func keepAsking[T any](ctx context.Context, c *Client, ask func(context.Context,
 	for i, n := range c.nodes {
 		go func() {
 			learn := sync.OnceFunc(func() { _ = c.Eras.LearnFrom(ctx, n.signed) }) // failing that, its key counts for nothing
-			for again := true; again; again = clock.Sleep(ctx, retryPause) {
+			failed, differed := retry.Backoff{First: firstPause}, retry.Backoff{First: firstPause, Longest: 2 * firstPause}
+			for again := true; again; {
 				vouched, voucher := withVoucher(ctx)
 				value, err := ask(vouched, n)
 				signer, signed := voucher.signer()
@@ -110,6 +111,11 @@ func keepAsking[T any](ctx context.Context, c *Client, ask func(context.Context,
 				select {
 				case answers <- vouchedAnswer[T]{answer[T]{value, err}, i, signer, signed}:
 				case <-ctx.Done():
+				}
+				if err != nil {
+					again = failed.After(ctx, err)
+				} else { // nodes that are a block apart agree only for part of a block
+					again = differed.Wait(ctx)
 				}
 			}
 		}()

@@ -25,8 +25,8 @@ const (
 	MaxAnswerBytes = 1 << 20
 	// callTimeout bounds a call that a node should answer at once.
 	callTimeout = 5 * time.Second
-	// retryPause follows a node's answer that settled nothing.
-	retryPause = 50 * time.Millisecond
+	// firstPause follows a node's first answer that settled nothing.
+	firstPause = 50 * time.Millisecond
 )
 
 // ErrUnreachable means that no ledger node gave a usable answer. Try again.

@@ -65,14 +65,16 @@ func newContact(g *genesis.Genesis, up *ledgerclient.Client) *Contact {
 func since(t time.Time) time.Duration { return max(time.Since(t), time.Since(t.Round(0))) }
 
 func (c *Contact) keep(ctx context.Context) error {
-	for patience := firstRollCall; ; {
+	for patience, wait := firstRollCall, c.up.Backoff(); ; {
+		pause := contactInterval
 		if c.renew(ctx, patience) {
 			patience = firstRollCall
+			wait.Reset()
 		} else {
-			patience = min(2*patience, lastRollCall)
+			patience, pause = min(2*patience, lastRollCall), wait.Next()
 		}
 		c.inquire(ctx)
-		if !clock.Sleep(ctx, contactInterval) {
+		if !clock.Sleep(ctx, pause) {
 			return ctx.Err()
 		}
 	}

@@ -38,13 +38,13 @@ func (p pinned) Do(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := NotFromNode(response); err != nil {
+		return nil, err
+	}
 	serves := response.Header.Get(ChainHeader)
 	if serves == p.chain {
 		return response, nil
 	}
 	_ = response.Body.Close() // nothing in it is wanted
-	if serves == "" {
-		return nil, fmt.Errorf("its answer (HTTP %d) names no chain, so it is not from a node, or from one that needs an upgrade", response.StatusCode)
-	}
 	return nil, fmt.Errorf("%w, %.40q, and the genesis is that of %s", ErrOtherChain, serves, p.chain)
 }
