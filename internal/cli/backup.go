@@ -45,6 +45,7 @@ func (f backupFlags) open(out *Output) (b validator.Backup, _ error) {
 		if b.Archive, err = archive.Open(archive.Config{Location: f.Archive}, f.folder()); err != nil {
 			return b, exitError{err, exitUsage}
 		}
+		b.Archive.ForCommand()
 	}
 	b.Ledger, err = dialLedger(n)
 	return b, err

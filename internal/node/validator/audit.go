@@ -31,6 +31,7 @@ func CheckArchive(ctx context.Context, home string, cfg Config, hooks Hooks, men
 	if err != nil {
 		return r, err
 	}
+	s.archive.ForCommand()
 	k, err := s.idleKeeper()
 	if err != nil {
 		return r, err

@@ -64,6 +64,8 @@ func OpenStopped(ctx context.Context, home string, cfg Config, hooks Hooks, log 
 	if err != nil {
 		return nil, err
 	}
+	set.archive.ForCommand()
+	set.archive.UnreadableAfter = 0 // or a restore would offer to give up what may be sound
 	unlock, err := disk.LockDir(string(set.disk))
 	if err != nil {
 		return nil, fmt.Errorf("stop the node first: %w", err)

@@ -20,5 +20,6 @@ func OpenArchive(homeDir string, cfg Config) (*volumes.Library, error) {
 	if err != nil {
 		return nil, err
 	}
+	files.ForCommand()
 	return history.OpenLibrary(filepath.Join(homeDir, home.DataDir, history.Dir), g.ID(), history.Archiving{Archive: files}, history.Position{}, nil)
 }

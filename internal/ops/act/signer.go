@@ -22,6 +22,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator"
+	"github.com/tidewell/quayside/internal/sys/archive"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/net/call"
 	"github.com/tidewell/quayside/internal/user/network"
@@ -187,6 +188,8 @@ func (s *signer) reclaim(ctx context.Context, o Options, kept uint64, known ...e
 	})
 	if errors.Is(err, validator.ErrArchiveInDoubt) {
 		return fmt.Errorf("the archive of %s may have later blocks: %w. Mend it, or accept their loss with --give-up-archive", s.home, err)
+	} else if errors.Is(err, archive.ErrPassing) || errors.Is(err, archive.ErrSlow) {
+		return fmt.Errorf("the archive of %s may have later blocks: %w. Nothing has been given up; run this again once it answers", s.home, err)
 	} else if err != nil {
 		return fmt.Errorf("the archive of %s may have later blocks: %w. Mend it, or name an empty one in node.toml and add --give-up-archive", s.home, err)
 	}

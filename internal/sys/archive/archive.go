@@ -15,6 +15,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/md5"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -42,8 +43,10 @@ const (
 
 // What can be wrong with an archive. After the last two, putting the file again mends it.
 var (
-	ErrSlow    = errors.New("the archive is too slow")
-	ErrDown    = errors.New("the archive cannot be used")
+	ErrSlow = errors.New("the archive is too slow")
+	ErrDown = errors.New("the archive cannot be used")
+	// ErrPassing is an [ErrDown] that says nothing of the files, as a store's "slow down" or a connection that is cut.
+	ErrPassing = fmt.Errorf("%w for now", ErrDown)
 	ErrMissing = errors.New("the archive lacks a file")
 	ErrDamaged = errors.New("the archive has a damaged file")
 )
@@ -56,7 +59,7 @@ func Failed(err error) bool { return Lost(err) || errors.Is(err, ErrSlow) || err
 
 // store holds bytes by key. A missing key gives [fs.ErrNotExist], and a range past the end too few bytes.
 type store interface {
-	put(ctx context.Context, key string, content io.Reader, size int64) error
+	put(ctx context.Context, key string, content io.Reader, size int64, md5 []byte) error
 	get(ctx context.Context, key string, offset, size int64) (io.ReadCloser, error)
 	// sync makes sure that what can be read at key would survive a power loss.
 	sync(key string) error
@@ -66,25 +69,36 @@ type store interface {
 
 // Archive is safe for concurrent use.
 type Archive struct {
-	// Patience is how long the store may make no progress. Change it only before the first call.
+	// Patience is how long the store may make no progress. Change these three only before the first call.
 	Patience time.Duration
+	// Persistence is how long a call is repeated after an [ErrPassing].
+	Persistence time.Duration
+	// UnreadableAfter is how long a store that is otherwise well must fail to read a file before that is damage. With 0 it never is.
+	UnreadableAfter time.Duration
 
 	store    store
+	remote   bool
 	location string
 	calls    chan struct{}
 	pages    *lru.Cache[Hash, []byte]
+	failing  *lru.Cache[string, time.Time] // by key, since when
 }
 
 func newArchive(s store, location string) *Archive {
 	pages, _ := lru.New[Hash, []byte](cachedPages) // it fails only for no size
-	return &Archive{Patience: defaultPatience, store: s, location: location, calls: make(chan struct{}, maxCalls), pages: pages}
+	failing, _ := lru.New[string, time.Time](maxFailing)
+	_, remote := s.(*bucket)
+	return &Archive{
+		Patience: defaultPatience, Persistence: nodePersistence, UnreadableAfter: defaultUnreadableAfter,
+		store: s, remote: remote, location: location, calls: make(chan struct{}, maxCalls), pages: pages, failing: failing,
+	}
 }
 
 // String returns the folder or the URL.
 func (a *Archive) String() string { return a.location }
 
 // Put stores what write produces, under a name such as "blocks/3/7", and returns once it has read all of it back.
-// It calls write up to twice, for the same bytes. If the archive has that file whole already, it stores nothing.
+// It may call write several times, for the same bytes. If the archive has that file whole already, it stores nothing.
 func (a *Archive) Put(ctx context.Context, name string, write func(io.Writer) error) (File, error) {
 	f, hashes, err := seal(name, write)
 	if err != nil {
@@ -95,7 +109,14 @@ func (a *Archive) Put(ctx context.Context, name string, write func(io.Writer) er
 	} else if !Lost(err) {
 		return f, err
 	}
-	if err := a.upload(ctx, f, write, hashes); err != nil {
+	sum := md5.New() // a bucket under Object Lock takes nothing without it
+	if a.remote {
+		if err := write(sum); err != nil {
+			return f, err
+		}
+		_, _ = sum.Write(hashes) // a hash cannot fail
+	}
+	if _, err := persist(ctx, a, func() (struct{}, error) { return struct{}{}, a.upload(ctx, f, write, hashes, sum.Sum(nil)) }); err != nil {
 		return f, err
 	}
 	if err := a.Check(ctx, f); err != nil {
@@ -122,7 +143,7 @@ func seal(name string, write func(io.Writer) error) (_ File, hashes []byte, _ er
 	return File{Name: name, Size: tree.size, Hash: root}, hashes, nil
 }
 
-func (a *Archive) upload(ctx context.Context, f File, write func(io.Writer) error, hashes []byte) error {
+func (a *Archive) upload(ctx context.Context, f File, write func(io.Writer) error, hashes, sum []byte) error {
 	content, pipe := io.Pipe()
 	written := make(chan error, 1)
 	go func() {
@@ -137,7 +158,7 @@ func (a *Archive) upload(ctx context.Context, f File, write func(io.Writer) erro
 	}()
 	_, err := call(ctx, a, f.Key(), func(ctx context.Context, dog watchdog) (struct{}, error) {
 		size := f.Size + int64(len(hashes))
-		return struct{}{}, a.store.put(ctx, f.Key(), &sending{watch(content, dog.progress), size, dog}, size)
+		return struct{}{}, a.store.put(ctx, f.Key(), &sending{watch(content, dog.progress), size, dog}, size, sum)
 	})
 	_ = content.Close()
 	if own := <-written; own != nil && !errors.Is(own, io.ErrClosedPipe) {
@@ -182,6 +203,10 @@ func (a *Archive) ListAll(ctx context.Context, dir string) ([]File, error) {
 }
 
 func (a *Archive) list(ctx context.Context, dir string, short bool) ([]File, error) {
+	return persist(ctx, a, func() ([]File, error) { return a.listOnce(ctx, dir, short) })
+}
+
+func (a *Archive) listOnce(ctx context.Context, dir string, short bool) ([]File, error) {
 	return call(ctx, a, dir, func(ctx context.Context, dog watchdog) (files []File, _ error) {
 		err := a.store.list(ctx, dir, func(name string, size int64) {
 			dog.progress()
@@ -215,6 +240,16 @@ func (a *Archive) ReadPiece(ctx context.Context, f File, offset, size int64, wan
 // get returns stored bytes, unchecked.
 func (a *Archive) get(ctx context.Context, f File, offset, size int64) ([]byte, error) {
 	key := f.Key()
+	return persist(ctx, a, func() ([]byte, error) {
+		got, err := a.getOnce(ctx, key, offset, size)
+		return got, a.judge(ctx, key, err, func() error {
+			_, err := a.getOnce(ctx, key, offset, size)
+			return err
+		})
+	})
+}
+
+func (a *Archive) getOnce(ctx context.Context, key string, offset, size int64) ([]byte, error) {
 	return call(ctx, a, key, func(ctx context.Context, dog watchdog) ([]byte, error) {
 		body, err := a.store.get(ctx, key, offset, size)
 		if err != nil {

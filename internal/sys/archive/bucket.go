@@ -2,6 +2,8 @@ package archive
 
 import (
 	"context"
+	"crypto/tls"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -10,17 +12,13 @@ import (
 	"net/url"
 	"os"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
-
-	"github.com/tidewell/quayside/internal/sys/disk"
 )
-
-// tries of one read ride out a closed connection. More would make a store that is down pass for a slow one.
-const tries = 2
 
 // bucket is a store that speaks S3.
 type bucket struct {
@@ -52,8 +50,8 @@ func openBucket(c Config) (*bucket, error) {
 	}
 	transport.ResponseHeaderTimeout = 0 // each call has its watchdog
 	b.core, err = minio.NewCore(at.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(c.AccessKey, c.SecretKey, token), Secure: at.Scheme == "https", Region: c.Region, MaxRetries: tries,
-		Transport: storeOnly{transport},
+		Creds: credentials.NewStaticV4(c.AccessKey, c.SecretKey, token), Secure: at.Scheme == "https", Region: c.Region,
+		MaxRetries: 1, Transport: storeOnly{transport}, // the library would repeat neither an upload nor a body that is cut
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the archive's location: %w", err)
@@ -62,11 +60,11 @@ func openBucket(c Config) (*bucket, error) {
 }
 
 // put is one request, so that a crash leaves no parts behind. That limits a file to 5 GiB.
-func (b *bucket) put(ctx context.Context, key string, content io.Reader, size int64) error {
+func (b *bucket) put(ctx context.Context, key string, content io.Reader, size int64, md5 []byte) error {
 	// Signing the content would add nothing to reading it back.
-	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true}
-	_, err := b.core.Client.PutObject(ctx, b.name, path.Join(b.prefix, key), content, size, options)
-	return err
+	options := minio.PutObjectOptions{DisableContentSha256: true}
+	_, err := b.core.PutObject(ctx, b.name, path.Join(b.prefix, key), content, size, base64.StdEncoding.EncodeToString(md5), "", options)
+	return sorted(err)
 }
 
 func (b *bucket) get(ctx context.Context, key string, offset, size int64) (io.ReadCloser, error) {
@@ -74,16 +72,51 @@ func (b *bucket) get(ctx context.Context, key string, offset, size int64) (io.Re
 	if err := options.SetRange(offset, offset+size-1); err != nil {
 		return nil, err
 	}
-	body, _, _, err := b.core.GetObject(ctx, b.name, path.Join(b.prefix, key), options)
+	body, _, header, err := b.core.GetObject(ctx, b.name, path.Join(b.prefix, key), options)
 	switch refusal := minio.ToErrorResponse(err); {
 	case refusal.Code == minio.NoSuchKey:
 		return nil, fs.ErrNotExist
 	case refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return nil, errShort
-	case refusal.StatusCode == http.StatusInternalServerError && refusal.Code == minio.InternalError: // as after it has lost a disk; storing it again does no harm
-		return nil, fmt.Errorf("%w: the store cannot read it", disk.ErrDamaged)
+	case err != nil:
+		return nil, sorted(err)
 	}
-	return body, err
+	var first, last int64
+	if _, err := fmt.Sscanf(header.Get("Content-Range"), "bytes %d-%d/", &first, &last); err == nil {
+		size = last - first + 1
+	}
+	return &promised{body, size}, nil
+}
+
+// promised is the body of an answer. One that ends before the range that it has named was cut on its way, and shows no short file.
+type promised struct {
+	io.ReadCloser
+	left int64
+}
+
+func (p *promised) Read(into []byte) (int, error) {
+	n, err := p.ReadCloser.Read(into)
+	if p.left -= int64(n); err == nil || errors.Is(err, io.EOF) && p.left <= 0 {
+		return n, err
+	}
+	return n, passing{cause: fmt.Errorf("the answer broke off: %w", err)}
+}
+
+// sorted marks every failure as one that may pass, unless the store blames the request, or cannot be the one that was meant.
+func sorted(err error) error {
+	refusal := minio.ToErrorResponse(err)
+	blamed := refusal.StatusCode >= http.StatusMultipleChoices && refusal.StatusCode < http.StatusInternalServerError &&
+		refusal.StatusCode != http.StatusRequestTimeout && refusal.StatusCode != http.StatusTooManyRequests && !slices.Contains(passingCodes, refusal.Code)
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); err == nil || blamed || untrusted {
+		return err
+	}
+	return passing{err, refusal.StatusCode == http.StatusInternalServerError && refusal.Code == minio.InternalError}
+}
+
+// passingCodes come with a status that blames the request. After the last two, the library has learnt the bucket's region.
+var passingCodes = []string{
+	"RequestTimeout", "IncompleteBody", "BadDigest", "OperationAborted", "ConditionalRequestConflict", "SlowDown", "Throttling", "ThrottlingException",
+	"RequestLimitExceeded", "RequestThrottled", minio.AuthorizationHeaderMalformed, minio.InvalidRegion,
 }
 
 func (*bucket) sync(string) error { return nil }
@@ -91,7 +124,7 @@ func (*bucket) sync(string) error { return nil }
 func (b *bucket) list(ctx context.Context, dir string, found func(string, int64)) error {
 	for object := range b.core.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: path.Join(b.prefix, dir) + "/"}) {
 		if object.Err != nil {
-			return object.Err
+			return sorted(object.Err)
 		}
 		found(path.Base(object.Key), object.Size)
 	}

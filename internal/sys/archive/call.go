@@ -50,13 +50,15 @@ func call[T any](outer context.Context, a *Archive, key string, use func(ctx con
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
-	switch {
+	switch mayPass, ok := errors.AsType[passing](err); {
 	case err == nil:
 		return result, nil
 	case outer.Err() != nil:
 		return none, outer.Err()
 	case ctx.Err() != nil:
 		return none, fault(ErrSlow, key, fmt.Sprint("no progress for ", a.Patience))
+	case ok:
+		return none, mayPass.fault(key)
 	case errors.Is(err, fs.ErrNotExist):
 		return none, fmt.Errorf("%w: %s", ErrMissing, key)
 	case errors.Is(err, errShort), errors.Is(err, disk.ErrDamaged):

@@ -32,7 +32,7 @@ type folder struct {
 func (f *folder) path(key string) string { return filepath.Join(f.dir, key) }
 
 // put leaves as much room as it takes, since the disk may be the node's own.
-func (f *folder) put(_ context.Context, key string, content io.Reader, size int64) error {
+func (f *folder) put(_ context.Context, key string, content io.Reader, size int64, _ []byte) error {
 	dir := filepath.Dir(f.path(key))
 	if err := disk.MkdirAll(dir); err != nil {
 		return err

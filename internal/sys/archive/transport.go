@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+
+	"github.com/tidewell/quayside/internal/sys/net/retry"
 )
 
 // prologBytes of an answer must reach its first XML element.
@@ -21,7 +23,9 @@ func (s storeOnly) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	switch span := r.Header.Get("Range"); {
+	switch span, advice := r.Header.Get("Range"), retry.Header(answer.Header); {
+	case answer.StatusCode >= http.StatusTooManyRequests && advice > 0:
+		err = busy{fmt.Errorf("the answer is %q", answer.Status), advice}
 	case answer.StatusCode == http.StatusNotFound:
 		err = expectRoot(answer, "Error")
 	case answer.StatusCode != http.StatusOK:

@@ -62,8 +62,12 @@ func (s *Store) Reach(ctx context.Context, from, last uint64) (reach uint64, _ e
 			if !ok || v.Last <= reach {
 				continue
 			}
-			if v.Last > last && s.givenUp(ctx, v, max(v.First, last+1)) {
-				v.Last = last
+			if v.Last > last {
+				if gone, err := s.givenUp(ctx, v, max(v.First, last+1)); err != nil && !archive.Lost(err) {
+					return 0, err
+				} else if gone {
+					v.Last = last
+				}
 			}
 			reach = max(reach, v.Last)
 		}
@@ -72,12 +76,12 @@ func (s *Store) Reach(ctx context.Context, from, last uint64) (reach uint64, _ e
 }
 
 // givenUp reports whether a volume's block is known to be of an era that had ended below that height.
-func (s *Store) givenUp(ctx context.Context, v Volume, height uint64) bool {
+func (s *Store) givenUp(ctx context.Context, v Volume, height uint64) (bool, error) {
 	b, err := s.readUnchecked(ctx, v, height, false)
 	return err == nil && slices.ContainsFunc(s.Eras().All(), func(e era.Era) bool {
 		_, unsigned := signed.ValidatorsOf(s.Genesis, e).Record(b.Encoded, height)
 		return unsigned == nil && e.Number < s.Eras().At(height).Number
-	})
+	}), err
 }
 
 // having returns the volumes with a block of that height, latest first: of two histories, the later has replaced the other.
