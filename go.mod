@@ -7,7 +7,6 @@ require (
 	connectrpc.com/cors v0.1.0
 	connectrpc.com/grpcreflect v1.3.0
 	filippo.io/edwards25519 v1.2.0
-	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/alecthomas/kong v1.17.0
 	github.com/cometbft/cometbft v0.40.1
 	github.com/cosmos/gogoproto v1.7.2

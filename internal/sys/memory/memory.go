@@ -5,11 +5,10 @@ import (
 	"errors"
 	"runtime/debug"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/procfs"
 )
 
-// Spare returns the bytes that the machine has available, or that the process has left of its control group's limit or of GOMEMLIMIT, whichever is least.
+// Spare returns the bytes that the machine has available, that the process's control groups have left, or that it has left of GOMEMLIMIT, whichever is least.
 func Spare() (uint64, error) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
@@ -19,14 +18,13 @@ func Spare() (uint64, error) {
 	if err != nil || machine.MemAvailableBytes == nil {
 		return 0, errors.Join(errors.New("the system does not say how much memory is available"), err)
 	}
-	limit := uint64(debug.SetMemoryLimit(-1))
-	if group, noLimit := memlimit.FromCgroup(); noLimit == nil {
-		limit = min(limit, group)
-	}
 	self, err := proc.Self()
 	if err != nil {
 		return 0, err
 	}
 	stat, err := self.Stat()
-	return min(*machine.MemAvailableBytes, limit-min(limit, uint64(stat.ResidentMemory()))), err
+	groups, _ := self.Cgroups() // a kernel may have none
+	mounts, _ := self.MountInfo()
+	resident := uint64(stat.ResidentMemory())
+	return min(*machine.MemAvailableBytes, less(uint64(debug.SetMemoryLimit(-1)), resident), spareInGroups(groups, mounts, resident)), err
 }
