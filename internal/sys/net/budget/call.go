@@ -65,7 +65,7 @@ func Meter(next http.Handler) http.Handler {
 			_ = errorWriter.Write(k, r, refusal) // it fails only if the client has gone
 		} else {
 			metered := r.WithContext(context.WithValue(r.Context(), callKey{}, k))
-			metered.Body = &body{Closer: r.Body, from: bufio.NewReaderSize(&source{Reader: r.Body, call: k, emptied: true}, lookahead), ctx: r.Context(), call: k, enveloped: enveloped(r)}
+			metered.Body = &body{Closer: r.Body, from: bufio.NewReaderSize(&source{Reader: r.Body, call: k, emptied: true}, lookahead), ctx: r.Context(), call: k, enveloped: Enveloped(r)}
 			next.ServeHTTP(k, metered)
 		}
 		if r.ProtoMajor > 1 {
@@ -290,8 +290,8 @@ func (b *body) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// enveloped reports whether a request is a run of messages, each behind a flag and its length.
-func enveloped(r *http.Request) bool {
+// Enveloped reports whether a request is a run of messages, each behind a flag and its length.
+func Enveloped(r *http.Request) bool {
 	kind := r.Header.Get("Content-Type")
 	return strings.HasPrefix(kind, "application/grpc") || strings.HasPrefix(kind, "application/connect+")
 }

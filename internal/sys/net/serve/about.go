@@ -19,11 +19,15 @@ import (
 	"github.com/tidewell/quayside/internal/sys/release"
 )
 
-// stamp names the node's chain on every answer: see [call.Pin].
+// stamp names the node's chain on every answer: see [call.Pin]. It also tells proxies to pass a stream on as it comes.
 func (s *Server) stamp(next http.Handler) http.Handler {
 	chain := s.chain.String()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(call.ChainHeader, chain)
+		if budget.Enveloped(r) {
+			w.Header().Set("X-Accel-Buffering", "no")
+			w.Header().Set("Cache-Control", "no-store, no-transform")
+		}
 		next.ServeHTTP(w, r)
 	})
 }

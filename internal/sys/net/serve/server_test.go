@@ -326,3 +326,13 @@ func TestAWastefulAddressIsHeldBack(t *testing.T) {
 	require.NotErrorIs(t, <-ended, context.DeadlineExceeded, "the address kept a crowded connection")
 	require.Equal(t, http.StatusOK, n.get(t.Context(), "/healthz", ""))
 }
+
+func TestEveryStreamTellsProxiesNotToBufferIt(t *testing.T) {
+	n := start(t, plain)
+	for kind, want := range map[string]string{"application/connect+json": "no", "application/grpc-web+proto": "no", "application/proto": ""} {
+		answer, err := http.Post(serve.URL(n.address)+"/large", kind, nil)
+		require.NoError(t, err)
+		require.NoError(t, answer.Body.Close())
+		require.Equal(t, want, answer.Header.Get("X-Accel-Buffering"), kind)
+	}
+}
