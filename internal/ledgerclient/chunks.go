@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -62,16 +61,6 @@ func (c *Client) Offer(ctx context.Context, node int, labels []ledger.Label) ([]
 		return nil, fmt.Errorf("%s: it gave %d answers for %d chunks", c.listed[node].url, len(answers), len(labels))
 	}
 	return answers, err
-}
-
-// Upload sends one node a chunk's bytes.
-func (c *Client) Upload(ctx context.Context, node int, label ledger.Label, data *ledger.Data) (Answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, ChunkTimeout)
-	defer cancel()
-	body := append(net.Buffers{label.Append(nil)}, data.Pieces()...)
-	var answer Answer
-	err := c.postFor(ctx, c.listed[node], "/v1/chunks", &body, ledger.LabelSize+data.Bytes, &answer)
-	return answer, err
 }
 
 func (c *Client) postFor(ctx context.Context, n *node, path string, body io.Reader, size int, answer any) error {

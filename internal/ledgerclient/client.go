@@ -75,10 +75,11 @@ type Client struct {
 }
 
 type node struct {
-	url   string
-	api   apiconnect.LedgerServiceClient
-	held  held
-	moves sentMoves
+	url    string
+	api    apiconnect.LedgerServiceClient
+	held   held
+	moves  sentMoves
+	pieces atomic.Pointer[pieceLimit]
 
 	// The game's transactions have a queue of their own, so that they wait behind nothing else.
 	plays, others outbox

@@ -34,6 +34,7 @@ type limit func(host, path string) (status int, done func())
 type proxied struct {
 	limit      limit
 	retryAfter string
+	mostBytes  int64
 
 	mu    sync.Mutex
 	calls []proxiedCall
@@ -54,6 +55,9 @@ func (p *proxied) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	p.mu.Lock()
 	status, done := p.limit(r.URL.Host, r.URL.Path)
+	if p.mostBytes > 0 && size > p.mostBytes {
+		status = http.StatusRequestEntityTooLarge
+	}
 	p.calls = append(p.calls, proxiedCall{time.Now(), r.URL.Host, r.URL.Path, status == 0, size})
 	p.mu.Unlock()
 	takes := time.Millisecond
@@ -211,4 +215,11 @@ func TestAProxysAnswerIsNoVerdict(t *testing.T) {
 			require.ErrorIs(t, err, context.DeadlineExceeded, "HTTP %d", status)
 		})
 	}
+}
+
+func TestTransactionsGoInAsManyRequestsAsAProxysLimitOnBodiesNeeds(t *testing.T) {
+	p := &proxied{limit: always(0), mostBytes: 3 * int64(len(aPlay))}
+	p.run(t, func(t *testing.T, up *ledgerclient.Client, _ func(func(context.Context))) {
+		require.NoError(t, up.Submit(t.Context(), slices.Repeat([][]byte{aPlay}, 11)...))
+	})
 }

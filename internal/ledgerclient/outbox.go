@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/sys/net/call"
 	"github.com/tidewell/quayside/internal/sys/net/retry"
 )
 
@@ -116,7 +117,7 @@ func (c *Client) drain(n *node, o *outbox) {
 // away tells a node that is down, cut off or behind from one that has refused the request.
 func away(err error) bool {
 	code := connect.CodeOf(err)
-	return err != nil && code != connect.CodeResourceExhausted && code != connect.CodeInvalidArgument
+	return err != nil && code != connect.CodeResourceExhausted && code != connect.CodeInvalidArgument && !call.TooLarge(err)
 }
 
 // putBack returns parcels, whose callers have had their answer, to the head of the queue.
@@ -233,7 +234,17 @@ func (c *Client) request(n *node, txs [][]byte, plays bool) ([]*api.LedgerRefusa
 		c.gate.moved()
 	}
 	response, err := n.api.Submit(ctx, &api.LedgerSubmitRequest{Transactions: txs})
-	if err != nil {
+	if half := len(txs) / 2; half > 0 && call.TooLarge(err) {
+		before, err := c.request(n, txs[:half], plays)
+		if err != nil {
+			return nil, err
+		}
+		after, err := c.request(n, txs[half:], plays)
+		if err != nil {
+			return nil, err
+		}
+		return append(before, after...), nil
+	} else if err != nil {
 		n.held.forget() // it may be restarting
 		n.moves.forget()
 		return nil, fmt.Errorf("%s: %w", n.url, err)

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,8 +20,12 @@ import (
 	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
-// maxUploads bounds the chunks of each standing that are arriving, at up to 8 MiB each. It is what five sequencers could send.
-const maxUploads = 5 * data.MaxWanted
+const (
+	// maxUploads bounds the chunks of each standing that are arriving, at up to 8 MiB each, and those that wait for a piece.
+	// It is what five sequencers could send.
+	maxUploads    = 5 * data.MaxWanted
+	maxUploadName = 64
+)
 
 // chunkService takes and serves chunks. It does so even with no quorum: a node that
 // hears nobody may be one that waits for these very bytes.
@@ -28,6 +33,15 @@ type chunkService struct {
 	*node
 	offers  *budget.Turns
 	uploads *budget.Seats
+	begun   map[budget.Standing]*data.Begun
+}
+
+func newChunkService(n *node, offers *budget.Turns) *chunkService {
+	s := &chunkService{node: n, offers: offers, uploads: budget.NewSeats(maxUploads, "uploads"), begun: map[budget.Standing]*data.Begun{}}
+	for _, standing := range []budget.Standing{budget.Stranger, budget.Staker, budget.Peer} {
+		s.begun[standing] = data.NewBegun(maxUploads)
+	}
+	return s
 }
 
 func answer(w http.ResponseWriter, value any) {
@@ -85,16 +99,26 @@ func (s *chunkService) serveUpload(w http.ResponseWriter, r *http.Request) {
 	var head [ledger.LabelSize]byte
 	_, err = io.ReadFull(r.Body, head[:])
 	label := ledger.ReadLabel(head)
-	if err != nil || r.ContentLength != int64(len(head)+label.Bytes) {
-		http.Error(w, "send a chunk's label and then as many bytes as that says, with a Content-Length", http.StatusBadRequest)
+	name, size := r.URL.Query().Get("upload"), int(r.ContentLength)-len(head)
+	if err != nil || size < 0 || size > label.Bytes || size < label.Bytes && name == "" || len(name) > maxUploadName {
+		http.Error(w, "send a chunk's label and then as many bytes as that says, or a piece of them, with a Content-Length", http.StatusBadRequest)
+		return
+	}
+	_, standing := budget.Identity(r.Context())
+	frames := s.begun[standing].Take(name, label)
+	if cmp.Or(r.URL.Query().Get("offset"), "0") != strconv.Itoa(len(frames)) || len(frames)+size > label.Bytes {
+		http.Error(w, "this piece does not follow what the node has of the chunk; begin again", http.StatusConflict)
 		return
 	}
 	if s.catchingUp(w, label) {
 		return
 	}
-	result := s.chunks.Arriving(label, time.Now())
+	result := ledgerclient.Answer{Code: ledgerclient.Wanted}
+	if len(frames) == 0 {
+		result = s.chunks.Arriving(label, time.Now())
+	}
 	if result.Code == ledgerclient.Wanted {
-		result, err = s.receive(label, r.Body)
+		result, err = s.receive(label, frames, r.Body, size, func(start []byte) { s.begun[standing].Keep(name, label, start) })
 	}
 	if err != nil {
 		s.chunks.Abandon(label, time.Now())
@@ -104,15 +128,20 @@ func (s *chunkService) serveUpload(w http.ResponseWriter, r *http.Request) {
 	answer(w, result)
 }
 
-func (s *chunkService) receive(label ledger.Label, body io.Reader) (ledgerclient.Answer, error) {
+// receive adds size bytes of a chunk to those that came before. It stores the chunk once that is whole, and until then calls keep.
+func (s *chunkService) receive(label ledger.Label, before []byte, body io.Reader, size int, keep func([]byte)) (ledgerclient.Answer, error) {
 	timer := stage.Start("chunks").Wait("upload")
 	defer timer.Stop()
-	frames := make([]byte, label.Bytes)
-	if _, err := io.ReadFull(body, frames); err != nil {
+	frames := slices.Grow(before, size)[:len(before)+size]
+	if _, err := io.ReadFull(body, frames[len(before):]); err != nil {
 		return ledgerclient.Answer{}, fmt.Errorf("the chunk did not arrive: %w", err)
 	}
 	timer.Busy()
-	s.metrics.uploaded.Add(float64(len(frames)))
+	s.metrics.uploaded.Add(float64(size))
+	if len(frames) < label.Bytes {
+		keep(frames)
+		return ledgerclient.Answer{Code: ledgerclient.Wanted}, nil
+	}
 	d, err := label.Open(frames)
 	if err == nil {
 		timer.Wait(stage.Disk)

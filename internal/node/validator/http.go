@@ -47,7 +47,7 @@ func (n *node) mount(server *serve.Server) {
 	path, calls := apiconnect.NewLedgerServiceHandler(s, serve.HandlerOptions(max(maxRequestBytes, 2*n.genesis.Limits.TxBytes)), reads)
 	server.Service(path, light.SignAnswers(calls, n.key, n.id))
 	server.Mux.HandleFunc("GET /v1/blocks/{height}", n.serveBlock)
-	chunks := &chunkService{node: n, offers: s.submits, uploads: budget.NewSeats(maxUploads, "uploads")}
+	chunks := newChunkService(n, s.submits)
 	server.Mux.HandleFunc("POST /v1/offers", chunks.serveOffer)
 	server.Mux.HandleFunc("POST /v1/chunks", chunks.serveUpload)
 	server.Mux.HandleFunc("GET /v1/chunks/{number}/{hash}", chunks.serveChunk)

@@ -1,8 +1,10 @@
 package call
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tidewell/quayside/internal/sys/net/retry"
@@ -30,7 +32,14 @@ func (e *ProxyError) Error() string {
 // RetryAfter implements [retry.Adviser].
 func (e *ProxyError) RetryAfter() time.Duration { return e.advice }
 
-// MayBeLimit is false if the answer says that the node is down or not there. A limit can have any other status: nginx's is 503.
+// MayBeLimit is false if the answer says that the node is down or not there, or the request too large.
+// A limit on requests can have any other status: nginx's is 503.
 func (e *ProxyError) MayBeLimit() bool {
-	return e.Status != http.StatusBadGateway && e.Status != http.StatusGatewayTimeout && e.Status != http.StatusNotFound
+	return !slices.Contains([]int{http.StatusBadGateway, http.StatusGatewayTimeout, http.StatusNotFound, http.StatusRequestEntityTooLarge}, e.Status)
+}
+
+// TooLarge reports whether a proxy has refused a request for its size. A smaller one may pass.
+func TooLarge(err error) bool {
+	proxy, ok := errors.AsType[*ProxyError](err)
+	return ok && proxy.Status == http.StatusRequestEntityTooLarge
 }
