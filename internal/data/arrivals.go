@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient"
+	"github.com/tidewell/quayside/internal/sys/net/retry"
 )
 
 // A chunk can come from any sequencer or peer, and should come from only one. So each way waits
@@ -19,6 +20,11 @@ import (
 //
 // The floors are what a busy machine needs, however short the blocks are.
 func helpAfter(blockTime time.Duration) time.Duration { return max(blockTime/8, 25*time.Millisecond) }
+
+// backoff follows a failure to send or fetch a chunk.
+func backoff(blockTime time.Duration) *retry.Backoff {
+	return &retry.Backoff{First: helpAfter(blockTime), Longest: 2 * helpAfter(blockTime)}
+}
 
 func (s *Store) fetchAfter() time.Duration        { return 2 * helpAfter(s.blockTime) }
 func (s *Store) stragglerPatience() time.Duration { return s.blockTime / 2 }

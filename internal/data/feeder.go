@@ -92,13 +92,15 @@ type feed struct {
 }
 
 func (f *feed) run(ctx context.Context) {
-	for ctx.Err() == nil {
+	for wait := backoff(f.blockTime); ctx.Err() == nil; {
 		changed, own := f.changed.Next(), f.owns()
 		prompt := own || time.Now().Before(f.adopted)
 		due, waiting := f.due(prompt, time.Now())
 		if len(due) > 0 {
 			if f.exchange(ctx, due, own) != nil {
-				clock.Sleep(ctx, helpAfter(f.blockTime))
+				wait.Wait(ctx)
+			} else {
+				wait.Reset()
 			}
 			continue
 		}

@@ -78,12 +78,12 @@ func (s *Store) Secure(ctx context.Context, labels []ledger.Label, fetch Fetch) 
 }
 
 func (s *Store) fetchNeeded(ctx context.Context, label ledger.Label, fetch Fetch) error {
-	for s.NeedsAny([]ledger.Label{label}) {
+	for wait := backoff(s.blockTime); s.NeedsAny([]ledger.Label{label}); {
 		d, err := fetch(ctx, label.Summary)
 		if err == nil {
 			err = s.Put(label, d)
 		}
-		if !refused(err) || !clock.Sleep(ctx, helpAfter(s.blockTime)) {
+		if !refused(err) || !wait.Wait(ctx) {
 			return err
 		}
 	}

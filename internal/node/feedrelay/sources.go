@@ -12,8 +12,8 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
-	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/net/call"
+	"github.com/tidewell/quayside/internal/sys/net/retry"
 )
 
 const (
@@ -74,11 +74,13 @@ func (h *hub) receiveBlocks(ctx context.Context, address string, request *api.Wa
 // followVerifiers keeps the posted feeds going, and returns what to tell the readers when it no longer can.
 func (h *hub) followVerifiers(ctx context.Context) *refused {
 	verifiers := h.cfg.Verifiers
+	wait := retry.Backoff{First: redialAfter}
 	for turn, lacking := rand.N(len(verifiers)), 0; ctx.Err() == nil; turn++ {
 		address, before := verifiers[turn%len(verifiers)], h.posted.head()
 		err := h.followVerifier(ctx, address)
 		if h.posted.head() > before {
 			lacking = 0
+			wait.Reset()
 		} else if connect.CodeOf(err) == connect.CodeOutOfRange {
 			lacking++
 		}
@@ -91,7 +93,7 @@ func (h *hub) followVerifiers(ctx context.Context) *refused {
 		case lacking > len(verifiers):
 			return refusal(unavailable, "this relay is starting again, since no verifier has the blocks after %d; try another", before)
 		}
-		clock.Sleep(ctx, redialAfter)
+		wait.After(ctx, err)
 	}
 	return refusal(unavailable, "this relay is stopping; try another")
 }
@@ -142,6 +144,7 @@ func (h *hub) followVerifier(ctx context.Context, address string) error {
 // followSequencers keeps the provisional books going until ctx ends. The leader refuses, so it comes to rest on a follower.
 func (h *hub) followSequencers(ctx context.Context) {
 	sequencers := h.cfg.Sequencers
+	wait := retry.Backoff{First: redialAfter / time.Duration(len(sequencers)), Longest: retry.Longest / time.Duration(len(sequencers))}
 	for turn := rand.N(len(sequencers)); ; turn++ {
 		address, first := sequencers[turn%len(sequencers)], true
 		source := apiconnect.NewLevelServiceClient(h.sequencersPin.Hold(h.http), call.URL(address), call.Bounded(maxSourceBytes))
@@ -150,6 +153,7 @@ func (h *hub) followSequencers(ctx context.Context) {
 			first = false
 			if err == nil && !m.More {
 				h.note(&h.health.provisional, "")
+				wait.Reset()
 			}
 			return err
 		})
@@ -159,6 +163,6 @@ func (h *hub) followSequencers(ctx context.Context) {
 		why := fmt.Sprintf("sequencer %s: %v", address, err)
 		h.provisional.forget(why)
 		h.note(&h.health.provisional, why)
-		clock.Sleep(ctx, redialAfter/time.Duration(len(sequencers)))
+		wait.After(ctx, err)
 	}
 }

@@ -30,6 +30,7 @@ import (
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 	"github.com/tidewell/quayside/internal/sys/net/call"
+	"github.com/tidewell/quayside/internal/sys/net/retry"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
@@ -151,7 +152,7 @@ func (p *provider) ready() error {
 }
 
 func (p *provider) keepPosted(ctx context.Context, b *board, log *slog.Logger) {
-	for clock.Sleep(ctx, p.poll()) {
+	for wait := (retry.Backoff{}); clock.Sleep(ctx, p.poll()); {
 		terms := p.terms.Load()
 		if terms == nil {
 			b.sales.Store(nil)
@@ -165,7 +166,9 @@ func (p *provider) keepPosted(ctx context.Context, b *board, log *slog.Logger) {
 		b.posting.set(ctx, log, "post its terms", err)
 		if err != nil {
 			b.sales.Store(nil)
+			wait.After(ctx, err)
 		} else {
+			wait.Reset()
 			b.sales.Store(new(answer.Sales[:min(len(answer.Sales), ledger.MaxSales)]))
 		}
 	}
@@ -173,13 +176,15 @@ func (p *provider) keepPosted(ctx context.Context, b *board, log *slog.Logger) {
 
 func (p *provider) buyEachBlock(ctx context.Context) {
 	var seen *outlook
-	for clock.Sleep(ctx, p.poll()) {
+	for wait := (retry.Backoff{}); clock.Sleep(ctx, p.poll()); {
 		now, err := p.restate(ctx)
 		p.looking.set(ctx, p.log, "offer to buy", err)
 		if err != nil {
 			p.terms.Store(nil)
+			wait.Wait(ctx)
 			continue
 		}
+		wait.Reset()
 		if seen != nil && now.basis == seen.basis {
 			continue
 		}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/sequencer/replication"
-	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/net/retry"
 )
 
 const (
@@ -42,11 +42,11 @@ func (e epochs) End(ctx context.Context, epoch uint64) {
 
 // findHorizon finds a height that the ledger had not passed when this process began.
 func (e epochs) findHorizon(ctx context.Context) {
-	for ctx.Err() == nil {
+	for wait := (retry.Backoff{First: horizonRetry}); ctx.Err() == nil; {
 		if fresh, err := e.ledger.FreshHeight(ctx); err == nil && fresh.Proven {
 			e.horizon.Store(max(1, fresh.Height))
 			return
 		}
-		clock.Sleep(ctx, horizonRetry)
+		wait.Wait(ctx)
 	}
 }

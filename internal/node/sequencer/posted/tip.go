@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/ledgerclient"
-	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/net/retry"
 )
 
 // A roll call waits this long for a silent validator at first, and twice as long after each failure.
@@ -19,6 +19,7 @@ const (
 // the last one fetched, or the last on a disk that may be old. A view that took it for the tip would be
 // synced with a state of long ago, and refuse keys and rules that the ledger has had since.
 func (v *View) learnTip(ctx context.Context) {
+	wait := retry.Backoff{First: rollCallPause}
 	for patience := firstRollCall; ; patience = min(2*patience, lastRollCall) {
 		asking, cancel := context.WithTimeout(ctx, patience)
 		statuses := v.Ledger.Statuses(asking)
@@ -26,7 +27,7 @@ func (v *View) learnTip(ctx context.Context) {
 		if slices.ContainsFunc(statuses, ledgerclient.NodeStatus.InStep) {
 			break
 		}
-		if !clock.Sleep(ctx, rollCallPause) {
+		if !wait.Wait(ctx) {
 			return
 		}
 	}
