@@ -186,11 +186,12 @@ func (s *signer) reclaim(ctx context.Context, o Options, kept uint64, known ...e
 			o.say("Running the archive's later blocks; at block %d.", height)
 		}
 	})
-	if errors.Is(err, validator.ErrArchiveInDoubt) {
+	switch {
+	case errors.Is(err, validator.ErrArchiveInDoubt):
 		return fmt.Errorf("the archive of %s may have later blocks: %w. Mend it, or accept their loss with --give-up-archive", s.home, err)
-	} else if errors.Is(err, archive.ErrPassing) || errors.Is(err, archive.ErrSlow) {
+	case errors.Is(err, archive.ErrPassing), errors.Is(err, archive.ErrSlow):
 		return fmt.Errorf("the archive of %s may have later blocks: %w. Nothing has been given up; run this again once it answers", s.home, err)
-	} else if err != nil {
+	case err != nil:
 		return fmt.Errorf("the archive of %s may have later blocks: %w. Mend it, or name an empty one in node.toml and add --give-up-archive", s.home, err)
 	}
 	if height, at := s.Last(); height > before {
