@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/lab/cases"
+	"github.com/tidewell/quayside/internal/sys/net/retry"
 	"github.com/tidewell/quayside/internal/user/devkeys"
 )
 
@@ -100,7 +101,7 @@ func TestAnOverloadedSequencerIsGivenItsTimeAndIsNotLeft(t *testing.T) {
 
 	waits := map[time.Duration]bool{}
 	for range 20 {
-		waits[advisedWait(&RefusalError{full.Refusal})] = true
+		waits[retry.Advised(&RefusalError{full.Refusal})] = true
 	}
 	require.Greater(t, len(waits), 10, "clients would return together")
 }
@@ -124,6 +125,6 @@ func TestAnAnswerThatWouldSwellIsNotDecoded(t *testing.T) {
 
 func TestTheLongestAdviceOfAnOverloadKeepsAClientAwayForSevenSeconds(t *testing.T) {
 	for range 100 {
-		require.InDelta(t, 6.5, advisedWait(&RefusalError{&api.Refusal{RetryAfterMs: 6000}}).Seconds(), 0.5)
+		require.InDelta(t, 6.5, retry.Advised(&RefusalError{&api.Refusal{RetryAfterMs: 6000}}).Seconds(), 0.5)
 	}
 }

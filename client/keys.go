@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/sys/net/retry"
 )
 
 var (
@@ -73,7 +74,7 @@ func (c *Client) FindKey(ctx context.Context, public Address, wanted func(*api.K
 // findKey believes that no entry is wanted only from a verifier that is current, unless enough says that a stale one will do.
 func (c *Client) findKey(ctx context.Context, which *api.FindKeysRequest, where string, wanted func(*api.Key) bool, enough func() bool) (*api.Key, error) {
 	var doubt error
-	for from, wait := uint64(0), (backoff{}); ; {
+	for from, wait := uint64(0), (retry.Backoff{}); ; {
 		page, err := read(ctx, c, verifier.FindKeys, &api.FindKeysRequest{PublicKey: which.PublicKey, PublicKeys: which.PublicKeys, FromIndex: from, AtLeast: c.atLeast()})
 		if err != nil {
 			return nil, errors.Join(doubt, err)
@@ -90,7 +91,7 @@ func (c *Client) findKey(ctx context.Context, which *api.FindKeysRequest, where 
 			return nil, nil
 		}
 		doubt = fmt.Errorf("no verifier can tell where %s, since those that answer are out of date: %s", where, page.Freshness.Reason)
-		if wait.after(ctx, doubt) != nil {
+		if !wait.Wait(ctx) {
 			return nil, fmt.Errorf("%w (%w)", doubt, context.Cause(ctx))
 		}
 	}

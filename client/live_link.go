@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/sys/net/call"
+	"github.com/tidewell/quayside/internal/sys/net/retry"
 )
 
 const (
@@ -33,7 +34,7 @@ func (l *Live) follow(ctx context.Context, take func(*LiveUpdate) bool) error {
 	if len(relays) == 0 {
 		return ErrNoRelay
 	}
-	var wait backoff
+	var wait retry.Backoff
 	for turn, strangers := 0, 0; ; turn++ {
 		address, began := relays[turn%len(relays)], time.Now()
 		err := l.attend(ctx, address, len(relays) > 1, take)
@@ -56,10 +57,10 @@ func (l *Live) follow(ctx context.Context, take func(*LiveUpdate) bool) error {
 			return nil
 		}
 		if time.Since(began) > time.Minute {
-			wait = backoff{}
+			wait.Reset()
 		}
-		if stopped := wait.after(ctx, err); stopped != nil {
-			return errors.Join(stopped, err)
+		if !wait.After(ctx, err) {
+			return errors.Join(context.Cause(ctx), err)
 		}
 	}
 }
@@ -114,7 +115,9 @@ func (c *Client) dialRelay(ctx context.Context, address string) (*websocket.Conn
 	transport := c.http.Transport.(*http.Transport)
 	dialer := websocket.Dialer{NetDialContext: transport.DialContext, TLSClientConfig: c.relayTLS, HandshakeTimeout: relaySilence}
 	ws, response, err := dialer.DialContext(ctx, "ws"+strings.TrimPrefix(call.URL(address), "http")+"/ws", nil)
-	if err != nil {
+	if err != nil && response != nil {
+		return nil, cmp.Or(call.NotFromNode(response), err)
+	} else if err != nil {
 		return nil, err
 	}
 	ws.SetReadLimit(maxAnswerBytes)

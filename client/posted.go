@@ -6,6 +6,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/net/retry"
 )
 
 type sequencer = apiconnect.SequencerServiceClient
@@ -25,7 +26,7 @@ func (c *Client) postedMark() (*api.PostedMark, <-chan struct{}) {
 		go func() {
 			for c.life.Err() == nil {
 				_ = c.sequencers.try(c.life, c.watchPosted) // signers also resend when no mark comes
-				clock.Sleep(c.life, longestBackoff)
+				clock.Sleep(c.life, retry.Longest)
 			}
 		}()
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/sys/net/call"
+	"github.com/tidewell/quayside/internal/sys/net/retry"
 )
 
 const (
@@ -105,7 +106,7 @@ func (r *ring[Node]) try(ctx context.Context, call func(Node) error) error {
 	if len(r.nodes) == 0 {
 		return r.empty()
 	}
-	var wait backoff
+	var wait retry.Backoff
 	var last error
 	for lacking := (unknowing{}); ; {
 		turn, began := r.turn.Load(), time.Now()
@@ -115,7 +116,7 @@ func (r *ring[Node]) try(ctx context.Context, call func(Node) error) error {
 			return err
 		}
 		if _, moved := errors.AsType[progressError](err); moved || time.Since(began) > feedSilence { // such a feed starts its search afresh
-			wait = backoff{}
+			wait.Reset()
 			clear(lacking)
 		}
 		delete(lacking, at)
@@ -131,7 +132,7 @@ func (r *ring[Node]) try(ctx context.Context, call func(Node) error) error {
 		if ctx.Err() == nil && !crowded(err) || errors.Is(err, errNeverBegan) {
 			r.turn.CompareAndSwap(turn, turn+1)
 		}
-		if wait.after(ctx, err) != nil {
+		if !wait.After(ctx, err) {
 			return r.silent(ctx, last)
 		}
 	}
@@ -244,7 +245,7 @@ func (r *reply[T]) settle(lacking unknowing) (none T, _ error) {
 func pester[Node, T any](ctx context.Context, r *ring[Node], turn uint64, call func(context.Context, Node) (T, bool, error),
 	arriving *atomic.Bool, replies chan<- reply[T],
 ) {
-	for wait := (backoff{}); ; {
+	for wait := (retry.Backoff{}); ; {
 		got := reply[T]{turn: turn}
 		attempt, cancel := context.WithCancelCause(ctx)
 		silence := time.AfterFunc(attemptTimeout, func() { cancel(context.DeadlineExceeded) })
@@ -258,7 +259,7 @@ func pester[Node, T any](ctx context.Context, r *ring[Node], turn uint64, call f
 		case replies <- got:
 		case <-ctx.Done():
 		}
-		if got.usable() || cannotKnow(got.err) || wait.after(ctx, got.err) != nil {
+		if got.usable() || cannotKnow(got.err) || !wait.After(ctx, got.err) {
 			return
 		}
 	}

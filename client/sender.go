@@ -13,7 +13,9 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/net/call"
 	"github.com/tidewell/quayside/internal/sys/net/pass"
+	"github.com/tidewell/quayside/internal/sys/net/retry"
 )
 
 const (
@@ -141,7 +143,7 @@ func (s *sender) submit(node sequencer) error {
 	defer cancel()
 	began, turn := time.Now(), s.client.sequencers.turn.Load()
 	answer := s.hedged(ctx, node, request, batch, s.hedgeAfter(size))
-	s.adapt(size, time.Since(began), answer.err == nil)
+	s.adapt(size, time.Since(began), answer.err)
 	if err := answer.err; err != nil {
 		for _, f := range batch {
 			f.doubtful = f.doubtful || !turnedAway(err)
@@ -157,13 +159,13 @@ func (s *sender) submit(node sequencer) error {
 	return s.take(batch, answer.response)
 }
 
-// adapt fits the next request's time and size to how long the last one took.
-func (s *sender) adapt(size int, took time.Duration, answered bool) {
+// adapt fits the next request's time and size to how the last one fared.
+func (s *sender) adapt(size int, took time.Duration, failure error) {
 	s.took, s.size = took, size
 	s.patience = min(max(2*took, leastPatience), attemptTimeout)
-	if took >= attemptTimeout {
+	if took >= attemptTimeout || call.TooLarge(failure) {
 		s.maxBytes = max(size/4, leastRequestBytes)
-	} else if answered && size >= s.maxBytes && took < attemptTimeout/4 {
+	} else if failure == nil && size >= s.maxBytes && took < attemptTimeout/4 {
 		s.maxBytes = min(2*s.maxBytes, requestBytes)
 	}
 }
@@ -195,7 +197,7 @@ var errUnsure = errors.New("the node cannot tell whether it took the transaction
 
 // take acts on a request's receipts. It returns the first reason to send again, if there is one.
 func (s *sender) take(batch []*flight, response *api.SubmitResponse) (again error) {
-	var retry []*flight
+	var resend []*flight
 	overtaken := false
 	for i, receipt := range response.Receipts {
 		f := batch[i]
@@ -217,26 +219,26 @@ func (s *sender) take(batch []*flight, response *api.SubmitResponse) (again erro
 				f.sent.refused(refusal)
 				f.tooSoon = receipt.Refusal.GetCode() == api.Refusal_TOO_SOON && f.expires()
 			}
-			if len(retry) == 0 {
+			if len(resend) == 0 {
 				again = refusal
 				s.heed(receipt.Refusal)
 			}
-			retry = append(retry, f)
+			resend = append(resend, f)
 		default:
 			f.doubtful = true
-			retry = append(retry, f)
+			resend = append(resend, f)
 			if again == nil {
 				again = errUnsure
 			}
 		}
 	}
-	s.waiting = s.waiting[len(batch)-len(retry):]
-	copy(s.waiting, retry)
+	s.waiting = s.waiting[len(batch)-len(resend):]
+	copy(s.waiting, resend)
 	if overtaken {
 		s.skipAhead()
 	}
-	if len(retry) < len(batch) { // the node is working, so stay with it
-		clock.Sleep(s.life, advisedWait(again)) // the loop notices if the signer was closed
+	if len(resend) < len(batch) { // the node is working, so stay with it
+		clock.Sleep(s.life, retry.Advised(again)) // the loop notices if the signer was closed
 		return nil
 	}
 	return again
@@ -277,6 +279,11 @@ func (s *sender) skipAhead() {
 
 // RefusalError is a sequencer's reason for not taking a transaction. It is only that node's word: see [ErrNotTaken].
 type RefusalError struct{ Refusal *api.Refusal }
+
+// RetryAfter returns how long the sequencer has asked for before the next try, or 0.
+func (e *RefusalError) RetryAfter() time.Duration {
+	return time.Duration(e.Refusal.GetRetryAfterMs()) * time.Millisecond
+}
 
 func (e *RefusalError) Error() string {
 	return fmt.Sprintf("refused (%s): %s", e.Refusal.GetCode(), e.Refusal.GetMessage())

@@ -30,6 +30,10 @@ def failure(code, *, stale=False):
     return web.json_response({"code": code, "message": "scripted", "details": [detail] * stale}, status=400)
 
 
+class FromProxy(web.Response):
+    """An answer that names no chain."""
+
+
 def receipts(request, **receipt):
     return s.SubmitResponse(receipts=[receipt] * len(request.transactions), log_id=1)
 
@@ -114,7 +118,8 @@ class ScriptedNode:
         elif not isinstance(answer, web.Response):
             body = answer if isinstance(answer, bytes) else answer.SerializeToString()
             answer = web.Response(body=body, content_type=http.content_type)
-        answer.headers.update({"Quayside-Chain": CHAIN, "Quayside-Signing-Id": self.signing_id})
+        if not isinstance(answer, FromProxy):
+            answer.headers.update({"Quayside-Chain": CHAIN, "Quayside-Signing-Id": self.signing_id})
         return answer
 
 

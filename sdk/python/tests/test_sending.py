@@ -8,7 +8,7 @@ from unittest.mock import Mock
 
 import pytest
 from nacl.signing import VerifyKey
-from scripted import CHAIN, KEY, RESTORED, failure, in_turn, posting, receipts, record_of, refusing, silence
+from scripted import CHAIN, KEY, RESTORED, FromProxy, failure, in_turn, posting, receipts, record_of, refusing, silence
 
 import quayside as q
 from quayside.v1 import sequencer_pb2 as s
@@ -286,6 +286,28 @@ async def test_an_overloaded_sequencer_is_given_its_time_and_is_not_left(stage, 
     await sent.posted()
     assert monotonic() - began >= 0.2
     assert not other.submitted
+
+
+@pytest.mark.parametrize("advice", ["1", "Sat, 01 Jan 2000 00:00:01 GMT"])
+async def test_a_proxy_s_retry_after_is_kept(stage, advice):
+    headers = {"Retry-After": advice, "Date": "Sat, 01 Jan 2000 00:00:00 GMT"}
+    node = await stage.node(Submit=in_turn(lambda _: FromProxy(status=429, headers=headers), posting))
+    signer = await stage.signer(node)
+    began = monotonic()
+    await (await signer.send(PAY)).posted()
+    assert monotonic() - began >= 1
+
+
+async def test_requests_shrink_to_fit_a_proxy_s_limit(stage):
+    gathered = False
+
+    def limited(request):
+        return posting(request) if gathered and request.ByteSize() <= 10_000 else FromProxy(status=413)
+
+    signer = await stage.signer(await stage.node(Submit=limited))
+    sent = [await signer.send(PAY) for _ in range(400)]
+    gathered = True
+    await sent[-1].posted()
 
 
 async def test_a_restore_stops_a_signer_and_a_sequencer_s_word_stops_no_read(stage):

@@ -50,12 +50,20 @@ export function checkedFetch(
   };
 }
 
+/** An answer that names no chain, as one from a proxy or a firewall. Whatever its status, it is no node's verdict. */
+export class ProxyError extends Error {
+  constructor(
+    readonly status: number,
+    readonly headers: Headers,
+  ) {
+    super(`its answer (HTTP ${status}) names no chain, so it is not from a node, or from one that needs an upgrade`);
+  }
+}
+
 function wrongChain({ headers, status }: Response, { chainId }: Pin): Error | undefined {
   const serves = headers.get(CHAIN_HEADER);
   if (serves === null) {
-    return new Error(
-      `its answer (HTTP ${status}) names no chain, so it is not from a node, or from one that needs an upgrade`,
-    );
+    return new ProxyError(status, headers);
   }
   if (chainId !== undefined && serves !== chainId) {
     return new OtherChainError(`the nodes serve chain ${serves.slice(0, 40)}, not ${chainId}`);

@@ -13,7 +13,7 @@ import {
 } from "./gen/quayside/v1/sequencer_pb.js";
 import type { Reader } from "./reader.js";
 import { HEDGE_MS, type Hedged, hedged } from "./hedge.js";
-import { advisedWaitMs, type Attempt, ATTEMPT_MS, isFinal, otherChain, restored } from "./ring.js";
+import { advisedWaitMs, type Attempt, ATTEMPT_MS, fromProxy, isFinal, otherChain, restored } from "./ring.js";
 import type { Tracker } from "./sent.js";
 import type { Sequencers } from "./sequencers.js";
 
@@ -21,6 +21,8 @@ import type { Sequencers } from "./sequencers.js";
 const REQUEST_TRANSACTIONS = 4096;
 const REQUEST_BYTES = 960 << 10;
 const LEAST_REQUEST_BYTES = 4 << 10;
+/** The status with which a proxy refuses a request for its size. */
+const TOO_LARGE = 413;
 const BYTES_PER_FIELD = 4;
 /**
  * This many blocks after its acceptance, a transaction that no mark has covered is sent again.
@@ -239,7 +241,7 @@ export class Outbox {
     const certain = fresh.filter((flight) => untaken.has(flight));
     if (answer.status === "rejected") {
       certain.forEach((flight) => (flight.doubtful = !turnedAway(answer.reason)));
-      if (call.signal.aborted) {
+      if (call.signal.aborted || fromProxy(answer.reason)?.status === TOO_LARGE) {
         this.#requestBytes = Math.max(size / 4, LEAST_REQUEST_BYTES);
       }
       throw answer.reason;

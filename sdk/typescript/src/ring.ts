@@ -1,7 +1,7 @@
 import type { DescService } from "@bufbuild/protobuf";
 import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
-import { checkedFetch, type Pin } from "./answers.js";
+import { checkedFetch, type Pin, ProxyError } from "./answers.js";
 import { onDeadline, sleep, toError } from "./deadline.js";
 import { DeadlineError, InputError, isDropped, OtherChainError, RefusalError, RestoredError } from "./errors.js";
 import { Refusal_Code } from "./gen/quayside/v1/sequencer_pb.js";
@@ -48,10 +48,23 @@ export function restored(error: unknown): RestoredError | undefined {
   return cause instanceof RestoredError ? cause : undefined;
 }
 
+/** Returns the answer that a proxy gave in place of a call's node, if one did. */
+export function fromProxy(error: unknown): ProxyError | undefined {
+  return error instanceof ConnectError && error.cause instanceof ProxyError ? error.cause : undefined;
+}
+
+/** Reads seconds, or a date by the clock of whoever wrote it. It returns 0 or NaN if there is neither. */
+function retryAfterMs(headers: Headers | undefined): number {
+  const told = headers?.get("Retry-After") ?? "";
+  return /^\d*$/.test(told)
+    ? 1000 * Number(told)
+    : Date.parse(told) - (Date.parse(headers?.get("Date") ?? "") || Date.now());
+}
+
 /** Returns the wait that a node asked for and a little more, so that clients do not return together. */
 export function advisedWaitMs(error: unknown): number {
-  const seconds = error instanceof ConnectError ? Number(error.metadata.get("Retry-After")) : 0;
-  const advice = error instanceof RefusalError ? error.refusal.retryAfterMs : 1000 * seconds;
+  const headers = fromProxy(error)?.headers ?? (error instanceof ConnectError ? error.metadata : undefined);
+  const advice = error instanceof RefusalError ? error.refusal.retryAfterMs : retryAfterMs(headers);
   return advice > 0 ? Math.min(advice, LONGEST_ADVICE_MS) + Math.min(advice, MOST_JITTER_MS) * Math.random() : 0;
 }
 

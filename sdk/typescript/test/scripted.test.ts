@@ -41,6 +41,8 @@ interface Script {
   passesOn?: number;
   /** Holds up a submission on its way to a node. */
   onTheWay?: (request: Request) => Promise<unknown> | undefined;
+  /** What a proxy answers to a submission, in place of the node. */
+  proxy?: (bytes: number) => Response | undefined;
   /** That of the node at a URL. By default the nodes tell none, like those of earlier releases. */
   signingId?: (url: string) => string;
 }
@@ -101,6 +103,10 @@ async function scripted(t: TestContext, script: Script) {
     if (handler.method.name === "Submit") {
       submittedTo.add(request.url);
       await script.onTheWay?.(request);
+      const refusal = script.proxy?.((await request.clone().arrayBuffer()).byteLength);
+      if (refusal) {
+        return refusal;
+      }
     }
     const response = await createFetchHandler(handler)(request);
     response.headers.set("Quayside-Chain", vectors.chain);
@@ -638,6 +644,28 @@ test("an overloaded sequencer is given its time, and is not left for another", a
   await (await signer.send(pay(1))).posted();
   assert.ok(times.slice(1).every((time, i) => time - (times[i] ?? time) >= 99));
   assert.equal(submittedTo.size, 1);
+});
+
+test("a proxy's Retry-After is kept, as seconds or as a date", async (t) => {
+  for (const advice of ["1", "Sat, 01 Jan 2000 00:00:01 GMT"]) {
+    const times: number[] = [];
+    const headers = { "Retry-After": advice, Date: "Sat, 01 Jan 2000 00:00:00 GMT" };
+    const { signer } = await scripted(t, {
+      proxy: () => (times.push(performance.now()) > 1 ? undefined : new Response(null, { status: 429, headers })),
+    });
+    await (await signer.send(pay(1))).posted();
+    assert.ok((times.at(-1) ?? 0) - (times[0] ?? 0) >= 999);
+  }
+});
+
+test("requests shrink to fit a proxy's limit", async (t) => {
+  let refusals = 0;
+  const { signer } = await scripted(t, {
+    // The first refusals let a backlog gather.
+    proxy: (bytes) => (refusals++ < 5 || bytes > 10_000 ? new Response(null, { status: 413 }) : undefined),
+  });
+  const sent = await Promise.all(Array.from({ length: 400 }, () => signer.send(pay(1))));
+  await Promise.all(sent.map((one) => one.posted()));
 });
 
 test("a cancel goes past an order that waits for a verifier, and an order that it covers is not sent", async (t) => {

@@ -11,7 +11,7 @@ from ._book import Book
 from ._feed import Feed
 from ._history import History
 from ._numbers import whole
-from ._ring import backoff, shuffled
+from ._ring import advised_wait, backoff, shuffled
 from ._socket import Socket
 from ._verifiers import Verifiers
 from .errors import ClosedError, InputError, NodeError, OtherChainError, RelayError
@@ -162,7 +162,7 @@ class Live:
                 lost = RelayMessage(type="disconnected", reason=f"relay {url}: {error}")
                 yield LiveUpdate(lost, None, self._earliest())
                 failures = 1 if monotonic() - began > _STEADY_S else failures + 1
-                await self._link.sleep(backoff(failures))
+                await self._link.sleep(max(backoff(failures), advised_wait(error)))
 
     async def _attend(self, url: str, reading: int) -> AsyncGenerator[LiveUpdate, None]:
         socket = await Socket.dial(self._link, url)

@@ -5,7 +5,10 @@ import json
 from base64 import b64decode
 from collections.abc import AsyncGenerator, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from email.utils import parsedate_to_datetime
+from http import HTTPStatus
 from ssl import SSLContext
+from time import time
 from weakref import WeakSet
 
 import aiohttp
@@ -28,6 +31,26 @@ async def wait_for(event: asyncio.Event, seconds: float) -> None:
     with suppress(TimeoutError):
         async with asyncio.timeout(seconds):
             await event.wait()
+
+
+def retry_after(headers: Mapping[str, str]) -> float:
+    """Reads seconds, or a date by the clock of whoever wrote it. It returns 0 if there is neither."""
+    told = headers.get("Retry-After", "")
+    with suppress(ValueError):
+        return int(told)
+    with suppress(ValueError, OverflowError):
+        now = parsedate_to_datetime(headers["Date"]).timestamp() if "Date" in headers else time()
+        return parsedate_to_datetime(told).timestamp() - now
+    return 0
+
+
+class ProxyError(NodeError):
+    """An answer that names no chain, as a proxy's or a firewall's. Whatever its status, it is no node's verdict."""
+
+    def __init__(self, status: int, headers: Mapping[str, str]) -> None:
+        message = f"its answer (HTTP {status}) names no chain, so it is no node, or too old a one"
+        super().__init__(message, retry_after=retry_after(headers))
+        self.too_large = status == HTTPStatus.REQUEST_ENTITY_TOO_LARGE
 
 
 class Link:
@@ -71,6 +94,8 @@ def network_errors() -> Iterator[None]:
         yield
     except TimeoutError as error:
         raise NodeError("it fell silent", "deadline_exceeded") from error
+    except aiohttp.WSServerHandshakeError as error:
+        raise NodeError(str(error), retry_after=retry_after(error.headers or {})) from error
     except (aiohttp.ClientError, aiohttp.http.HttpProcessingError, OSError, EOFError) as error:
         raise NodeError(str(error) or type(error).__name__) from error
 
@@ -113,7 +138,7 @@ class Node:
         headers, ok = response.headers, response.status == 200
         chain_id = headers.get("Quayside-Chain")
         if not chain_id:
-            raise NodeError(f"its answer (HTTP {response.status}) names no chain, so it is no node, or too old a one")
+            raise ProxyError(response.status, headers)
         if self._link.chain_id not in ("", chain_id):
             raise OtherChainError(f"the nodes serve chain {chain_id[:40]}, not {self._link.chain_id}")
         if "Quayside-Signing-Id" in headers:
@@ -122,8 +147,7 @@ class Node:
         if not ok:
             error = _error_in(await _read(response, _MAX_ERROR_BYTES, patience), f"HTTP {response.status}")
             error.signing_id = headers.get("Quayside-Signing-Id", "")
-            with suppress(ValueError):
-                error.retry_after = int(headers.get("Retry-After", ""))
+            error.retry_after = retry_after(headers)
             raise error
         if headers.get("Content-Type") != content_type:
             raise NodeError(f"its answer is not {content_type}")

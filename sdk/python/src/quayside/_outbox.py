@@ -8,7 +8,7 @@ from itertools import islice
 from math import inf
 from time import monotonic
 
-from ._node import PATIENCE_S, Node, wait_for
+from ._node import PATIENCE_S, Node, ProxyError, wait_for
 from ._numbering import Numbering
 from ._ring import advised_wait, is_final, left
 from ._sent import Flight
@@ -218,10 +218,11 @@ class Outbox:
         return advised_wait(why)
 
     def _fit_to_line(self, size: int, seconds: float, answer: Answer) -> None:
-        """On a slow line, requests shrink until they fit a node's time."""
+        """On a slow line, requests shrink until they fit a node's time, and behind a proxy until they fit its limit."""
         self._last_seconds = seconds
         self._last_bytes = max(size, _LEAST_REQUEST_BYTES)
-        if isinstance(answer, NodeError) and answer.code == "deadline_exceeded":
+        too_large = isinstance(answer, ProxyError) and answer.too_large
+        if too_large or (isinstance(answer, NodeError) and answer.code == "deadline_exceeded"):
             self._request_bytes = max(size // 4, _LEAST_REQUEST_BYTES)
         elif isinstance(answer, SubmitResponse) and size >= self._request_bytes and seconds < PATIENCE_S / 4:
             self._request_bytes = min(2 * self._request_bytes, _REQUEST_BYTES)
