@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell/quayside/internal/lab/audit"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/net/call"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 	"github.com/tidewell/quayside/internal/user/network"
 )
@@ -31,6 +32,7 @@ func TestFetchingFromAPrunedLedgerKeepsTheRecordsBlocks(t *testing.T) {
 	var pruned atomic.Bool
 	node := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if pruned.Load() && strings.HasPrefix(r.URL.Path, "/v1/blocks/") {
+			w.Header().Set(call.ChainHeader, g.ID().String())
 			http.Error(w, "pruned", http.StatusGone)
 		} else {
 			proxy.ServeHTTP(w, r)
