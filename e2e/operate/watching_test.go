@@ -110,6 +110,7 @@ func TestWatchersAndAlerts(t *testing.T) {
 	for _, series := range regexp.MustCompile(`quayside_\w+(\{.*?\})?`).FindAllString(string(rules), -1) {
 		require.NotEmpty(t, p.query("instance", series), "a rule reads %s, which no node has", series)
 	}
+	p.checkDashboard()
 
 	t.Log("the outsider's challenger wins alone, against ten times its money")
 	s.node("verifier0").Stop()

@@ -1,7 +1,7 @@
 package deploy
 
 import (
-	_ "embed" // for the alert rules
+	_ "embed" // for the alert rules and the dashboard
 	"errors"
 	"fmt"
 	"os"
@@ -12,16 +12,20 @@ import (
 	"github.com/tidewell/quayside/internal/user/network"
 )
 
-// Prometheus's files in a cluster's folder.
+// Prometheus's and Grafana's files in a cluster's folder.
 const (
-	scrapeFile = "prometheus.yml"
-	alertsFile = "alerts.yml"
+	scrapeFile    = "prometheus.yml"
+	alertsFile    = "alerts.yml"
+	dashboardFile = "dashboard.json"
 	// receiversFile is the operator's to edit, so it is written only once.
 	receiversFile = "alertmanagers.yml"
 )
 
 //go:embed alerts.yml
 var alerts []byte
+
+//go:embed dashboard.json
+var dashboard []byte
 
 const scrapeText = `global:
   scrape_interval: 2s
@@ -41,7 +45,7 @@ const receiversText = `# Where Prometheus sends alerts. This is an Alertmanager 
 - targets: ["127.0.0.1:9093"]
 `
 
-// writeMonitoring writes a Prometheus configuration that scrapes every node and sends alerts on, and the alert rules.
+// writeMonitoring writes a Prometheus configuration that scrapes every node and sends alerts on, the alert rules and the dashboard.
 func writeMonitoring(dir string, nodes []*Node) error {
 	text := []byte(scrapeText)
 	if nodes[0].TLSHost != "" {
@@ -59,5 +63,6 @@ func writeMonitoring(dir string, nodes []*Node) error {
 	}
 	return errors.Join(err,
 		disk.ReplaceBytes(filepath.Join(dir, scrapeFile), 0o644, text),
+		disk.ReplaceBytes(filepath.Join(dir, dashboardFile), 0o644, dashboard),
 		disk.ReplaceBytes(filepath.Join(dir, alertsFile), 0o644, alerts))
 }
