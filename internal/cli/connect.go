@@ -84,11 +84,13 @@ type accountFlags struct {
 
 // AfterApply is called by the parser.
 func (f *accountFlags) AfterApply(command *kong.Context) error {
-	typed := func(name string) bool {
-		return slices.ContainsFunc(command.Path, func(step *kong.Path) bool { return step.Flag != nil && step.Flag.Name == name })
-	}
-	f.onlyKeyTyped = typed("key") && !typed("account")
+	f.onlyKeyTyped = wasTyped(command, "key") && !wasTyped(command, "account")
 	return nil
+}
+
+// wasTyped reports whether a flag is on the command line, and not only in the environment.
+func wasTyped(command *kong.Context, flag string) bool {
+	return slices.ContainsFunc(command.Path, func(step *kong.Path) bool { return step.Flag != nil && step.Flag.Name == flag })
 }
 
 func (f accountFlags) account(ctx context.Context, c *client.Client) (uint64, error) {

@@ -7,6 +7,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/tidewell/quayside/internal/lab/load"
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/ledgerclient"
@@ -32,8 +34,8 @@ type trafficFlags struct {
 }
 
 type loadCmd struct {
-	Network    string   `type:"path" help:"The cluster's network.toml. Without it, give the three lists of addresses."`
-	Ledger     []string `help:"Addresses of ledger nodes."`
+	networkFlag
+	Ledger     []string `help:"Addresses of ledger nodes. Unless --network is given too, the lists of addresses are the whole cluster."`
 	Sequencers []string `help:"Addresses of sequencers."`
 	Gateways   []string `help:"Addresses of gateways. If there are any, the load goes through them."`
 	Verifiers  []string `help:"Addresses of verifiers."`
@@ -47,6 +49,14 @@ type loadCmd struct {
 	Depositor string    `type:"path" help:"A funded ledger key, such as faucet.key, that deposits in every block. Give it to one shard."`
 
 	Found string `type:"path" help:"Send nothing, and found a devnet with the seed's accounts in this new folder."`
+
+	onlyAddresses bool // so any Network is the environment's, or the default
+}
+
+// AfterApply is called by the parser.
+func (c *loadCmd) AfterApply(command *kong.Context) error {
+	c.onlyAddresses = len(c.Ledger) > 0 && !wasTyped(command, "network")
+	return nil
 }
 
 func (loadCmd) Help() string {
@@ -115,14 +125,11 @@ func (c *loadCmd) found(ctx context.Context, out *Output) error {
 
 // network returns the cluster that the flags name. Addresses override the file's.
 func (c *loadCmd) network(ctx context.Context) (n *network.Network, err error) {
-	switch {
-	case c.Network != "":
-		n, err = network.Load(c.Network)
-	case len(c.Ledger) > 0:
+	if c.onlyAddresses {
 		n = &network.Network{}
 		n.Genesis, err = ledgerclient.FetchGenesis(ctx, c.Ledger[0])
-	default:
-		err = errors.New("give --network, or --ledger, --sequencers and --verifiers")
+	} else {
+		n, err = c.load()
 	}
 	if err != nil {
 		return nil, err
