@@ -10,6 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tidewell/quayside/internal/lab/load"
+	"github.com/tidewell/quayside/internal/lab/timetable"
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ops/devnet"
@@ -83,7 +84,7 @@ func (c *loadCmd) Run(ctx context.Context, out *Output) error {
 		return fmt.Errorf("the chain opened with %d accounts, and --accounts is %d", opened, c.Accounts)
 	}
 	config := load.Config{
-		Genesis: n.Genesis, Ledger: n.Ledger, Sequencers: n.Sequencers, Gateways: n.Gateways, Verifiers: n.Verifiers,
+		Genesis: n.Genesis, Ledger: n.Ledger, Sequencers: n.Sequencers, Gateways: n.Gateways, Verifiers: n.Verifiers, Timed: timetable.NodesOf(n),
 		Rate: c.Rate, Duration: c.Duration, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Connections: c.Connections, Single: c.Single,
 		Skew: c.Skew, SignAhead: c.SignAhead << 20, Series: c.Series, StartAt: c.StartAt, MostLogIDs: c.LogIDs,
 		Lifetime: c.Lifetime, Shard: c.Shard, Shards: c.Shards, Progress: out.Progress,

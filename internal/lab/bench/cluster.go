@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/lab/audit"
 	"github.com/tidewell/quayside/internal/lab/load"
+	"github.com/tidewell/quayside/internal/lab/timetable"
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet"
@@ -183,7 +184,7 @@ func (c *ClusterConfig) drive(cluster *devnet.Cluster, population *workload.Popu
 	}
 	group.Go(func() error {
 		measured, err := load.Run(ctx, load.Config{
-			Genesis: cluster.Genesis, Population: population,
+			Genesis: cluster.Genesis, Population: population, Timed: timetable.NodesOf(cluster.Network),
 			Ledger: cluster.Ledger, Sequencers: cluster.Sequencers, Gateways: cluster.Gateways, Verifiers: cluster.Verifiers,
 			Rate: c.Rate, Duration: c.Duration, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Connections: c.Connections, Single: c.Single,
 			Lifetime: c.Lifetime, Skew: c.Skew, SignAhead: c.SignAhead, Series: c.Series,

@@ -40,6 +40,7 @@ func TestAClusterUnderFaultsAccountsForEveryRequest(t *testing.T) {
 	if r.OKShare < 0.9 || r.Trades == 0 || r.Deposits == 0 || r.RootsCompared == 0 || r.AccountsCompared == 0 {
 		t.Errorf("some part of the load or its checks did not run: %+v", r.Result)
 	}
+	checkTimeTable(t, r)
 }
 
 func TestShortLivedConnectionsLoseNoRequest(t *testing.T) {

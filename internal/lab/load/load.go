@@ -29,6 +29,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/lab/timetable"
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/sys/clock"
@@ -50,6 +51,8 @@ type Config struct {
 	Population *workload.Population
 	// Client addresses of the nodes. If there are gateways, a sender tries a sequencer only when all have failed it.
 	Ledger, Sequencers, Gateways, Verifiers []string
+	// Timed nodes have their metrics read during the run, for [Result.Time].
+	Timed []timetable.Node
 
 	Rate     float64 // operations a second, from this process
 	Duration time.Duration
@@ -205,13 +208,18 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if r.Started != nil {
 		r.Started()
 	}
+	endWatch := timetable.Watch(ctx, r.Timed, r.Duration, r.Genesis.BlockTime())
 	r.drive(ctx, senders, tally, verifiers, from)
 	books.end()
+	table := endWatch()
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
 
 	result := tally.result()
+	if len(r.Timed) > 0 {
+		result.Time = table
+	}
 	result.Reconnections = r.hangUps.Load()
 	verifiers.reportLag(result)
 	r.Progress("Checking the verifiers' roots and balances.")

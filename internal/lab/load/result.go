@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/tidewell/quayside/internal/lab/timetable"
 )
 
 // Result is what a load measured. A request is one transaction.
@@ -25,6 +27,7 @@ type Result struct {
 	PostedP99Ms    float64 `json:"posted_p99_ms"`
 	PostedP999Ms   float64 `json:"posted_p999_ms"`
 	PostedMaxMs    float64 `json:"posted_max_ms"`
+	ReplayedP50Ms  float64 `json:"replayed_p50_ms"`
 	ReplayedP99Ms  float64 `json:"replayed_p99_ms"`
 	// The seconds in which the requests that were served waited longest.
 	AcceptedSlowest []SlowSecond `json:"accepted_slowest"`
@@ -51,6 +54,9 @@ type Result struct {
 	BlockIntervalMaxMs   float64  `json:"block_interval_max_ms"`
 	BlockTxsMax          int      `json:"block_txs_max"`
 	BytesPerTx           float64  `json:"bytes_per_tx"`
+
+	// Time is where the cluster's time went, with Config.Timed.
+	Time *timetable.Table `json:"time,omitempty"`
 
 	RootsCompared    int `json:"roots_compared"`    // batches that every verifier had replayed
 	AccountsCompared int `json:"accounts_compared"` // on every verifier, with the load's own books
@@ -83,12 +89,17 @@ func (r *Result) Err() error {
 }
 
 func (r *Result) String() string {
-	return fmt.Sprintf(`%.0f operations a second posted and replayed, %.2f%% of them ok, with %d trades and %d deposits
+	var table string
+	if r.Time != nil {
+		table = r.Time.String() + "\n\n"
+	}
+	return table + fmt.Sprintf(`%.0f operations a second posted and replayed, %.2f%% of them ok, with %d trades and %d deposits
 accepted in %.1f ms at the median, %.1f ms at p99; posted in %.0f ms and %.0f ms, %.0f ms at p99.9 and %.0f ms at most
+replayed in %.0f ms at the median, %.0f ms at p99
 %d requests: %d given up after %d refusals, %d unaccounted; %d violations
 blocks every %.0f ms with up to %d ledger transactions; %.1f posted bytes a transaction; verifiers up to %d blocks behind`,
 		r.OpsPerS, 100*r.OKShare, r.Trades, r.Deposits,
-		r.AcceptedP50Ms, r.AcceptedP99Ms, r.PostedP50Ms, r.PostedP99Ms, r.PostedP999Ms, r.PostedMaxMs,
+		r.AcceptedP50Ms, r.AcceptedP99Ms, r.PostedP50Ms, r.PostedP99Ms, r.PostedP999Ms, r.PostedMaxMs, r.ReplayedP50Ms, r.ReplayedP99Ms,
 		r.Requests, r.GivenUp, r.Refused, r.Unaccounted, r.Violations,
 		r.BlockIntervalMeanMs, r.BlockTxsMax, r.BytesPerTx, r.VerifierLagMaxBlocks)
 }

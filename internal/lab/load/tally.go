@@ -300,7 +300,7 @@ func (t *tally) result() *Result {
 	r.AcceptedP50Ms, r.AcceptedP99Ms = at(&t.accepted, 0.5), at(&t.accepted, 0.99)
 	r.AcceptedP999Ms, r.AcceptedMaxMs = at(&t.accepted, 0.999), at(&t.accepted, 1)
 	r.PostedP50Ms, r.PostedP99Ms, r.PostedMaxMs = at(&t.posted, 0.5), at(&t.posted, 0.99), at(&t.posted, 1)
-	r.PostedP999Ms, r.ReplayedP99Ms = at(&t.posted, 0.999), at(&t.replayed, 0.99)
+	r.PostedP999Ms, r.ReplayedP50Ms, r.ReplayedP99Ms = at(&t.posted, 0.999), at(&t.replayed, 0.5), at(&t.replayed, 0.99)
 	r.Started, r.AcceptedSlowest, r.PostedSlowest = t.start.UTC(), t.accepted.seconds.slowest(), t.posted.seconds.slowest()
 	if t.Series {
 		r.Seconds = t.series()
