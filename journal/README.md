@@ -123,6 +123,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [manual](manual.md) | How does the manual use the field's words, while commands keep their names? |
 | | [one-list](one-list.md) | Where did the manual contradict itself, and which statement held? |
 | speed | [baseline](baseline.md) | Which commit is speed measured against? |
+| | [where-the-time-goes](where-the-time-goes.md) | What limits the main job at full size, and what does the leader wait for? |
 | | [figures-b792e2f](figures-b792e2f.md) | What did the release before 0.2.0 measure? |
 | | [figures-0.2.0](figures-0.2.0.md) | What did release 0.2.0 measure? |
 | | [cost-of-0.4.0](cost-of-0.4.0.md) | How much slower is release 0.4.0 than 0.3.0, and which fixes made it so? |

@@ -1,0 +1,114 @@
+# Where the time goes
+
+The main job at full size is 3 million accounts, the exchange mix, a signature for each operation, and 400,000 a second through gateways with
+default settings. This entry has a table of it from before each big change, and says how the nodes came to measure that themselves.
+
+## Release 0.4.0, on 18 machines
+
+The question: what does it serve on separate machines, which one is the limit, and what does that one do meanwhile? One machine could not
+say, since every role shares its cores.
+
+The cluster had 93 cores: 7 validators with 3 each, 3 sequencers with 8, 4 gateways with 4, a verifier and a challenger with 8, and two loads
+with 8. They were AMD EPYC virtual machines with AVX-512 IFMA, on busy hosts, with TLS and a round trip of 2 ms. Each figure is from one run
+of `quayside load --shards 2 --connections 24` at 324df42, sampled by a script on each machine. No answer was wrong.
+
+### Time and limit
+
+**It served 222,273 a second for 70 s, and gave up 44%. The limit is about a million, so those 15.6 million needed 16 s, and took 4.5 times
+that.** The limit was counted in two ways, and is the lower:
+
+- The rules run on one thread. A lean prototype takes 0.35 µs a transaction on Zen 5, and these cores were half as fast: 1.3 million a second.
+- The verifier took 8 µs of processor time for each, on 8 cores: a million. Signatures, links and disks allow more.
+
+| single requests | the least possible | typical, by shard | slowest 1% |
+| --- | --- | --- | --- |
+| `accepted` | 7 ms: three round trips and a sync | 1.5 and 5.6 s | never served |
+| `posted` | 1.1 s typically, and 2.1 s for the slowest | 3.0 and 5.8 s | never served |
+
+### Phases
+
+Milliseconds after the first validator had a block, for the median block, and the worst in brackets. With seven or fewer, 90% is the last.
+
+| phase | half | 90%, and the last | why it was last |
+| --- | --- | --- | --- |
+| validators have it | 36 (55) | 78 (379) | a slower machine: most often the one whose host withheld the most |
+| the challenger has replayed it | | 1,177 (1,960) | the only one |
+| the verifier has | | 1,384 (2,199) | the only one |
+| sequencers have run it | 826 (1,294) | 1,599 (2,744) | more work, and a busier host: the leader, in 34 blocks of 35 |
+
+### Machines
+
+| in cores | leader | follower | gateway | validator | verifier | challenger |
+| --- | --- | --- | --- | --- | --- | --- |
+| computing | 2.6 | 1.1 | 0.7 | 0.1 | 1.4 | 1.8 |
+| in the kernel, with sending | 1.0 | 0.7 | 0.5 | 0.2 | 0.4 | 0.3 |
+| waiting for the disk | 0.1 | 0 | 0 | 0 | 0 | 0 |
+| withheld by the host | 2.7 | 1.1 | 0.8 | 0.4 | 2.8 | 1.3 |
+| idle | 1.5 | 5.2 | 2.1 | 2.3 | 3.3 | 4.6 |
+| MB/s in, out, to disk | 38, 33, 17 | 10, 30, 15 | 9, 13, 1 | 10, 6, 10 | 10, 19, 39 | 10, 0, 19 |
+
+The leader was the limit, and had idle cores. Nothing could say what those waited for.
+
+### The same cluster, with one thing changed
+
+| change | offered | served | median to `accepted` | cores withheld from the leader |
+| --- | --- | --- | --- | --- |
+| `trust_gateways` | 400,000 | 375,874 | 0.65 s | 2.0 |
+| that, and the `1m` caps | 1,000,000 | 342,763 | never served | 2.3 |
+| no gateways | 400,000 | 348,446 | 0.21 s | 1.4 |
+| release 0.3.0 | 400,000 | 399,714 | 62 ms | 0.3 |
+| three faults | 150,000 | 149,974 | 67 ms, and 777 at p99 | 1.0 |
+
+The quieter host may explain 0.3.0's row: on one quiet machine both releases served 400,000. One more run is left out, since its script killed
+two sequencers by mistake.
+
+## What that leader waited for
+
+Commit 6c0f158 is 0.4.0's leader with timers. It ran three times on one quiet AMD EPYC machine of 32 cores, with no AVX-512 IFMA, in turn
+with 324df42:
+
+```sh
+quayside bench cluster --accounts 3000000 --rate 400000 --duration 30s --gateways 4 --verifiers 1 --connections 24
+```
+
+| commit | served a second | `accepted`, median | `accepted`, p99 | the leader's cores | cores withheld, of 32 |
+| --- | --- | --- | --- | --- | --- |
+| 324df42 | 351,846 | 1,036 ms | never served | 5.8 | 1.1 |
+| | 394,311 | 181 | 560 | 6.2 | 0.2 |
+| | 387,214 | 309 | 1,172 | 6.3 | 0.7 |
+| 6c0f158 | 393,425 | 568 | 753 | 6.2 | 0.2 |
+| | 399,192 | 118 | 303 | 6.2 | 0.1 |
+| | 397,231 | 170 | 382 | 6.2 | 0.1 |
+
+The timers made nothing faster: the rate follows what the host withheld. Their cost is too small to see, since the whole machine used 963 to
+974 s of processor time without them and 966 to 972 with them. A wait and its end take 117 ns together, on a busy Xeon.
+
+These are the leader's goroutines, on average over 24 s of each run:
+
+| stage | busy | waiting |
+| --- | --- | --- |
+| `recheck`, the second check of signatures | 4.1 | keys 1.3, over four gateways' links |
+| `order` | 0.39 | **gas 0.46 to 0.52**; the posted state's lock 0.09 to 0.11; earlier batches to 0.02; input and the backlog 0.00 |
+| `rules`, the serial thread | **0.75** | **input 0.19**; aggregation 0.03; Raft 0.02 to 0.03 |
+| `answer` | 0.01 | Raft 0.70; input 0.29 |
+| `posted`, the second run of the rules | 0.62 | its readers 0.19 to 0.21, against 0.01 on a follower |
+
+- **The leader waits for itself.** `order` never lacked input, and spent half its time waiting to learn the gas of what it had passed on.
+  Meanwhile `rules` had nothing to run for a fifth of its time. The two take turns.
+- The serial thread's 1.9 µs a transaction would allow 530,000 a second here, if it never waited.
+- The posted state's lock is the next limit: its stage is occupied for 82% of the time, and both `order` and `recheck` queue for it.
+- Raft, the disk and the backlog, which were all suspects, hold up next to nothing.
+
+## How it is measured
+
+| choice | what lost, and why |
+| --- | --- |
+| Each goroutine says which state it is in | A profile gave the 1.1 cores of the second check, but cannot name what an idle stage waits for |
+| A state's sum includes stays that have not ended | A histogram that is fed as each wait ends shows nothing while a stage is stuck |
+| Timers belong to the process | Passing them down would touch every constructor. The price is that nodes in one test's process share theirs |
+| Nodes keep their last 8 blocks' times | The script polled heights every 40 ms, had to run on each machine, and trusted that clocks agreed |
+| A clock is matched by the quickest reading in 15 s | An age in each reading would take on that reading's delay, which is longest just when a node is busy |
+| The busiest network device counts | A tunnel and the device under it carry the same bytes |
+
+These were chosen by argument, and the losers were not built. `busy` is by the wall clock, so it includes waiting for a core: compare it with
+the process's cores. The printed limit counts the work as it is, so it is nearer than the million above, which assumes a lean thread.
