@@ -5,7 +5,10 @@ import (
 	"unsafe"
 )
 
-const shelfBits = (Depth - chunkLevel) / 2
+const (
+	shelfBits    = (Depth - chunkLevel) / 2
+	pointerBytes = uint64(unsafe.Sizeof(uintptr(0)))
+)
 
 // Directory finds the cells of the chunks that have a slab, in two loads and with no lock. Every index has a
 // shelf, so it takes no test of bounds. That keeps it within what Go inlines, and it is a tenth of all execution.
@@ -39,9 +42,11 @@ func (d *Directory) add(c *chunk) {
 	atomic.StorePointer(&(*shelf)(*s)[c.first>>chunkLevel%(1<<shelfBits)], unsafe.Pointer(c.slab))
 }
 
-// Slab returns where the chunk of a cell starts, or nil.
+// Slab returns where the chunk of a cell starts, or nil. If it indexed the shelf, Go would test that
+// for nil by loading its first byte, and the first bytes of all shelves compete for one set of the cache.
 func (d *Directory) Slab(i uint64) unsafe.Pointer {
-	return atomic.LoadPointer(&(*shelf)(atomic.LoadPointer(&d.shelves[i>>(chunkLevel+shelfBits)%(1<<shelfBits)]))[i>>chunkLevel%(1<<shelfBits)])
+	return atomic.LoadPointer((*unsafe.Pointer)(unsafe.Add(
+		atomic.LoadPointer(&d.shelves[i>>(chunkLevel+shelfBits)%(1<<shelfBits)]), i>>chunkLevel%(1<<shelfBits)*pointerBytes)))
 }
 
 // in returns a cell of the chunk that starts at slab.

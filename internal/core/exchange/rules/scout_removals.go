@@ -150,7 +150,7 @@ func (x *exchange) expectRemovals(market uint16) {
 	r := &h.scout.removals
 	r.market, r.left = market, math.MaxInt
 	switch {
-	case h.isAtDesk() || as[accountCell](h.look(accountRegion|uint64(x.account))).openOrders <= fewOrders:
+	case h.isAtDesk() || as[accountCell](h.look(accountRegion|uint64(x.account))).openOrders <= fewOrders && h.scout.branches > 0:
 	case market == frame.AllMarkets:
 		x.scoutRemovals()
 	default:
