@@ -29,6 +29,8 @@ type Cancelled struct {
 	Events      []*api.OrderEvent // of them all, and of the ended orders that the sequencer removed between them
 	// AsOf is the block in which none of the orders was left. After a forced cancel, no earlier one that expires could come either.
 	AsOf uint64
+	// Tripped comes with [ErrUnconfirmed], if [Client.ForceCancel] has tripped the account's dead man's switch.
+	Tripped bool
 }
 
 // removedBetween returns the events of an account's revoked orders between two of its transactions. They only inform, so it returns what it could read.
@@ -58,8 +60,11 @@ func (d *Cancelled) add(ctx context.Context, c *Client, tx *api.Transaction) {
 
 // reduces reports whether operations can only lower an account's risk. Those wait for no verifier.
 func reduces(ops []Op) bool {
-	return !slices.ContainsFunc(ops, func(op Op) bool { return !isCancel(op) && !revokes(op) })
+	return !slices.ContainsFunc(ops, func(op Op) bool { return !isCancel(op) && !revokes(op) && op != trip })
 }
+
+// trip ends all of an account's orders at once, however many it has.
+var trip = CancelAfter(1)
 
 func revokes(op Op) bool {
 	return op.Kind == frame.RevokeKey || op.Kind == frame.RevokePublicKey || op.Kind == frame.RevokeGrants || op.Kind == frame.Sweep

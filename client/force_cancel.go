@@ -20,6 +20,8 @@ import (
 // A [RevokePublicKey] outlasts an earlier addition of that key in the same way.
 //
 // Only that needs verifiers: see [ErrUnconfirmed]. Of entry it needs only the Index.
+// With none, nobody can tell whether one transaction removed every order. So a [CancelAll] of [AllMarkets] then also
+// trips the account's switch, which ends them all. No order can rest until the next [CancelAfter].
 // An outcome other than "ok" is an [*OutcomeError]. It passes each transaction that it waits for to progress, if not nil.
 func (c *Client) ForceCancel(ctx context.Context, payer, key ed25519.PrivateKey, entry *api.Key, cancel Op, progress func(*Sent)) (done Cancelled, _ error) {
 	edition, err := c.ledgerEdition(ctx)
@@ -42,6 +44,11 @@ func (c *Client) ForceCancel(ctx context.Context, payer, key ed25519.PrivateKey,
 				progress(sent)
 			}
 			err = c.confirmForced(ctx, sent, &done)
+		}
+		if errors.Is(err, ErrUnconfirmed) && cancel == CancelAll(AllMarkets) && edition >= grantsEdition {
+			return c.forceTrip(ctx, payer, key, entry, progress)
+		} else if errors.Is(err, ErrUnconfirmed) {
+			err = c.awaitInbox(ctx, sent, &done)
 		}
 		switch {
 		case errors.Is(err, ErrOvertaken):
@@ -70,17 +77,44 @@ func (c *Client) ForceCancel(ctx context.Context, payer, key ed25519.PrivateKey,
 	}
 }
 
-// confirmForced waits for a forced transaction's outcome. With no verifier, the ledger still shows when it has left the inbox.
+// forceTrip follows a cancel that no verifier confirms, which may still wait in the inbox.
+func (c *Client) forceTrip(ctx context.Context, payer, key ed25519.PrivateKey, entry *api.Key, progress func(*Sent)) (Cancelled, error) {
+	for {
+		sent, err := c.Force(ctx, payer, key, entry, trip)
+		if err != nil {
+			return Cancelled{}, ordersMayRemain(err)
+		} else if progress != nil {
+			progress(sent)
+		}
+		var done Cancelled
+		switch err = c.awaitInbox(ctx, sent, &done); {
+		case errors.Is(err, ErrOvertaken):
+		case errors.Is(err, ErrUnconfirmed):
+			return Cancelled{Tripped: true}, err
+		case err != nil:
+			return Cancelled{}, ordersMayRemain(err)
+		case Failure(done.Transaction) != nil && !Unfinished(Failure(done.Transaction)):
+			return done, Failure(done.Transaction)
+		default: // a verifier has come back, but the orders that sequencers hold were not watched for
+			return Cancelled{Tripped: true}, sent.unconfirmed()
+		}
+	}
+}
+
+// confirmForced waits for a forced transaction's outcome, for as long as any verifier is up.
 func (c *Client) confirmForced(ctx context.Context, sent *Sent, done *Cancelled) error {
-	outcome := func(ctx context.Context) error {
+	return c.confirming(ctx, sent, func(ctx context.Context) error {
 		tx, err := sent.Outcome(ctx)
 		if err == nil {
 			done.add(ctx, c, tx)
 		}
 		return err
-	}
-	err := c.confirming(ctx, sent, outcome)
-	for errors.Is(err, ErrUnconfirmed) {
+	})
+}
+
+// awaitInbox follows an [ErrUnconfirmed]. The ledger still shows when a transaction has left the inbox, and a verifier may come back before.
+func (c *Client) awaitInbox(ctx context.Context, sent *Sent, done *Cancelled) error {
+	for {
 		inbox, failed := readLedger(ctx, c, func(ctx context.Context) (*api.LedgerListForcedResponse, error) {
 			return c.ledger.Forced(ctx, sent.Key)
 		})
@@ -88,11 +122,11 @@ func (c *Client) confirmForced(ctx context.Context, sent *Sent, done *Cancelled)
 			return sent.unknown(failed)
 		}
 		if !slices.ContainsFunc(inbox.Transactions, sent.isTagged) {
-			break
+			return sent.unconfirmed()
+		} else if err := c.confirmForced(ctx, sent, done); !errors.Is(err, ErrUnconfirmed) {
+			return err
 		}
-		err = c.confirming(ctx, sent, outcome)
 	}
-	return err
 }
 
 // isTagged reports whether a transaction's signature starts as this one's does.

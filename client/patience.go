@@ -51,9 +51,13 @@ func (c *Client) confirming(ctx context.Context, last *Sent, reads func(context.
 	}()
 	err := reads(watched)
 	if err != nil && errors.Is(context.Cause(watched), ErrUnconfirmed) {
-		return fmt.Errorf("%w (id %s): %w", ErrUnknown, last.ID, ErrUnconfirmed)
+		return last.unconfirmed()
 	}
 	return err
+}
+
+func (s *Sent) unconfirmed() error {
+	return fmt.Errorf("%w (id %s): %w", ErrUnknown, s.ID, ErrUnconfirmed)
 }
 
 func (c *Client) anyVerifierUp(ctx context.Context) bool {

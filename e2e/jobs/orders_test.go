@@ -309,6 +309,27 @@ func TestForcedCancelsAndRevocationsNeedOnlyTheLedger(t *testing.T) {
 	require.Equal(t, [][]uint32{{9}, nil, nil}, [][]uint32{w.openIDs(t, maker), w.openIDs(t, taker), w.openIDs(t, house)})
 }
 
+func TestAForcedCancelAllWithNoVerifierEndsMoreOrdersThanOneTransactionRemoves(t *testing.T) { // MK63
+	t.Parallel()
+	w := smallChain(t, len(machine.Editions())-1)
+	w.run(t, 0, "send --key .quayside/faucet.key 10 USD --to "+client.AddressOf(keyOf(maker)).Checksummed())
+	w.restMany(t, w.signer(t, maker), 0, 2500, 100)
+
+	w.each(deploy.Verifier, (*devnet.Node).Pause)
+	w.each(deploy.Sequencer, (*devnet.Node).Pause)
+	said := w.run(t, 4, "order cancel-all --force --key 1.key --key-number 1", "not confirmed")
+	w.each(deploy.Verifier, (*devnet.Node).Resume)
+	w.each(deploy.Sequencer, (*devnet.Node).Resume)
+	require.Zero(t, len(w.openIDs(t, maker)), "orders are left")
+	require.Contains(t, said, "order cancel-after never")
+
+	const place = "order place --key 1.key buy 1 LAX-USD --price 1 --id 9000"
+	w.run(t, 5, place, "switch has tripped")
+	w.run(t, 0, "order cancel-after never --key 1.key")
+	w.run(t, 0, place)
+	require.Equal(t, []uint32{9000}, w.openIDs(t, maker))
+}
+
 func TestAForcedRevocationFindsAKeyThatWasAddedAgain(t *testing.T) { // RU82
 	t.Parallel()
 	revokeAKeyThatWasAddedAgain(t, smallChain(t, len(machine.Editions())-1))

@@ -71,19 +71,30 @@ func (f cancelFlags) take(ctx context.Context, out *Output, c *client.Client) (*
 	return key, nil
 }
 
+// catchUpBlocks is how long a cancel waits for a verifier that lacks its key. Believing that takes two or three.
+const catchUpBlocks = 6
+
 // numberedEntry checks a number that the user has typed, if a verifier answers.
 func numberedEntry(ctx context.Context, c *client.Client, public client.Address, number uint64, account *uint64) (*api.Key, error) {
 	entry := &api.Key{Index: number, PublicKey: public.String()}
 	if account != nil {
 		entry.Account = *account
 	}
-	err := c.Briefly(ctx, func(ctx context.Context) error {
-		found, err := lookUp(ctx, c, whereKeyWorks(public), func() (*api.GetKeyResponse, error) { return c.Key(ctx, number) })
+	read := func(ctx context.Context) error {
+		found, err := c.Key(ctx, number)
 		if err == nil {
 			entry = found.Key
 		}
 		return err
-	})
+	}
+	err := c.Briefly(ctx, read)
+	if client.IsNotFound(err) { // a verifier is up, and the cancel is worthless unless that lags
+		patient, cancel := context.WithTimeout(ctx, client.ReadPatience+catchUpBlocks*c.Genesis().BlockTime())
+		defer cancel()
+		if err = catchUp(patient, c, whereKeyWorks(public)); err == nil {
+			err = read(patient)
+		}
+	}
 	if client.IsNotFound(err) {
 		return nil, usage(fmt.Errorf("there is no key number %d; leave out --key-number, or see `quayside key list`", number))
 	}
@@ -193,11 +204,16 @@ func (f cancelFlags) cancel(ctx context.Context, out *Output, c *client.Client, 
 	}
 	defer key.release()
 	done, err := f.seeThrough(ctx, out, c, key, op)
-	if err != nil {
+	if done.Tripped {
+		return fmt.Errorf("%w: %s", client.ErrUnknown, switchTripped)
+	} else if err != nil {
 		return f.unconfirmed(err, "order list")
 	}
 	return out.Result(done.Transaction, "%s", withEvents(c, say(done), done.Events))
 }
+
+const switchTripped = "the ledger has posted it. No verifier answered, so its outcome is not confirmed: check with `quayside order list` once one does. " +
+	"To end any number of orders, it has also tripped the account's dead man's switch. No new order can rest until `quayside order cancel-after never`"
 
 // unconfirmed explains a cancel that is posted, and that no verifier can confirm. It may have done nothing, so it is no success.
 func (f cancelFlags) unconfirmed(err error, check string) error {
@@ -206,7 +222,7 @@ func (f cancelFlags) unconfirmed(err error, check string) error {
 	}
 	text := "the sequencers say that it is posted."
 	if f.Force {
-		text = "the ledger has posted it. One forced transaction removes at most 1,023 orders."
+		text = "the ledger has posted it. One forced transaction removes at most 1,023 orders; `order cancel-all --force` with no market ends them all."
 	}
 	return fmt.Errorf("%w: %s No verifier answers, so its outcome is not confirmed: check with `quayside %s` once one does", client.ErrUnknown, text, check)
 }

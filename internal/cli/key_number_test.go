@@ -13,7 +13,6 @@ import (
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 	"github.com/tidewell/quayside/internal/user/network"
 )
 
@@ -38,15 +37,13 @@ func (v noKeys) GetEscrow(ctx context.Context, _ *api.GetEscrowRequest) (*api.Ge
 	return &api.GetEscrowResponse{Position: &api.Position{Height: cursors.Height}}, nil
 }
 
-// The verifier is so far ahead that a command need not wait for blocks to believe it, for which a cancel has only a second.
+// The verifier is so far ahead that a command need not wait for blocks to believe it.
 func TestACancelRefusesAKeyNumberThatDoesNotExist(t *testing.T) {
 	refusesAMissingNumber(t, 50, 1_000_000)
 }
 
-func TestACancelRefusesAMissingKeyNumberAtTheDefaultBlockTime(t *testing.T) {
-	knownbug.Expect(t, knownbug.Bug{ID: "RU800", Symptom: "it was not refused", Race: true}, func(t *testing.T) {
-		refusesAMissingNumber(t, genesis.Default().BlockMillis, 0)
-	})
+func TestACancelRefusesAMissingKeyNumberAtTheDefaultBlockTime(t *testing.T) { // RU800
+	refusesAMissingNumber(t, genesis.Default().BlockMillis, 0)
 }
 
 func refusesAMissingNumber(t *testing.T, blockMillis int, height uint64) {
@@ -62,7 +59,7 @@ func refusesAMissingNumber(t *testing.T, blockMillis int, height uint64) {
 	_, err := ledger.Client().Block(t.Context(), 1)
 	require.NoError(t, err)
 
-	_, stderr, code := try(strings.Fields("order cancel-all --force --key a.key --key-number 40000 --timeout 5s --network .")...)
+	_, stderr, code := try(strings.Fields("order cancel-all --force --key a.key --key-number 40000 --timeout 1m --network .")...)
 	require.Equal(t, 2, code, "it was not refused: %s", stderr)
 	require.Contains(t, stderr, "there is no key number 40000")
 }

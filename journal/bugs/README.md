@@ -74,16 +74,16 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [AR3](AR3-an-idle-chain-archived-nothing.md) | an idle chain archived nothing | partly fixed |
 | [MK60](MK60-a-revoked-keys-orders-traded.md) | a revoked key's orders still traded | partly fixed |
 | [RU501](RU501-a-stranger-can-fill-the-outbox.md) | a stranger can fill the outbox | open |
-| [RU800](RU800-a-missing-key-number-is-not-refused.md) | a cancel with a key number that does not exist is not refused | open |
 | [VE61](VE61-kept-history-was-not-served.md) | a verifier that recorded no more refused the history that it kept | partly fixed |
 | [LG-G](LG-G-an-unsigned-checkpoint.md) | an unsigned checkpoint took 23 times its size in memory | partly fixed |
 | [CL51](CL51-a-forced-cancel-kept-its-key-locked.md) | a forced cancel kept its key locked, so the next cancel was late | partly fixed |
-| [MK63](MK63-a-cancel-waited-for-a-verifier.md) | a cancel was not sent while the verifiers were down | partly fixed |
 
 ## Fixed
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [RU800](RU800-a-missing-key-number-is-not-refused.md) | a cancel with a key number that does not exist is not refused | fixed |
+| [MK63](MK63-a-cancel-waited-for-a-verifier.md) | a cancel was not sent while the verifiers were down | fixed |
 | [RU92](RU92-the-span-leaves-out-one-account.md) | a turn's span did not count what one account does | fixed |
 | [UP87](UP87-a-half-signed-act-blocks-finishing.md) | a half-signed act keeps its signers from finishing a block | fixed |
 | [LE560](LE560-dates-stood-still-and-then-jumped.md) | dates stood still, then jumped and halted the ledger | fixed |
