@@ -198,7 +198,8 @@ func strip(value any, method, holder string) {
 	case map[string]any:
 		for name, field := range v {
 			strip(field, method, name)
-			if slices.Contains(passing, name) || slices.Contains(passing, method+"."+name) || slices.Contains(passing, holder+"."+name) {
+			isZero := field == any(0.0) // which earlier releases left out
+			if isZero || slices.Contains(passing, name) || slices.Contains(passing, method+"."+name) || slices.Contains(passing, holder+"."+name) {
 				delete(v, name)
 			}
 		}

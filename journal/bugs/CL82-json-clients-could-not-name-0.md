@@ -1,6 +1,6 @@
 # CL82: generated JSON clients could not ask about account 0 or market 0
 
-Status: partly fixed
+Status: fixed
 
 - **Found by** a tester who compared the API with release 0.2.0's manual.
 - **Showed:** a generated client that is set to JSON got `invalid_argument` for account 0, market 0 and withdrawal 0. Our own two clients send binary, and the manual's `curl` lines write their zeros.
@@ -16,6 +16,12 @@ In a generated client the field's own value is 0, so nothing is misread. The tes
 
 **Cost.** A hand-written program that leaves out a zero there must write it, or send the header. The promise checker was one.
 
-**Left:** a missing market or asset is still 0 (`serve.TestARequestThatNamesNoMarketIsRefused`). JSON answers leave out the id of market 0 and asset 0, so a right program that passes one back sends just that request, as 0.3.0's manual allows. Nearly every chain's busiest market has that number.
+**Third fix.** A missing market, asset or key was still 0. JSON answers left out the numbers of market 0 and asset 0, so a right program that passed one back sent just that request. Answers now give those, and so requests must too.
+The tests are `serve.TestARequestThatNamesNoMarketAssetOrKeyIsRefused` and `TestAJSONAnswerGivesMarket0AndAsset0ToPassBackAndNoOtherZero`.
 
-Second reading: on real processes, a missing account or index was refused, and a written 0 was taken. A `key_sequence` with no `key` still answers for key 0, and by the code so does `ListForced`. The README now says so.
+| option | why not |
+| --- | --- |
+| `optional` in the schema | the same on the wire, but 20 fields of Go's public types become pointers, which breaks every program that reads them |
+| write every zero | `"credit": "0"` is true in JavaScript and Python, so a program that tests for a field would misread statements |
+
+**Cost.** A hand-written request that leaves out market 0 or asset 0 on purpose must now write it.

@@ -11,7 +11,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | id | what went wrong | status |
 | --- | --- | --- |
 | [CL200](CL200-a-cancel-ran-in-a-strangers-account.md) | a cancel ran in an account that a stranger had opened for the key | partly fixed |
-| [CL82](CL82-json-clients-could-not-name-0.md) | generated JSON clients could not ask about account 0 or market 0 | partly fixed |
 | [CL301](CL301-earlier-clients-on-a-restored-chain.md) | on a restored chain, clients of 0.3.0 cannot follow a deposit or a withdrawal | partly fixed |
 | [CL112](CL112-a-liar-under-two-names.md) | a lying ledger node that is listed under two names can be believed | partly fixed |
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | partly fixed |
@@ -82,6 +81,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [CL82](CL82-json-clients-could-not-name-0.md) | generated JSON clients could not ask about account 0 or market 0 | fixed |
 | [RU800](RU800-a-missing-key-number-is-not-refused.md) | a cancel with a key number that does not exist is not refused | fixed |
 | [MK63](MK63-a-cancel-waited-for-a-verifier.md) | a cancel was not sent while the verifiers were down | fixed |
 | [RU92](RU92-the-span-leaves-out-one-account.md) | a turn's span did not count what one account does | fixed |

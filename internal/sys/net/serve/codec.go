@@ -71,7 +71,7 @@ func (jsonCodec) Marshal(m any) ([]byte, error) {
 	if encoded, ok := m.(Encoded); ok {
 		return encoded, nil
 	}
-	return protojson.Marshal(m.(proto.Message))
+	return protojson.MarshalOptions{AllowPartial: true}.Marshal(withNumbers{m.(proto.Message).ProtoReflect()}) // no field is required
 }
 
 func (jsonCodec) Unmarshal(data []byte, m any) error {

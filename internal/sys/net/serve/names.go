@@ -19,10 +19,7 @@ import (
 )
 
 // subjects are the fields that say what a request is about. For each, 0 names a real one.
-var subjects = []protoreflect.Name{"account", "market", "index", "number", "batch", "key", "sequence"}
-
-// owners are the subjects that say whose money a request is about.
-var owners = []protoreflect.Name{"account", "index", "number"}
+var subjects = []protoreflect.Name{"account", "market", "asset", "index", "number", "batch", "key", "sequence"}
 
 // firstHint is the number from which a later release adds fields that a node may pass over with no harm.
 const firstHint = 10_000
@@ -59,15 +56,15 @@ func checkKnown(m protoreflect.Message) (err error) {
 }
 
 // decodeJSON refuses a field that is unknown or repeated, or a null subject, which would answer another question than was meant.
-// A codec sees no headers, so it leaves an owner that is missing among the message's unknown fields, for [checkOwner].
+// A codec sees no headers, so it leaves a subject that is missing among the message's unknown fields, for [checkSubject].
 func decodeJSON(data []byte, m proto.Message) error {
 	message := m.ProtoReflect()
 	err := protojson.Unmarshal(data, m)
 	if err != nil {
 		return fmt.Errorf("%.200s; %s", err.Error(), listFields(message.Descriptor()))
 	}
-	if owner := missingOwner(data, message); owner != nil {
-		message.SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, owner.Number(), protowire.VarintType), 0))
+	if missing := missingSubject(data, message); missing != nil {
+		message.SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, missing.Number(), protowire.VarintType), 0))
 	}
 	if !bytes.Contains(data, []byte("null")) {
 		return nil
@@ -75,24 +72,37 @@ func decodeJSON(data []byte, m proto.Message) error {
 	return checkNulls(data, message.Descriptor())
 }
 
-func missingOwner(data []byte, m protoreflect.Message) protoreflect.FieldDescriptor {
+// missingSubject returns one that valid JSON leaves out, or the field that holds it.
+func missingSubject(data []byte, m protoreflect.Message) protoreflect.FieldDescriptor {
 	fields := m.Descriptor().Fields()
-	if references := fields.ByName("references"); references != nil && !m.Has(references) { // it asks only for the rules' figures
-		return nil
-	}
-	for _, name := range owners {
-		if field := fields.ByName(name); field != nil && !field.HasPresence() && !m.Has(field) {
-			var given map[string]json.RawMessage
-			if json.Unmarshal(data, &given) == nil && given[string(name)] == nil {
-				return field
-			}
+	given := func(field protoreflect.FieldDescriptor) json.RawMessage {
+		var all map[string]json.RawMessage
+		_ = json.Unmarshal(data, &all) // protojson has read it
+		if text, ok := all[field.JSONName()]; ok {
+			return text
 		}
+		return all[field.TextName()]
+	}
+	for _, name := range subjects {
+		if field := fields.ByName(name); isLeftOut(m, field) && !needsNo(m, name) && given(field) == nil {
+			return field
+		}
+	}
+	if pair := fields.ByName("key_sequence"); pair != nil && m.Has(pair) && missingSubject(given(pair), m.Get(pair).Message()) != nil {
+		return pair
 	}
 	return nil
 }
 
-// checkOwner refuses hand-written JSON that names no owner. A generated client leaves out every zero, and says that it is one.
-func checkOwner(request any, peer connect.Peer, header http.Header) error {
+// needsNo reports whether a request asks only for the rules' figures, or about all markets.
+func needsNo(m protoreflect.Message, subject protoreflect.Name) bool {
+	fields := m.Descriptor().Fields()
+	references, all := fields.ByName("references"), fields.ByName("all_markets")
+	return subject == "account" && references != nil && !m.Has(references) || subject == "market" && all != nil && m.Has(all)
+}
+
+// checkSubject refuses hand-written JSON that lacks one. A generated client leaves out every zero, and says that it is one.
+func checkSubject(request any, peer connect.Peer, header http.Header) error {
 	m := request.(proto.Message).ProtoReflect()
 	number, _, _ := protowire.ConsumeTag(m.GetUnknown())
 	field := m.Descriptor().Fields().ByNumber(number)
@@ -102,6 +112,9 @@ func checkOwner(request any, peer connect.Peer, header http.Header) error {
 	m.SetUnknown(nil)
 	if peer.Protocol != connect.ProtocolConnect || header.Get("Connect-Protocol-Version") != "" || peer.Query.Has("connect") {
 		return nil
+	}
+	if field.Message() != nil {
+		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("a field of %q is missing; give each a number, even if that is 0", field.Name()))
 	}
 	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the field %q is missing; give it a number, even if that is 0", field.Name()))
 }
@@ -137,7 +150,7 @@ func listFields(message protoreflect.MessageDescriptor) string {
 // getParameters are all that the Connect protocol puts in a URL.
 var getParameters = []string{"message", "encoding", "base64", "compression", "connect"}
 
-// strictRequest refuses a field that was put in the URL, where it would be passed over, and a missing owner.
+// strictRequest refuses a field that was put in the URL, where it would be passed over, and a missing subject.
 type strictRequest struct{}
 
 func checkQuery(query url.Values, allowed []string) error {
@@ -156,7 +169,7 @@ func (strictRequest) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		if request.HTTPMethod() == http.MethodGet {
 			allowed = getParameters
 		}
-		if err := cmp.Or(checkQuery(request.Peer().Query, allowed), checkOwner(request.Any(), request.Peer(), request.Header())); err != nil {
+		if err := cmp.Or(checkQuery(request.Peer().Query, allowed), checkSubject(request.Any(), request.Peer(), request.Header())); err != nil {
 			return nil, err
 		}
 		return next(ctx, request)
@@ -178,7 +191,7 @@ func (s strictStream) Receive(request any) error {
 	if err := s.StreamingHandlerConn.Receive(request); err != nil {
 		return err
 	}
-	return checkOwner(request, s.Peer(), s.RequestHeader())
+	return checkSubject(request, s.Peer(), s.RequestHeader())
 }
 
 func (strictRequest) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {

@@ -1,6 +1,7 @@
 package serve_test
 
 import (
+	"context"
 	"encoding/binary"
 	"net/http"
 	"net/http/httptest"
@@ -14,7 +15,6 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
@@ -112,11 +112,51 @@ func TestARequestThatNamesNoAccountIsRefused(t *testing.T) { // CL82
 	require.Contains(t, askJSON(http.MethodGet, get+"&connect=v1", "", ""), taken)
 }
 
-func TestARequestThatNamesNoMarketIsRefused(t *testing.T) {
-	const symptom = "it is taken for market 0"
-	knownbug.Expect(t, knownbug.Bug{ID: "CL82", Symptom: symptom}, func(t *testing.T) {
-		require.Contains(t, askJSON(http.MethodPost, "VerifierService/GetBook", "application/json", "{}"), "invalid_argument", symptom)
-	})
+func TestARequestThatNamesNoMarketAssetOrKeyIsRefused(t *testing.T) { // CL82
+	const taken = "unimplemented"
+	for request, want := range map[string]string{
+		`VerifierService/GetBook {}`:                                                `\"market\" is missing`,
+		`VerifierService/GetBook {"market": 0}`:                                     taken,
+		`VerifierService/GetOrder {"account": 1, "id": 7}`:                          `\"market\" is missing`,
+		`VerifierService/ListTrades {"account": 1}`:                                 `\"market\" is missing`,
+		`VerifierService/ListTrades {"account": 1, "allMarkets": true}`:             taken,
+		`VerifierService/ListTickers {}`:                                            taken,
+		`VerifierService/ProveBalance {"account": 1}`:                               `\"asset\" is missing`,
+		`VerifierService/QuoteWithdrawal {"amount": 1, "asset": null}`:              `\"asset\" is null`,
+		`VerifierService/GetTransaction {"keySequence": {"sequence": 1}}`:           `\"key_sequence\" is missing`,
+		`VerifierService/GetTransaction {"key_sequence": {"key": 1}}`:               `\"key_sequence\" is missing`,
+		`VerifierService/GetTransaction {"keySequence": {"key": 0, "sequence": 0}}`: taken,
+		`LedgerService/ListForced {}`:                                               `\"key\" is missing`,
+	} {
+		method, body, _ := strings.Cut(request, " ")
+		require.Contains(t, askJSON(http.MethodPost, method, "application/json", body), want, request)
+	}
+}
+
+type firstMarket struct {
+	apiconnect.UnimplementedVerifierServiceHandler
+}
+
+func (firstMarket) GetChain(context.Context, *api.GetChainRequest) (*api.GetChainResponse, error) {
+	return &api.GetChainResponse{Assets: []*api.Asset{{Decimals: 2}}, Markets: []*api.Market{{Base: 1}}}, nil
+}
+
+func (firstMarket) GetAccount(context.Context, *api.GetAccountRequest) (*api.GetAccountResponse, error) {
+	return &api.GetAccountResponse{Balances: []*api.Balance{{Held: 5}, {Asset: 1}}, Position: &api.Position{}}, nil
+}
+
+func TestAJSONAnswerGivesMarket0AndAsset0ToPassBackAndNoOtherZero(t *testing.T) { // CL82
+	_, handler := apiconnect.NewVerifierServiceHandler(firstMarket{}, serve.HandlerOptions(1<<20))
+	for call, want := range map[string]string{
+		`GetChain {}`:               `{"assets": [{"id": 0, "decimals": 2}], "markets": [{"id": 0, "base": 1, "quote": 0}]}`,
+		`GetAccount {"account": 0}`: `{"position": {}, "balances": [{"asset": 0, "held": "5"}, {"asset": 1}]}`,
+	} {
+		method, body, _ := strings.Cut(call, " ")
+		request, answer := httptest.NewRequest(http.MethodPost, "/quayside.v1.VerifierService/"+method, strings.NewReader(body)), httptest.NewRecorder()
+		request.Header.Set("Content-Type", "application/json")
+		handler.ServeHTTP(answer, request)
+		require.JSONEq(t, want, answer.Body.String())
+	}
 }
 
 func TestAnUnknownBinaryFieldIsRefused(t *testing.T) { // PA60
