@@ -32,6 +32,7 @@ type memory struct {
 	LogID       uint64
 	Withdrawals uint64 // the last of them is not final
 	Sold        uint64 // how many of them the desk made and sold
+	CrowdKeeps  uint64 // cents, after payments in turns that no verifier has replayed
 
 	DuelBatch uint64
 	DuelRoot  string // the true one

@@ -40,7 +40,7 @@ func TestAChainOfEdition2OpensWholeAndKeepsItsListingsGrantsAndSales(t *testing.
 	c.wantProofs(was)
 	c.start(deploy.Sequencer)
 	c.wantUnposted(was)
-	c.answerDoubts(binary)
+	c.answerDoubts(binary, "paid.csv", "interrupted.csv")
 	c.wantPaidOnce(binary)
 	c.wantTheFirstFeesCollected()
 	c.wantTheDesksTerms(1)
@@ -60,10 +60,12 @@ func TestAChainOfEdition2OpensWholeAndKeepsItsListingsGrantsAndSales(t *testing.
 	c.wantFinality(was)
 }
 
-func TestABackupOfEdition2Restores(t *testing.T) {
+func TestABackupOfEdition2Restores(t *testing.T) { restoreTheBackup(t, "80eb7e1") }
+
+func restoreTheBackup(t *testing.T, release string) {
 	t.Parallel()
 	dir := t.TempDir()
-	was := unpack(t, "testdata/80eb7e1"+archiveSuffix, dir)
+	was := unpack(t, "testdata/"+release+archiveSuffix, dir)
 	c := open(t, dir, devnettest.Binary(t))
 	for _, node := range c.Of(deploy.Ledger) {
 		c.check(os.RemoveAll(filepath.Join(node.Home, "data")))

@@ -25,7 +25,7 @@ func TestAChainOfEdition1OpensWholeAndReachesEdition2ByOneDecree(t *testing.T) {
 	c.start(deploy.Sequencer)
 	c.wantUnposted(was)
 	c.decreeUpgrade()
-	c.answerDoubts(binary)
+	c.answerDoubts(binary, "paid.csv", "interrupted.csv")
 	c.wantPaidOnce(binary)
 	c.wantFinality(was)
 	c.wantDuelWon(was)

@@ -45,8 +45,9 @@ func (c *cluster) pay(binary, file string) *exec.Cmd {
 var ifPaid = regexp.MustCompile(`paid:\w+`)
 
 // answerDoubts says that each file's last row is paid. It has no reference, so this build asks.
-func (c *cluster) answerDoubts(binary string) {
-	for file, rows := range clerksFiles {
+func (c *cluster) answerDoubts(binary string, files ...string) {
+	for _, file := range files {
+		rows := clerksFiles[file]
 		output, err := c.pay(binary, file).CombinedOutput()
 		require.Error(c.t, err)
 		require.Regexp(c.t, `(?s)the same was paid under.*All 1 are in`, string(output))

@@ -50,7 +50,7 @@ func TestWriteAnArchive(t *testing.T) {
 		return string(output)
 	}
 	run("init " + dir + " --devnet --no-tls --block-time " + devnettest.BlockTime.String() +
-		" --ledger 127.0.0.1:7100,127.0.0.1:7102 --sequencers 127.0.0.1:7200,127.0.0.1:7202,127.0.0.1:7204 --verifiers 127.0.0.1:7400")
+		" --ledger 127.0.0.1:7100,127.0.0.1:7102 --sequencers 127.0.0.1:7200,127.0.0.1:7202,127.0.0.1:7204 --verifiers 127.0.0.1:7400" + wideChain)
 	c, was := open(t, dir, *release), &memory{Blocks: map[uint64]string{}, Archived: map[uint64]string{}}
 	c.configure(c.Of(deploy.Ledger)[0], "keep_blocks = 300")
 	c.configure(c.Of(deploy.Verifier)[0], "history_mib = 1\narchive = {location = 'archive'}") // small segments, so that some are archived
@@ -183,6 +183,7 @@ func (c *cluster) liveTheLastDay(was *memory) {
 		found, _ := filepath.Glob(filepath.Join(c.Dir, "sequencer*/data/raft/snapshot*"))
 		return len(found) == len(c.Sequencers)
 	})
+	c.openTheCrowd()
 	c.do(c.trader(), order(tradersOrder, client.Buy, 80, 4))
 	late := c.signer("late")
 	last := c.do(late, order(1, client.Buy, 101, 10), order(2, client.Buy, 95, 3), client.Withdraw(addressOf("payee"), usd, withdrawn),
@@ -208,6 +209,7 @@ func (c *cluster) liveTheLastDay(was *memory) {
 	ask("GetTransaction", `{"id": %q}`, c.transaction(last.Number/2).Id)
 	ask("FindKeys", `{"public_key": %q}`, addressOf("spare"))
 	ask("GetKey", `{"index": %d}`, c.key("quoter").Index)
+	ask("GetKey", `{"index": %d}`, c.key("stolen").Index)
 	ask("ListTradingFees", `{}`)
 	ask("FindReferences", `{"account": %d, "references": ["Inv-0042"]}`, c.key("desk").Account)
 	ask("GetBook", `{"market": %d}`, laxUSD)
@@ -231,6 +233,7 @@ func (c *cluster) payTheClerksFiles(binary string) {
 	c.check(os.Mkdir(filepath.Join(c.Dir, clerksFolder), 0o755))
 	c.check(keyfile.Write(filepath.Join(c.Dir, clerksFolder, "clerk.key"), keyOf("clerk")))
 	for name, rows := range clerksFiles {
+		rows = strings.Replace(rows, "0.03,USD,", "0.03,USD,INV-3", 1) // or it passes for the total of the two above
 		c.check(os.WriteFile(filepath.Join(c.Dir, clerksFolder, name), []byte(rows), 0o644))
 	}
 	if output, err := c.pay(binary, "paid.csv").CombinedOutput(); err != nil {
@@ -259,7 +262,8 @@ var errMoved = errors.New("the liar has moved")
 // cutThePower stops the verifier while the liar thinks, the ledger once the liar has
 // moved, and the sequencers when they have accepted what they cannot post.
 func (c *cluster) cutThePower(was *memory) {
-	payer := c.signer("payer")
+	payer, crowd := c.signer("payer"), c.signer("crowd")
+	was.CrowdKeeps = c.cents("crowd")
 	var asked uint64
 	c.until("the duel is under way", func(ctx context.Context) bool {
 		dispute, _ := c.client.Dispute(ctx, was.DuelBatch)
@@ -276,6 +280,7 @@ func (c *cluster) cutThePower(was *memory) {
 	up, err := ledgerclient.New(c.Genesis, c.Ledger)
 	c.check(err)
 	defer up.Close()
+	was.CrowdKeeps -= c.payInTurns(crowd, up)
 	last := asked
 	err = up.Follow(c.ctx, asked+1, func(b ledgerclient.Block) error {
 		if last = b.Height; slices.ContainsFunc(ledger.Unbundle(b.Txs), ledger.IsMove) {
