@@ -86,7 +86,8 @@ func (c *cluster) payInTurns(crowd *client.Signer, up *ledgerclient.Client) (pai
 
 func hasTurn(p frame.Placed) bool {
 	reader := frame.NewReader(p.Kind, p.Bytes)
-	for tx := new(frame.Entry); reader.Next(tx); {
+	for tx, more := new(frame.Entry), true; more; {
+		more = reader.Next(tx)
 	}
 	return reader.Done() && reader.Turn().Txs > 0
 }

@@ -187,6 +187,7 @@ func TestRulesAgreeWithEachRetiredImageAndTheDraft(t *testing.T) {
 			threeWaysOn(t, edition-1, edition, 11, 400)
 			dealOn(t, edition, edition, 12, 800)
 			dealOn(t, edition-1, edition, 13, 400)
+			dealInTurns(t, edition, 14, 200)
 		})
 	}
 }

@@ -87,9 +87,9 @@ func (d *turnDealer) frame() frame.Placed {
 	return frame.Placed{First: d.random.IntN(4) == 0, Bytes: frame.AppendTurn(nil, data, min(declared, frame.MaxFrameWork), turn, extras)}
 }
 
-func dealInTurns(t *testing.T, seed uint64, frames int) *exchange.Recorder {
+func dealInTurns(t *testing.T, edition uint32, seed uint64, frames int) *exchange.Recorder {
 	setup := testSetup(exchange.Room{NewKeys: 40, Orders: []uint32{4, 7, 100, 1 << 16}[seed%4], CrowdFee: 5, Outbox: 1000})
-	setup.DayBlocks, setup.ReferenceRoom, setup.Width = 2, 24, 2+uint32(seed%(exchange.MaxWidth-1))
+	setup.Edition, setup.DayBlocks, setup.ReferenceRoom, setup.Width = edition, 2, 24, 2+uint32(seed%(exchange.MaxWidth-1))
 	d := newTurnDealer(setup, seed)
 	for range frames {
 		switch n := d.random.Uint64N; n(20) {
@@ -127,7 +127,7 @@ func (d *turnDealer) requireAllAgree(t *testing.T, setup exchange.Setup) *exchan
 func TestGuestNativeAndModelAgreeOnTurns(t *testing.T) {
 	outcomes, verdicts, fills := map[exchange.Outcome]int{}, map[exchange.Verdict]int{}, map[uint16]int{}
 	for seed := range uint64(4) {
-		did := dealInTurns(t, seed, 400)
+		did := dealInTurns(t, exchange.Edition, seed, 400)
 		for _, outcome := range did.Outcomes {
 			outcomes[outcome]++
 		}
@@ -150,7 +150,7 @@ func TestGuestNativeAndModelAgreeOnTurns(t *testing.T) {
 
 func FuzzTurns(f *testing.F) {
 	f.Add(uint64(5))
-	f.Fuzz(func(t *testing.T, seed uint64) { dealInTurns(t, seed, 300) })
+	f.Fuzz(func(t *testing.T, seed uint64) { dealInTurns(t, exchange.Edition, seed, 300) })
 }
 
 // turnInstructions is the most that a turn may add to a frame. It must fit in what the overhead leaves.
