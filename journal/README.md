@@ -38,6 +38,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [listings](listings.md) | Where do thousands of markets and assets live, at no cost while idle? |
 | | [edition-1](edition-1.md) | How do the rules know the height, with no clock in the state? |
 | | [editions](editions.md) | How does a new edition avoid a third set of branches, and what did losing speculation cost? |
+| | [one package of rules](one-package-of-rules.md) | How do the editions share their source, and keep their roots? |
 | | [turns](turns.md) | How can a rule bound the worst block, so that it shrinks with cores? |
 | | [grants](grants.md) | What bounds a stolen trading key, and how do 65,535 orders end in one step? |
 | | [ended-orders](ended-orders.md) | Who removes orders that can no longer trade, and how are they found? |
@@ -96,6 +97,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [typescript-client](typescript-client.md) | How does one client serve Node and browsers? |
 | | [python-client](python-client.md) | How does one client serve asyncio and blocking programs, and where was it slow? |
 | | [paying-once](paying-once.md) | How is each row of a file paid once, whatever happens to the run? |
+| | [one rule for doubts](pay-doubts.md) | Should `pay` ask about every equal payment, in place of its guesses? |
 | | [aliases](aliases.md) | How do the rules refuse a second spelling, and how does `pay` ask about one row? |
 | | [invoices](invoices.md) | What is one invoice, in all five programs? |
 | | [end-states](end-states.md) | How does an owner end keys and grants, whatever has happened since it looked? |

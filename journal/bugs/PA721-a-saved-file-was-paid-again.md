@@ -11,3 +11,5 @@ Status: partly fixed
 - **Left:** a plain number, as from `1.5E2`, `=1+1` or a long decimal, looks just like a new invoice: `TestANumberThatASpreadsheetWorkedOutIsADoubtWithNoJournal` is expected to fail. So does `01/02/00` after `1/2/100`. Beyond the statement's last 50,000 lines there is no text to compare.
 
 Second reading: on real processes under editions 2 and 3, years of equal daily rows, month names, times and 8,100 long numbers raised no doubt. Dates after a word did: [PA791](PA791-a-word-put-every-date-in-doubt.md). Checking 365 dates against 730 equal payments takes 0.8 s of a core, where it took 0.4 s.
+
+Asking about every equal payment would end this. It [was built and tried](../pay-doubts.md), and lost narrowly.

@@ -14,3 +14,6 @@ Holding only after an outage that a node has itself seen, such as 3.2 s with no 
 **Test.** `leader.TestAShortOutageIsHeldToo` is expected to fail. It was not staged on real processes, and no fix was built.
 
 What [a wrong clock](SQ760-a-wrong-clock-hid-an-outage.md) can still hide counts as part of this bug.
+
+**A dead man's switch by default** was weighed on paper. Its least life is 4 blocks, so it ends no quote in most of such an outage. And it is the
+account's, so a client that set it unasked would end other programs' orders, and every order that is meant to outlive its program.

@@ -17,3 +17,5 @@ A model found it by reading: item 22 of [the contradictions](../one-list.md#the-
 Nor is a transaction seen beyond the statement's last 50,000 lines. `payrun.TestALoneRowWithAReplacedReferenceIsADoubtWithNoJournal` is expected to fail.
 
 Second reading: nothing was found in the change. It was not run.
+
+Asking about every equal payment would end this. It [was built and tried](../pay-doubts.md), and lost narrowly.
