@@ -68,6 +68,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [spreading-clients](spreading-clients.md) | How does a busy node pass clients on, and why did one hot account stop the cluster? |
 | | [leader-with-turns](leader-with-turns.md) | How does a leader choose turns on several cores? |
 | | [log-id](log-id.md) | When must the log take a new id, so that `posted` is never false? |
+| | [fence](fence.md) | How does a new log shut out a lost one's chunks, and outrank it with no clock? |
 | | [storm](storm.md) | How are retries and reconnections kept from feeding an overload? |
 | | [an-hour](an-hour.md) | Does memory stay flat for an hour, and is three a second as prompt? |
 | | [sequencer-old-disk](sequencer-old-disk.md) | How does Raft stay safe on an empty or old disk? |

@@ -14,8 +14,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL301](CL301-earlier-clients-on-a-restored-chain.md) | on a restored chain, clients of 0.3.0 cannot follow a deposit or a withdrawal | partly fixed |
 | [CL112](CL112-a-liar-under-two-names.md) | a lying ledger node that is listed under two names can be believed | partly fixed |
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | partly fixed |
-| [SQ765](SQ765-a-clock-that-was-ahead-revived-an-old-log.md) | a clock that was once ahead let an abandoned log win | partly fixed |
-| [SQ768](SQ768-a-lost-logs-chunk-voided-a-new-transaction.md) | a lost log's chunk voids a transaction that the new log accepted | open |
 | [SQ801](SQ801-a-fill-can-still-be-reversed.md) | a provisional fill can still be reversed under a backlog, or by a payment to a new account | open |
 | [LE260](LE260-a-restart-beside-two-absent-validators-halts-seven.md) | a restart while two of seven are down halts the ledger until all are up | open |
 | [ER764](ER764-a-drafter-whose-clock-was-ahead.md) | a drafter whose clock was ahead can sign no other act | open |
@@ -644,6 +642,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [SQ767](SQ767-two-branches-shared-a-term.md) | two branches shared a Raft term, and a payment in no block was called posted | fixed |
 | [GM766](GM766-tidewells-load-counted-as-heavy.md) | Tidewell's own load counted as heavy, so a dispute made gaps in history | fixed |
 | [PA769](PA769-a-paid-file-was-refused-for-a-sum.md) | a file that an earlier release had paid was refused for a sum | fixed |
+| [SQ768](SQ768-a-lost-logs-chunk-voided-a-new-transaction.md) | a lost log's chunk voids a transaction that the new log accepted | fixed |
+| [SQ765](SQ765-a-clock-that-was-ahead-revived-an-old-log.md) | a clock that was once ahead let an abandoned log win | fixed |
 
 ## Reported, and not in this code
 

@@ -13,4 +13,6 @@ start two of three are up, and there is no leader until C is back. Two rotations
 the earlier is then void, and that would no longer be so. If C came back before the rotation, it could hold an earlier pledge of B's that is
 still good and no longer true. That needs a new rule in package `pledge`, and its search extended. It was reasoned through, and not built.
 
+[The fence](../fence.md#what-it-does-not-replace) does not cure it.
+
 **Test.** `sequencer.TestANodeThatDiesBetweenItsRotationAndItsPledgeComesBackBesideOnePeer` is expected to fail.

@@ -12,7 +12,7 @@ Two branches then share a term about once in 100,000 times, if each has a handfu
 
 **Cost.** While the term is in the future, a joint start can take another election, since each node takes its own step.
 
-**Test.** `replication.TestBranchesFromOneBackupTakeDifferentTermsThoughItsTermIsInTheFuture`. With the fix the logs agreed in all of 5 runs on real processes, 4 of them with all three clocks ahead.
+**Test.** `replication.TestBranchesFromOneBackupTakeDifferentTerms`. Since [the fence](../fence.md), the step is always random. With the fix the logs agreed in all of 5 runs on real processes, 4 of them with all three clocks ahead.
 
 Second reading: with right clocks, eight staggered joint starts left the term in the past, four of them beside a node of 0.3.0.
 By reading, such a node takes the latest proposal, so a newer one that hears its term first can take a random step though all clocks are right. That did not show.

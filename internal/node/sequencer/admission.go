@@ -54,6 +54,8 @@ func (a admission) Closed() job.Verdict {
 		return job.CatchingUp
 	case a.view.Lost() != nil, a.keys.Lacks(a.poster):
 		return job.NoLedger
+	case a.router.Hopeless() && a.view.Head().Pausing: // no fence can land
+		return job.Paused
 	case a.router.Hopeless(), a.logLags():
 		return job.NoLeader
 	}

@@ -30,6 +30,7 @@ func (n *node) diagnose() (problems, names []string, ready bool) {
 	add := func(name, text string) { problems, names = append(problems, text), append(names, name) }
 	note := func(format string, args ...any) { add("other", fmt.Sprintf(format, args...)) }
 	doubt, leader, connected, lags := n.member.Doubt(), n.member.Leader(), n.router.Connected(), n.logLags()
+	fence, fenced := n.replica.Log().Fence()
 	switch {
 	case n.stopping.Err() != nil:
 		note("this node is stopping")
@@ -38,6 +39,8 @@ func (n *node) diagnose() (problems, names []string, ready bool) {
 		note("%s", doubt)
 	case leader == "":
 		note("there is no leader: a majority of the %d sequencers must be up and able to reach each other", len(n.cfg.Peers))
+	case !connected && fenced:
+		note("most sequencers have started together, so nothing is accepted until the ledger has taken chunk %d, which shuts out any lost log's", fence.Number)
 	case !connected:
 		note("the leader, %s, is not taking transactions yet; it must first catch up with the ledger, or this node cannot reach its peer port", leader)
 	case lags:

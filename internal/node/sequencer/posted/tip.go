@@ -35,3 +35,37 @@ func (v *View) learnTip(ctx context.Context) {
 	v.Advanced.Notify()
 	v.Executed.Notify()
 }
+
+// AwaitPresent returns once the view has run every block that anybody can have seen before the call.
+func (v *View) AwaitPresent(ctx context.Context) error {
+	if err := v.awaitRun(ctx, 0); err != nil { // until then a roll call would only fail, and back off
+		return err
+	}
+	wait := retry.Backoff{First: rollCallPause}
+	for patience := firstRollCall; ; patience = min(2*patience, lastRollCall) {
+		asking, cancel := context.WithTimeout(ctx, patience)
+		present, err := v.Ledger.FreshHeight(asking)
+		cancel()
+		if err == nil {
+			return v.awaitRun(ctx, present.Height)
+		}
+		if !wait.Wait(ctx) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// awaitRun returns once the view is synced, and has run the block at height.
+func (v *View) awaitRun(ctx context.Context, height uint64) error {
+	for {
+		executed := v.Executed.Next()
+		if v.Synced() && v.Ran().Height >= height {
+			return nil
+		}
+		select {
+		case <-executed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}

@@ -92,6 +92,7 @@ type Member struct {
 	logger  hclog.Logger
 	timeout time.Duration             // see [timeoutFor]; set before Raft starts
 	raft    atomic.Pointer[raft.Raft] // nil until the peers have been heard
+	link    *transport                // set before raft is
 	floor   atomic.Pointer[Position]
 	doubt   atomic.Pointer[string]
 	called  atomic.Pointer[call]
@@ -109,7 +110,7 @@ type Member struct {
 
 // Open opens the member's disk and adds its protocols to the network.
 func Open(options Options) (*Member, error) {
-	m := &Member{Options: options, logger: raftLogger(options.Log), contacts: map[string]*contact{}, unused: unusedTerm()}
+	m := &Member{Options: options, logger: raftLogger(options.Log), contacts: map[string]*contact{}}
 	for _, name := range m.Network.Others() {
 		m.contacts[name] = new(contact)
 	}
@@ -117,6 +118,8 @@ func Open(options Options) (*Member, error) {
 	if err := m.openStore(); err != nil {
 		return nil, err
 	}
+	term, _ := m.store.GetUint64([]byte(termKey)) // which is in memory
+	m.unused = unusedTerm(term)
 	if len(m.Network.Others()) > 0 {
 		m.store.leading = func() bool { return m.raft.Load() != nil && m.raft.Load().State() == raft.Leader }
 	}
@@ -185,6 +188,7 @@ func (m *Member) Run(ctx context.Context, changed func()) error {
 	}
 	news := make(chan raft.Observation, 1)
 	r.RegisterObserver(raft.NewObserver(news, false, nil))
+	m.link = link
 	m.raft.Store(r)
 
 	var helpers sync.WaitGroup
@@ -238,8 +242,10 @@ func (m *Member) start(link *transport, past memory) (*raft.Raft, error) {
 		}
 	}
 	term = max(term, past.term, end.Term, 1)
-	if !past.sure {
-		term = past.newTerm(term) // deposes whoever leads, for it may have been deposed in a term that this node has forgotten
+	// A new term deposes whoever leads, for it may have been deposed in one that this node has forgotten.
+	// It also lifts a group that is being upgraded above its old branches' dates.
+	if !past.sure || term < rankedTerms {
+		term = past.newTerm(term)
 	}
 	m.lineage.begin(term, past.sure)
 	if err := m.store.abstainThrough(term); err != nil {

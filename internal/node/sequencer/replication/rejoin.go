@@ -67,13 +67,13 @@ func (m *Member) serveReport(_ context.Context, conn net.Conn) {
 		}
 	}
 	sure := m.lineage.sure.Load() && m.Doubt() == ""
-	unused := m.unused
-	if sure { // it may have started long ago
-		unused = unusedTerm()
-	}
 	term, end, err := m.store.standing()
 	if err != nil {
 		return // the log changed under the read, and the peer will ask again
+	}
+	unused := m.unused
+	if sure { // it may have started long ago
+		unused = unusedTerm(term)
 	}
 	_ = conn.SetDeadline(time.Now().Add(reportTimeout))
 	_ = json.NewEncoder(conn).Encode(Report{
@@ -160,7 +160,7 @@ func (m *Member) witnesses() int {
 // memory bounds all that a node may have forgotten.
 type memory struct {
 	term   uint64          // the highest that it can have voted in
-	unused uint64          // see [middle]
+	unused uint64          // the highest proposal; see [memory.newTerm]
 	floor  Position        // the end of a log that holds whatever it confirmed
 	sure   bool            // see [lineage]
 	heard  map[string]bool // the peers that answered, and whether each was sure
@@ -174,17 +174,15 @@ func (past memory) with(pledged pledge.Standing, sure bool) memory {
 
 // recall asks the peers until they are witnesses enough. It also takes up the pledge that the node had made.
 func (m *Member) recall(ctx context.Context) (memory, error) {
-	past := memory{heard: map[string]bool{}}
-	proposals := map[string]uint64{m.Network.Self(): m.unused}
+	past := memory{heard: map[string]bool{}, unused: m.unused}
 	for {
 		reports, silent := m.Survey(ctx)
 		for _, report := range reports {
 			past.heard[report.Name] = past.heard[report.Name] || report.Sure
 			past.term, past.floor = max(past.term, report.Term), later(past.floor, report.End)
-			proposals[report.Name] = report.Unused
+			past.unused = max(past.unused, report.Unused)
 			m.word.step(func(maker *pledge.Maker) { maker.TakeUp(report.Holds) })
 		}
-		past.unused = middle(proposals)
 		if len(past.heard) >= m.witnesses() {
 			sure := slices.DeleteFunc(m.Network.Others(), func(name string) bool { return !past.heard[name] })
 			past.sure = len(sure) >= max(1, m.witnesses())

@@ -41,7 +41,6 @@ type seat struct {
 	stop              func()
 	run               func(context.Context, *Member) // in place of [Member.Run]
 	outdated          bool                           // it reports as releases before 0.2.0 did
-	clockError        time.Duration
 	armed             atomic.Bool
 	pass              int
 	held, release     chan struct{}
@@ -103,7 +102,6 @@ func (s *seat) start(t *testing.T, members []peer.Member) {
 	m := must(Open(Options{Dir: s.dir, Network: network, Machine: bulky{}, KeptEntries: 4, Fitness: func() uint64 { return 1 },
 		Epochs: bulky{}, Unposted: unpostedCommands, Stop: func(err error) { t.Log(s.name, err); cancel() }, Log: slog.New(slog.DiscardHandler)}))
 	m.LeastTimeout = 2 * time.Second
-	m.unused += uint64(s.clockError.Milliseconds())
 	if s.outdated {
 		m.unused = 0
 	}
@@ -237,30 +235,5 @@ func TestAFollowerDoesNotCommitAStaleTail(t *testing.T) {
 	}
 	if committed := follower.Raft().CommitIndex(); committed != end.Index {
 		t.Errorf("it committed through entry %d, and its log matches the leader's through %d", committed, end.Index)
-	}
-}
-
-// A term from the future would outrank every branch that followed, so an old backup would win against two good disks.
-func TestOneWrongClockDoesNotChooseTheTerm(t *testing.T) { // SQ765
-	t.Parallel()
-	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
-		var seats []*seat
-		var members []peer.Member
-		for i := range 3 {
-			_, key, _ := ed25519.GenerateKey(nil)
-			s := &seat{name: fmt.Sprint("s", i), dir: t.TempDir(), listen: must(serve.FreeAddress()), key: key}
-			seats, members = append(seats, s), append(members, peer.Member{Name: s.name, Address: s.listen, Key: [32]byte(key[32:])})
-		}
-		seats[1].clockError = wrong
-		began := time.Now()
-		for _, s := range seats {
-			s.start(t, members)
-		}
-		if _, ok := within(time.Minute, func() bool { seats = append(seats[1:], seats[0]); return seats[0].leads() }); !ok {
-			t.Fatal("nobody leads")
-		}
-		if term := time.UnixMilli(int64(seats[0].Raft().CurrentTerm())); term.Before(began.Truncate(time.Millisecond)) || term.After(time.Now()) {
-			t.Errorf("with one clock %v ahead, the term is %v from now", wrong, time.Until(term))
-		}
 	}
 }

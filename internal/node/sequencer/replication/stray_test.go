@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/node/sequencer/peer"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
 
@@ -146,26 +145,4 @@ func TestASnapshotThatCannotBeKeptStopsTheNode(t *testing.T) {
 	require.False(t, o.install(Position{o.term + 1, 50}))
 	require.Len(t, o.stopped, 1)
 	require.ErrorContains(t, <-o.stopped, o.dir)
-}
-
-func TestBranchesFromOneBackupTakeDifferentTermsThoughItsTermIsInTheFuture(t *testing.T) { // SQ767
-	now := memory{unused: unusedTerm()}
-	backup, taken := now.unused+3_600_000, map[uint64]bool{}
-	for range 10 {
-		term := now.newTerm(backup)
-		require.Greater(t, term, backup)
-		taken[term/100] = true // each branch has a few elections
-	}
-	require.Greater(t, len(taken), 5)
-	require.Equal(t, now.unused, now.newTerm(now.unused-5000))
-	require.Equal(t, now.unused+2, now.newTerm(now.unused+1), "those who start together stay close")
-}
-
-func TestTwoWrongClocksDoNotChooseTheTerm(t *testing.T) {
-	const symptom = "the term is from the future"
-	knownbug.Expect(t, knownbug.Bug{ID: "SQ765", Symptom: symptom}, func(t *testing.T) {
-		const hour = 3_600_000
-		now := unusedTerm()
-		require.LessOrEqual(t, middle(map[string]uint64{"s0": now, "s1": now + hour, "s2": now + hour}), now, symptom)
-	})
 }
