@@ -85,7 +85,7 @@ The states come from reading the entries and the code. None was staged again for
 | [third-reading](third-reading.md) | Mobs in a row put a challenger a window behind. | Limit: the assumption that it keeps pace. Four mobs cost 60 blocks in [GM201](bugs/GM201-history-took-a-challengers-cores-and-memory.md). More are **untried**, and only the drill can show it. |
 | [brake](brake.md) | A lone challenger that is down for two minutes loses. | Limit: the assumption "verifier". |
 | the manual | A restore revives revoked keys. | Fixed: [ER113](bugs/ER113-a-restore-revived-revoked-keys.md). Open: [ER116](bugs/ER116-a-restore-can-still-undo-a-change-of-rights.md), [ER420](bugs/ER420-a-restore-ends-a-key-without-its-successor.md) |
-| the manual | Empty machines found the chain again. | Fixed: [ER108](bugs/ER108-empty-machines-founded-the-chain-again.md). Open: [ER114](bugs/ER114-homes-that-predate-the-chain.md) |
+| the manual | Empty machines found the chain again. | Fixed: [ER108](bugs/ER108-empty-machines-founded-the-chain-again.md). And [ER114](bugs/ER114-homes-that-predate-the-chain.md) |
 | the manual | A stolen gateway key voids posted payments. | Fixed: [SQ102](bugs/SQ102-a-stolen-gateway-key-voided-posted-payments.md) |
 | the manual | A recent state is taken on a verifier's word. | Open: [ER251](bugs/ER251-a-recent-state-is-taken-on-trust.md) |
 | the manual | Wrong clocks give account numbers out again. | Partly fixed, and open: [ER202](bugs/ER202-a-slow-clock-gave-out-account-numbers-again.md) |

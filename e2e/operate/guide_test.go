@@ -59,6 +59,22 @@ func TestAWholeRestoreInstallsNewMachinesAndStartsNone(t *testing.T) {
 	require.NotRegexp(t, "start|enable", string(output), "not even at a reboot")
 }
 
+func TestOnlyTheLaunchTellsAMachineThatTheChainIsNew(t *testing.T) { // ER114
+	t.Parallel()
+	s := laidOut(t)
+	const machine = `
+on() { mkdir -p machines; sh -c "$(printf %s "$2" | grep -E 'tar -x|first-start' | sed -E "s|/var/lib/quayside|$PWD/machines|g; s/ && chown.*//")"; }
+BINARY=/dev/null
+`
+	steps := s.steps("Start it")
+	launch, _, _ := strings.Cut(steps[1], "quayside status")
+	require.NoError(t, s.script("\n"+steps[0]+machine+launch).Run())
+	require.FileExists(t, s.path("machines/ledger0/data/first-start"))
+	require.NoError(t, s.script("\n"+steps[0]+machine+"rm -r machines; install_node ledger0").Run())
+	require.FileExists(t, s.path("machines/ledger0/node.toml"))
+	require.NoDirExists(t, s.path("machines/ledger0/data"))
+}
+
 func TestABadBackupIsRefusedAndKeepsTheLastOne(t *testing.T) {
 	devnettest.Parallel(t)
 	s := foundSplit(t, nil, 1)

@@ -15,7 +15,7 @@ const (
 	// RolledBack is said by a node that has been shown a signed block which it does not have.
 	RolledBack = "the ledger has been rolled back, and goes on only after `quayside act --lossy`"
 	// OldGenesis is said by a node that has no block, and will not help to make the first.
-	OldGenesis = "this node has no block, and the genesis is over a day old, so the chain may have begun elsewhere"
+	OldGenesis = "this node has no block, and no word that the chain is new, so it may have begun elsewhere"
 	// AwaitsSigners is said by a node that has signed an act which too few others have.
 	AwaitsSigners = "waits for the other signers"
 	// AwaitsAct is said by a node that has been told to make no more blocks in its era.

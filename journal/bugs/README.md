@@ -29,7 +29,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [ER251](ER251-a-recent-state-is-taken-on-trust.md) | under a long window, a recent state is taken on a verifier's word | open |
 | [ER120](ER120-a-restore-under-edition-1-waits-for-a-far-upgrade.md) | a chain that is restored under edition 1 waits for an upgrade that was decreed for much later | open |
 | [ER112](ER112-a-deep-rollback-of-a-pruned-ledger.md) | a pruned ledger that goes back far may leave no state to rebuild the exchange from | partly fixed |
-| [ER114](ER114-homes-that-predate-the-chain.md) | Homes that were copied before the chain began can found it again | partly fixed |
 | [GM113](GM113-a-full-pool-keeps-a-forced-exit-out.md) | a full pool keeps a forced exit out cheaply, when a block takes few | open |
 | [RU104](RU104-a-market-buy-overflowed-at-its-own-price.md) | a market buy overflowed at its own price | fixed in edition 3 |
 | [RU106](RU106-an-unseen-addition-outlasts-a-revocation.md) | an addition that no node reports outlasts its key's revocation | partly fixed |
@@ -644,6 +643,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PA769](PA769-a-paid-file-was-refused-for-a-sum.md) | a file that an earlier release had paid was refused for a sum | fixed |
 | [SQ768](SQ768-a-lost-logs-chunk-voided-a-new-transaction.md) | a lost log's chunk voids a transaction that the new log accepted | fixed |
 | [SQ765](SQ765-a-clock-that-was-ahead-revived-an-old-log.md) | a clock that was once ahead let an abandoned log win | fixed |
+| [ER114](ER114-homes-that-predate-the-chain.md) | Homes that were copied before the chain began can found it again | fixed |
 
 ## Reported, and not in this code
 

@@ -46,7 +46,7 @@ func (n *node) pauseAt(e era.Era, height uint64) pause {
 		return pause{api.LedgerGetStatusResponse_ROLLED_BACK, f.problem(height - 1)}
 	case n.outdated(e):
 		return pause{api.LedgerGetStatusResponse_OTHER, fmt.Sprintf("era %d has ended, and this node has yet to reach the next", e.Number)}
-	case e.Number == 0 && height == 1 && n.foundsLate:
+	case e.Number == 0 && height == 1 && !n.mayFound:
 		return pause{api.LedgerGetStatusResponse_OLD_GENESIS, ledgerclient.OldGenesis + "; if it has never had a block, create data/first-start and restart this node"}
 	case n.finish.covers(e, height):
 		return pause{}

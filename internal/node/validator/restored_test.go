@@ -463,21 +463,20 @@ func TestEmptyNodesFoundAnOldChainOnlyIfTheirOwnersSaySo(t *testing.T) { // ER11
 	w.StartAll()
 	w.advance(3)
 	w.agree(0, 1)
+	require.NoFileExists(t, filepath.Join(w.Data(0), "first-start"))
 	w.Wipe(0) // it needs nobody's word to fetch a chain that has begun
 	w.Restart(0)
 	w.eventually("the empty node votes", func() bool { return w.status(0).GetVoting() })
 }
 
-func TestEmptyNodesWithNoWitnessFoundNoChainTwice(t *testing.T) {
-	knownbug.Expect(t, knownbug.Bug{ID: "ER114", Symptom: "it made a second block 2"}, func(t *testing.T) {
-		w := newWorld(t, 1)
-		w.StartAll()
-		w.advance(3)
-		w.Wipe(0)
-		w.Restart(0)
-		ctx, cancel := context.WithTimeout(t.Context(), validatortest.Patience)
-		defer cancel()
-		_, err := w.Client().Block(ctx, 2)
-		require.Error(t, err, "it made a second block 2")
-	})
+func TestEmptyNodesWithNoWitnessFoundNoChainTwice(t *testing.T) { // ER114
+	t.Parallel()
+	w := newWorld(t, 1)
+	w.StartAll()
+	w.advance(3)
+	w.Wipe(0)
+	check(os.Mkdir(w.Data(0), 0o700))
+	w.Restart(0)
+	require.Zero(t, awaitProblem(t, w.Cluster, ledgerclient.OldGenesis))
+	require.False(t, w.status(0).GetVoting() || w.hasSigned(0)())
 }

@@ -22,12 +22,14 @@ func TestANodeRefusesWhatItCannotRun(t *testing.T) {
 		"in use by another node": func(w *world) {
 			w.Restart(1)
 			w.eventually("the other node runs", func() bool { return w.status(1) != nil })
+			w.Wipe(0)
 			check(os.Symlink(w.Data(1), w.Data(0)))
 		},
 		"this data is of chain": func(w *world) {
 			other := newWorld(w.t, 1)
 			other.StartAll()
 			other.StopAll()
+			w.Wipe(0)
 			check(os.Symlink(other.Data(0), w.Data(0)))
 		},
 	} {

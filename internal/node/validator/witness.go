@@ -3,6 +3,7 @@ package validator
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -48,17 +49,40 @@ func (n *node) hearWitness() (err error) {
 	if n.witness, err = ReadWitness(n.disk.home()); err != nil {
 		return err
 	}
-	n.foundsLate = n.isLateToFound()
+	n.mayFound = n.toldToFound()
 	return n.weigh(n.verify(&api.LedgerShowHeaderRequest{SignedHeader: n.witness.Header}))
 }
 
-// foundingTime is for how long after its genesis a chain begins unasked.
-const foundingTime = 24 * time.Hour
+// A node signs block 1 only if one of these files is in data/, where it is lost with the blocks. That covers a home that
+// was copied before the first block, and so has no witness.
+const (
+	firstStartFile = "first-start" // the owner's word that the chain is new
+	newChainFile   = "new-chain"   // the word of whoever laid out the home, which a copy may have too
+	// foundingTime is for how long after the genesis the second counts.
+	foundingTime = 24 * time.Hour
+)
 
-// isLateToFound covers a home that was copied before the first block, and so has no witness.
-// The owner's word for a late launch is kept in data/, so that it is lost with the blocks.
-func (n *node) isLateToFound() bool {
-	return n.hooks.Now().Sub(n.genesis.Created) > foundingTime && !exists(filepath.Join(string(n.disk), "first-start"))
+// MarkNew lets the node of a home that has just been laid out help to make the chain's first block.
+func MarkNew(homeDir string) error {
+	data := filepath.Join(homeDir, home.DataDir)
+	if err := disk.MkdirAll(data); err != nil {
+		return err
+	}
+	return disk.ReplaceBytes(filepath.Join(data, newChainFile), 0o644, nil)
+}
+
+func (n *node) toldToFound() bool {
+	has := func(name string) bool { return exists(filepath.Join(string(n.disk), name)) }
+	return has(firstStartFile) || has(newChainFile) && n.hooks.Now().Sub(n.genesis.Created) <= foundingTime
+}
+
+// noteFounding removes those files once block 1 is saved, so that no later copy of data/ has them.
+func (n *node) noteFounding(saved int64) error {
+	if saved != 1 {
+		return nil
+	}
+	data := string(n.disk)
+	return errors.Join(disk.RemoveAll(filepath.Join(data, firstStartFile)), disk.RemoveAll(filepath.Join(data, newChainFile)), disk.SyncDir(data))
 }
 
 // Kept returns how much of the highest backup is still the chain's, after any later restores.

@@ -27,6 +27,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/node/validator"
 	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
@@ -143,6 +144,11 @@ func Found(dir string, plan Plan) (*network.Network, error) {
 	for _, node := range plan.Nodes {
 		if err := plan.furnish(filepath.Join(dir, node.Name), node, operator, opening); err != nil {
 			return nil, err
+		}
+		if node.Role == Ledger {
+			if err := validator.MarkNew(filepath.Join(dir, node.Name)); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if plan.Nodes[0].TLSHost == "" {

@@ -49,7 +49,7 @@ var earlierCauses = []phrase[api.LedgerGetStatusResponse_Cause]{
 	{"waits until a challenger under `verifiers` in its node.toml stands at the last block", api.LedgerGetStatusResponse_AWAITS_CHALLENGER},
 	{"the ledger has been rolled back, and goes on only after `quayside act --lossy`", api.LedgerGetStatusResponse_ROLLED_BACK},
 	{"a verifier knows of later validators than those who signed the restore", api.LedgerGetStatusResponse_DISPUTED_RESTORE},
-	{"this node has no block, and the genesis is over a day old", api.LedgerGetStatusResponse_OLD_GENESIS},
+	{"this node has no block, and", api.LedgerGetStatusResponse_OLD_GENESIS},
 	{"waits for the other signers", api.LedgerGetStatusResponse_AWAITS_SIGNERS},
 	{"waits for `quayside act`", api.LedgerGetStatusResponse_AWAITS_ACT},
 	{"this chain has rules from before 0.2.0, and makes no block until it is moved", api.LedgerGetStatusResponse_AWAITS_MOVE},

@@ -67,7 +67,7 @@ func (s Survey) halted(height uint64) string {
 		return fmt.Sprintf(what+"%s started from a backup, and too few validators have disks of their own. Start those that do. "+
 			"If their disks are lost, stop every ledger node, and run `quayside act --lossy` on each.", strings.Join(restored, ", "))
 	case len(begun) == 0 && len(lost) == 0 && len(saying(api.LedgerGetStatusResponse_OLD_GENESIS)) > 0:
-		return fmt.Sprintf(what+"no validator has a block, and the genesis is over a day old. If the chain has run before, restore its backup. "+
+		return fmt.Sprintf(what+"no validator has a block, and nothing shows that the chain is new. If the chain has run before, restore its backup. "+
 			"If it has never had a block, create the file data/first-start on %s, and restart them.", strings.Join(saying(api.LedgerGetStatusResponse_OLD_GENESIS), ", "))
 	case len(finished) > 0 && len(up)-len(finished) < quorum:
 		return fmt.Sprintf(what+"%s will make no more until an act. Stop every ledger node, and run `quayside act` on each.", strings.Join(finished, ", "))
