@@ -69,6 +69,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [leader-with-turns](leader-with-turns.md) | How does a leader choose turns on several cores? |
 | | [log-id](log-id.md) | When must the log take a new id, so that `posted` is never false? |
 | | [fence](fence.md) | How does a new log shut out a lost one's chunks, and outrank it with no clock? |
+| | [backlog-and-the-ledger](backlog-and-the-ledger.md) | When must the leader accept less than four blocks ahead? |
 | | [storm](storm.md) | How are retries and reconnections kept from feeding an overload? |
 | | [an-hour](an-hour.md) | Does memory stay flat for an hour, and is three a second as prompt? |
 | | [sequencer-old-disk](sequencer-old-disk.md) | How does Raft stay safe on an empty or old disk? |

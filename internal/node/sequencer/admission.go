@@ -35,7 +35,7 @@ func (n *node) closed() job.Verdict {
 		return job.Paused
 	case n.ledgerSilent() || n.poster.Waited() > n.patience() || n.keys.Lacks(n.poster):
 		return job.NoLedger
-	case n.replica.Log().Size.Pressure(n.view.Room().Block) >= 1:
+	case n.replica.Log().Size.Pressure(n.backlogUnit()) >= 1, n.mayStrand():
 		return job.Overloaded
 	}
 	return job.NoRefusal
@@ -63,7 +63,7 @@ func (a admission) Closed() job.Verdict {
 }
 
 func (a admission) Pressure() float64 {
-	return a.replica.Pressure(a.view.Room().Block, a.genesis.BlockTime())
+	return a.replica.Pressure(a.backlogUnit(), a.genesis.BlockTime())
 }
 
 // Block has all the work that turns could do. By its span, what waits through an election would look like a full backlog.

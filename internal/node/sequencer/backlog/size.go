@@ -62,13 +62,13 @@ func RoomOf(l genesis.Limits, caps ledger.Load, bytes int) Room {
 	cuts := max(1, l.DataLane.Slots*2/3)
 	parts := min(cuts, max(minParts, block.Signatures/frame.MaxSignatures))
 	// A chunk cannot be cut again, so it must fit a block at the floor, even one that a decree has halved.
-	chunk := block.part(parts).least(sure.part(2))
+	chunk := block.Part(parts).least(sure.Part(2))
 	chunk.Bytes = min(l.LargestChunk(), sure.Bytes) - ledger.ChunkOverhead
 	return Room{Block: block, Slots: l.DataLane.Slots, Chunk: chunk, Cuts: cuts}
 }
 
-// part returns one of n equal parts, and at least one of each measure.
-func (s Size) part(n int) Size {
+// Part returns one of n equal parts, and at least one of each measure.
+func (s Size) Part(n int) Size {
 	return Size{max(1, s.Bytes/n), ledger.Load{Frames: max(1, s.Frames/n), Signatures: max(1, s.Signatures/n), Work: max(1, s.Work/uint64(n))}}
 }
 
