@@ -1,6 +1,6 @@
 # LE260: a restart while two of seven are down halts the ledger until all are up
 
-Status: open
+Status: partly fixed
 
 **How it showed.** In a second reading of [DK11](DK11-two-liars-and-a-lost-disk.md), whose cost it is. On seven real nodes, once, two were killed and a third restarted. The ledger stood, also with six up on sound disks, until the seventh came. Nodes of 80eb7e1 went on after 4 s.
 
@@ -20,4 +20,17 @@ A mark of a clean stop, a date or a file's identity is in the copy too. The only
 **Weighed on paper, and not built: forbid step 1.** When a minute of blocks has no vote of two validators, each of those signs again only once four of the other five have heard from it. One of X's four peers would then be an honest witness, so X could go on if none had heard from them.
 But two that were cut off could then not replace two that fail, with no restart at all, and two liars could halt the ledger that way. Three that stop within the minute would still wait for all. It trades this halt for a rarer one, and adds a rule on which safety rests.
 
-**Test.** `validator.TestARestartWhileTwoOfSevenAreDownHaltsNothing` is expected to fail.
+**Fix: the mark.** The argument above assumes that a node has only its disk. It also has its machine's memory, which no copy of a disk holds. A node that knows its record to be whole
+keeps its last signed step in `/dev/shm`, written before the signature leaves. At a start, a record that is not behind that mark has forgotten nothing, so four sure peers will do.
+The rest of the guard stands. Only ledgers of a size at which the rule bites, such as seven, keep a mark.
+
+| choice | why |
+| --- | --- |
+| The record may be ahead of the mark | A crash between the two writes is no old disk. |
+| A mark lasts 10 minutes, and a running node renews it | It cannot see the key run on another machine. To fork, the key must also return to the old disk in that time, beside two liars and two absent validators. |
+| A marked node still tells its peers that it is in doubt | Otherwise five could go on after a stop of all seven. That is safe by the same argument, but changes what every restore and start waits for. It was not built. |
+
+**What is left.** A reboot, an absence of over 10 minutes, or two restarts at once. The owner's one-time word after a reboot was not built.
+
+**Tests.** `validator.TestARestartWhileTwoOfSevenAreDownHaltsNothing` failed before, and `comet.TestOnlyARecordThatIsNotBehindAFreshMarkIsWhole` has the cases. `TestARebootWhileTwoOfSevenAreDownHaltsNothing` is expected to fail.
+DK11's tests of a recent copy let a node's own disk stand for one, so they now remove its mark. Its tests of a true copy are unchanged.

@@ -47,7 +47,7 @@ func loseBlocksBesideLiars(t *testing.T, validators, emptied, absent int, old bo
 		w.Stop(holder - i)
 	}
 	for i := range emptied {
-		if w.Stop(i); !old {
+		if w.reboot(i); !old { // a disk that stands for an old one must not have the mark of a sound one
 			w.Wipe(i)
 		}
 	}

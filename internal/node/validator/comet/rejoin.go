@@ -65,6 +65,7 @@ func (e *Engine) askGuard(g *guard) error {
 	// The tip is read last, so that it covers every report that was counted.
 	peers := e.rollCall.count(p.Height + 1)
 	tip := e.rollCall.knownTip()
+	g.whole = e.signer.whole.Load()
 	from, round, doubt := p.Height+1, peers.round, int64(0)
 	switch g.decide(survey{
 		now: time.Now(), height: p.Height, tip: tip, idle: time.Since(p.At),

@@ -76,6 +76,9 @@ type signer struct {
 	// forgetful is last.Forgot, for those who must not wait for the disk.
 	forgetful atomic.Bool
 	locks     locks
+	// mark is nil unless the ledger has a size at which it matters. Whole says that the record is known to have forgotten nothing.
+	mark  *mark
+	whole atomic.Bool
 	// lostBlock is the height at which the key's last prevote was for a lock that consensus does not hold, or 0.
 	lostBlock atomic.Int64
 
@@ -206,11 +209,12 @@ func (s *signer) record(last lastSigned) error {
 	if err == nil {
 		err = signerFormat.WriteBytes(s.path, content)
 	}
-	if err == nil {
-		s.last = last
-		s.forgetful.Store(last.Forgot)
+	if err != nil {
+		return err
 	}
-	return err
+	s.last = last
+	s.forgetful.Store(last.Forgot)
+	return s.leaveMark()
 }
 
 // remind takes in a vote that a peer says this key has signed. A false one is ignored.
@@ -257,6 +261,9 @@ func (s *signer) allow(height int64, peersRound int32) ([]*types.Vote, error) {
 func (s *signer) resume() ([]*types.Vote, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if err := s.leaveMark(); err != nil {
+		return nil, err
+	}
 	return s.signWithheld(nil)
 }
 
