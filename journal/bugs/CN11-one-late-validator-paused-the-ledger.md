@@ -27,7 +27,11 @@ The others cannot tell the two apart. A wait that fits in 8 s would give an hone
 **A slow disk does it too.** A model tester slowed one of five validators' writes to between 0.6 and 2 s, with blocks of 2 s. One that needs under 6 s for each block is not stuck, so it is waited for. Six of seven tries had pauses of 9 to 14 s; at 0.3 and 0.5 s none passed 8 s.
 A pause of over 10 s is an outage to the sequencers, so a hold follows: 10 to 22 orders, of one a second, answered `reopening`, and nothing traded for up to 16 s.
 A hold lasts five blocks, which is one turn of five validators. So by the code, one that is over 10 s late at every turn stops all trade for as long as that lasts. The tester could not keep an honest one that late.
-The hold stays, since nobody's cancel is posted in such a pause.
+
+**Third fix.** The hold was at first kept, since nobody's cancel is posted in such a pause. But a cancel that is *accepted* is already ahead of every later taker, so the fault was to refuse.
+The validators' wait and the sequencers' limit now follow from `era.Straggle`, and the leader stays open for 24 s. That time counts towards no hold. After it, the leader still accepts cancels while its backlog has room.
+The 10 s stay for every other outage: raising them all would have widened PR5. A hold still follows if the backlog fills, or if no request comes for 10 s, since the leader cannot tell that from a pause of its own process.
+`sequencer.TestNothingIsRefusedWhileTheLedgerMayBeWaitingForAValidator` and `TestCancelsAreAcceptedWhileTheLedgerStandsStill` failed before. `leader.TestALawfulWaitOfTheLedgersIsNoOutageIfTheLeaderStayedOpen` has the hold.
 
 **Not taken.** A wait in proportion to the bytes that the validator lacks. Peers that stall add 1.5 s to each block, however small, so it would still pass 8 s.
 

@@ -217,5 +217,11 @@ func appendFixed(dst []byte, tag protowire.Number, value uint64) []byte {
 // Quiet is how long a reader goes without a block before it shows its last header to the validators.
 func Quiet(blockTime time.Duration) time.Duration { return max(time.Second/2, 2*blockTime) }
 
+// Straggle is how much longer than usual validators wait for a late proposer, while a dispute needs its turn.
+func Straggle(blockTime time.Duration) time.Duration { return max(8*blockTime, 4*time.Second) }
+
+// LongestWait is how far apart that can put two blocks: it is added to the usual pause, and followed by a wait for the proposal and a new round.
+func LongestWait(blockTime time.Duration) time.Duration { return Straggle(blockTime) + 4*blockTime }
+
 // Hearing is how long validators that have all just started wait for that, before they sign.
 func Hearing(blockTime time.Duration) time.Duration { return Quiet(blockTime) + time.Second }

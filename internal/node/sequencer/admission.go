@@ -3,6 +3,7 @@ package sequencer
 import (
 	"time"
 
+	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/intake"
@@ -26,6 +27,23 @@ func (n *node) ledgerSilent() bool {
 	return head != nil && time.Since(head.Seen) > n.patience()
 }
 
+// stallLimit is the patience, but no less than validators may rightly wait for one of theirs.
+func (n *node) stallLimit() time.Duration {
+	return max(n.patience(), era.LongestWait(n.genesis.BlockTime()))
+}
+
+// stalled reports whether the ledger has made no block, or taken no chunk, for longer than that. The view must have a head.
+func (n *node) stalled() bool {
+	return max(time.Since(n.view.Head().Seen), n.poster.Waited()) > n.stallLimit()
+}
+
+func (n *node) full() bool {
+	return n.replica.Log().Size.Pressure(n.backlogUnit()) >= 1 || n.mayStrand()
+}
+
+// takesCancels is asked when closed gives job.NoLedger. A cancel that waits out a stall in the log is ahead of all that comes afterwards.
+func (n *node) takesCancels() bool { return !n.keys.Lacks(n.poster) && !n.full() }
+
 // closed returns why a leader must accept nothing more, or job.NoRefusal.
 func (n *node) closed() job.Verdict {
 	switch {
@@ -33,9 +51,9 @@ func (n *node) closed() job.Verdict {
 		return job.CatchingUp
 	case n.view.Head().Pausing || n.cfg.Closed:
 		return job.Paused
-	case n.ledgerSilent() || n.poster.Waited() > n.patience() || n.keys.Lacks(n.poster):
+	case n.stalled() || n.keys.Lacks(n.poster):
 		return job.NoLedger
-	case n.replica.Log().Size.Pressure(n.backlogUnit()) >= 1, n.mayStrand():
+	case n.full():
 		return job.Overloaded
 	}
 	return job.NoRefusal

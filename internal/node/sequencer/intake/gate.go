@@ -211,7 +211,7 @@ func (g *Gate) Admit(address, pass string, transactions [][]byte) *Request {
 		source: g.connection(address),
 	}
 	now := time.Now()
-	refusal := cmp.Or(g.node.Closed(), g.leader.refusal(now))
+	refusal := cmp.Or(g.node.Closed(), g.leader.refusal(now, transactions))
 	r.job.Arrived = g.Clock.Given(now)
 	if refusal != job.NoRefusal {
 		return r.refuse(refusal)

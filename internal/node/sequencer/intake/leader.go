@@ -34,11 +34,13 @@ func (l *leaderNews) answered(answers []job.Answer, now time.Time) {
 }
 
 // refusal saves a signature check and a round of consensus for each request while the ledger takes nothing.
-func (l *leaderNews) refusal(now time.Time) job.Verdict {
-	if c := l.closed.Load(); c != nil && now.Before(c.until) {
-		return c.verdict
+// A request that begins with a cancel goes on, since the leader may take that in a stall.
+func (l *leaderNews) refusal(now time.Time, transactions [][]byte) job.Verdict {
+	c := l.closed.Load()
+	if c == nil || !now.Before(c.until) || c.verdict == job.NoLedger && len(transactions) > 0 && job.OnlyCancels(transactions[0]) {
+		return job.NoRefusal
 	}
-	return job.NoRefusal
+	return c.verdict
 }
 
 // room returns how many times its limit a lane may hold, given how long the leader has been silent.

@@ -26,6 +26,7 @@ const openEvery = time.Second
 
 type outage struct {
 	patience  time.Duration // a longer gap is an outage
+	lenience  time.Duration // see [Options]
 	grace     time.Duration
 	blockTime time.Duration
 	clock     clock.Clock // of the grace
@@ -41,7 +42,7 @@ type outage struct {
 // moment is what a hold goes by.
 type moment struct {
 	now     time.Time
-	seen    time.Time // when the last block came. A halt counts from then, though it closes the leader only later.
+	seen    time.Time // when the last block came. A halt counts from the lenience after, though it closes the leader only later.
 	reached bool      // see [batch]
 	silent  time.Time // likewise
 	quoted  bool      // some order rests
@@ -65,7 +66,7 @@ func (o *outage) holds(m moment) bool {
 	case silent && m.silent.Before(o.lastOpen): // a loss takes some seconds to notice
 		o.lastOpen = m.silent
 	case !silent && m.reached:
-		o.lastOpen = m.seen
+		o.lastOpen = slices.MinFunc([]time.Time{m.now, m.seen.Add(o.lenience)}, time.Time.Compare)
 	}
 	if o.inGrace && now.Sub(o.began) >= o.grace && m.height >= o.through {
 		o.inGrace, o.awaited = false, m.added

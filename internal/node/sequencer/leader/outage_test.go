@@ -46,6 +46,21 @@ func TestAHoldLastsUntilCancelsHaveHadTheirChance(t *testing.T) { // SQ108
 	}
 }
 
+func TestALawfulWaitOfTheLedgersIsNoOutageIfTheLeaderStayedOpen(t *testing.T) { // CN11
+	for _, c := range []struct {
+		open, block int // seconds
+		holds       bool
+	}{{open: 20, block: 20}, {open: 24, block: 25, holds: true}, {open: 8, block: 20, holds: true}} {
+		start := time.Now()
+		at := func(second int) time.Time { return start.Add(time.Duration(second) * time.Second) }
+		o := outage{patience: 10 * time.Second, lenience: 14 * time.Second, grace: 10 * time.Second, blockTime: 2 * time.Second, lastOpen: start}
+		for second := range c.open {
+			require.False(t, o.holds(moment{now: at(second), seen: start, reached: true, quoted: true, height: 1}))
+		}
+		require.Equal(t, c.holds, o.holds(moment{now: at(c.block), seen: at(c.block), reached: true, quoted: true, height: 2}), "%+v", c)
+	}
+}
+
 func TestASilenceIsAnOutageFromItsStartAndIsHeldAtItsEnd(t *testing.T) { // SQ200
 	type step struct {
 		second, lost int

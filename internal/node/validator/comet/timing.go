@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/config"
+
+	"github.com/tidewell/quayside/internal/core/era"
 )
 
 // gossipInterval is how often gossip looks for something to send, unless there is a [lull].
@@ -44,7 +46,7 @@ func NewTiming(block time.Duration) Timing {
 		Propose:  propose,
 		vote:     max(block/10, 20*time.Millisecond),
 		linger:   max(2*block, 4*time.Second),
-		straggle: max(8*block, 4*time.Second),
+		straggle: era.Straggle(block),
 		relay:    max(block*3/10, 120*time.Millisecond),
 		beat:     min(max(block/8, 100*time.Millisecond), 250*time.Millisecond),
 		silence:  max(block/2, time.Second),
