@@ -13,7 +13,7 @@ func (h *Host) scoutPlacement(account uint32, op *frame.Op) {
 	h.walk(name, &at, ordersOf(account), at.orderKey(account, op.OrderID))
 	if op.Kind == frame.Replace || op.TimeInForce.Rests() {
 		h.fetch(sweepIndex(account))
-		h.scoutPrice(toQueue, &at, op.Side, rank(op.Side, uint32(op.Price)))
+		h.walk(toQueue, &at, at.pricesOf(op.Side), uint64(rank(op.Side, uint32(op.Price))))
 	}
 	h.fetchPresence(op.Market, account)
 	var founding search
@@ -50,19 +50,6 @@ func (h *Host) scoutOrder(g goal, market uint16, account, id uint32) {
 	h.walk(g, &at, ordersOf(account), at.orderKey(account, id))
 }
 
-// scoutPrice leaves out a price near the best one of a small book. Ordinary orders are, and the few cells on their paths stay in the cache.
-func (h *Host) scoutPrice(g goal, at *site, side frame.Side, rank uint32) {
-	const nearBits, smallBook = 8, 1 << 16
-	if !at.isListed { // a thousand books do not fit
-		m := as[marketCell](h.look(marketIndex(at.number)))
-		front := m.front[side&1]
-		if front == 0 || m.orders <= smallBook && (*as[uint64](h.look(at.at(front)))-uint64(rank)+1<<nearBits)>>(nearBits+1) == 0 {
-			return
-		}
-	}
-	h.walk(g, at, at.pricesOf(side), uint64(rank))
-}
-
 // scoutRemoval starts the searches for what taking an order from its queue writes.
 func (h *Host) scoutRemoval(market uint16, order *restingCell) {
 	part := h.partOf(market)
@@ -75,7 +62,7 @@ func (h *Host) scoutRemoval(market uint16, order *restingCell) {
 func (h *Host) scoutEmptied(market uint16, side uint8, queue *queueCell) {
 	if queue.orders <= 2 {
 		at := h.site(market)
-		h.scoutPrice(toLeaf, &at, frame.Side(side), uint32(queue.rank))
+		h.walk(toLeaf, &at, at.pricesOf(frame.Side(side)), queue.rank)
 	}
 }
 
