@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
-	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/sys/disk"
@@ -231,8 +230,7 @@ func (v *visit) witness(f uint32) (w Witness, _ error) {
 	var hashing sync.WaitGroup
 	hashing.Go(func() { p.store.Root() })
 	w = v.place(s.wave, f)
-	touchAll(p.trial.Start(p.store).Store(), w.Frame)
-	fill := state.PlanWitness(p.trial.Used())
+	fill := state.PlanWitness(exchange.CellsUsed(&p.trial, p.store, w.Frame))
 	hashing.Wait()
 	w.State = fill(p.store)
 	if err := v.expectRoot(w.State.Root(), want, v.batch.number, f); err != nil {
@@ -260,15 +258,4 @@ func (v *visit) place(stretch *wave, f uint32) Witness {
 	placed := stretch.frames[within]
 	placed.Bytes = slices.Clone(placed.Bytes)
 	return Witness{Frame: placed, Path: path, Frames: v.tree.RootOver(int(v.batch.Frames)), Count: v.batch.Frames}
-}
-
-// touchAll runs a frame as if it were authentic, which touches all that a skipped frame would.
-func touchAll(store *state.Store, f frame.Placed) {
-	exchange.NewView(store).Edition() // which chooses the image, even for a frame that the rules never look at
-	var key [32]byte
-	host, reader := exchange.NewHost(store), frame.NewReader(f.Kind, f.Bytes)
-	for tx := (frame.Entry{}); reader.Next(&tx); {
-		exchange.SignerKey(host, f.First, tx.Key, &key)
-	}
-	host.Apply(f, true)
 }

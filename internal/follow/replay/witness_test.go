@@ -52,10 +52,9 @@ func TestAWitnessHasJustTheCellsThatTheGuestUses(t *testing.T) { // GM800
 }
 
 func requireExactWitness(t *testing.T, store *state.Store, placed frame.Placed) {
-	var trial state.Trial
-	touchAll(trial.Start(store).Store(), placed)
+	cells := exchange.CellsUsed(new(state.Trial), store, placed)
 	batch := machine.Batch{Chain: testChain, Frames: merkle.NewTree([]merkle.Hash{placed.Leaf()}).RootOver(1), Count: 1}
-	calls, err := must(machine.NewRun(machine.Frame{Batch: batch, Placed: placed, State: store.Witness(trial.Used())})).Calls()
+	calls, err := must(machine.NewRun(machine.Frame{Batch: batch, Placed: placed, State: store.Witness(cells)})).Calls()
 	require.NoError(t, err)
 	used := map[state.Index]bool{}
 	for _, call := range calls {
@@ -63,6 +62,6 @@ func requireExactWitness(t *testing.T, store *state.Store, placed frame.Placed) 
 			used[call.Index] = true
 		}
 	}
-	require.Len(t, trial.Used(), len(used))
-	require.Equal(t, slices.Sorted(maps.Keys(used)), slices.Sorted(slices.Values(trial.Used())))
+	require.Equal(t, len(used), len(cells))
+	require.Equal(t, slices.Sorted(maps.Keys(used)), slices.Sorted(slices.Values(cells)))
 }

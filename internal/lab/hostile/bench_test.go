@@ -26,9 +26,14 @@ var (
 	benchTricks   = flag.String("tricks", "{}", `in JSON, such as {"turns": 512}`)
 )
 
-// BenchmarkAttack times the executor alone, as a verifier runs it, with no signature made or checked. An iteration is a block. It reports
-// nanoseconds for a unit of declared work, which in turns is the span, and leaves out the first two blocks, which fill the books.
-func BenchmarkAttack(b *testing.B) {
+// arena is an attack with its state, as the flags describe them.
+type arena struct {
+	*Operator
+	limits genesis.Limits
+	store  *state.Store
+}
+
+func eachAttack(b *testing.B, run func(*testing.B, arena)) {
 	size, err := genesis.SizeNamed(*benchCaps)
 	require.NoError(b, err)
 	limits := genesis.DefaultLimits()
@@ -44,32 +49,43 @@ func BenchmarkAttack(b *testing.B) {
 			_, err = exchange.Open(store, cfg.Setup, cfg.Population.Opening())
 			require.NoError(b, err)
 			require.NoError(b, o.Prepare(b.Context(), store))
-			x := execute.NewLaned(store)
-			x.Cores = x.Useful(execute.MaxCores)
-			var recorder exchange.Recorder
-			height, journal := uint64(2), 0
-			block := func() float64 {
-				height++
-				o.Draft(ledger.FloorLimit(limits), size.Floor.Bytes)
-				took, bytes := timeDrafts(x, o.drafts, height, &recorder)
-				journal += bytes
-				return float64(took) / float64(size.Floor.Work)
-			}
-			block()
-			block()
-			journal = 0
-			var times []float64
-			for b.Loop() {
-				times = append(times, block())
-			}
-			slices.Sort(times)
-			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(times[0], "least-ns/unit")
-			b.ReportMetric(times[len(times)/2], "median-ns/unit")
-			b.ReportMetric(times[len(times)-1], "most-ns/unit")
-			b.ReportMetric(float64(journal/len(times)>>20), "journal-MiB")
+			run(b, arena{o, limits, store})
 		})
 	}
+}
+
+// draftBlock leaves a full one in the operator's drafts.
+func (a arena) draftBlock() { a.Draft(ledger.FloorLimit(a.limits), a.limits.Floor.Bytes) }
+
+// BenchmarkAttack times the executor alone, as a verifier runs it, with no signature made or checked. An iteration is a block. It reports
+// nanoseconds for a unit of declared work, which in turns is the span, and leaves out the first two blocks, which fill the books.
+func BenchmarkAttack(b *testing.B) {
+	eachAttack(b, func(b *testing.B, o arena) {
+		x := execute.NewLaned(o.store)
+		x.Cores = x.Useful(execute.MaxCores)
+		var recorder exchange.Recorder
+		height, journal := uint64(2), 0
+		block := func() float64 {
+			height++
+			o.draftBlock()
+			took, bytes := timeDrafts(x, o.drafts, height, &recorder)
+			journal += bytes
+			return float64(took) / float64(o.limits.Floor.Work)
+		}
+		block()
+		block()
+		journal = 0
+		var times []float64
+		for b.Loop() {
+			times = append(times, block())
+		}
+		slices.Sort(times)
+		b.ReportMetric(0, "ns/op")
+		b.ReportMetric(times[0], "least-ns/unit")
+		b.ReportMetric(times[len(times)/2], "median-ns/unit")
+		b.ReportMetric(times[len(times)-1], "most-ns/unit")
+		b.ReportMetric(float64(journal/len(times)>>20), "journal-MiB")
+	})
 }
 
 func timeDrafts(x *execute.Executor, drafts []draft, height uint64, recorder *exchange.Recorder) (took time.Duration, journalBytes int) {
