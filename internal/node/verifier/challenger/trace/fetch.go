@@ -16,7 +16,7 @@ const (
 	// gatherTime lets the moves that one block made due join the same sweep.
 	gatherTime = 5 * time.Millisecond
 	// maxFetch bounds the witnesses of one pass. Outside the cache, those of two
-	// passes are in memory at most, and the heaviest takes 12 MB.
+	// passes are in memory at most, and the heaviest known takes 20 MB.
 	maxFetch = 32
 )
 
