@@ -26,6 +26,9 @@ var (
 	wholeDuels = flag.Int("duels", 216, "for BenchmarkWholeDuels")
 )
 
+// lateStep is near the end of the heaviest attacks' frames.
+const lateStep = 5 << 20
+
 // move is what the player does in its turn, if the rival has cut parts of that width around the false step.
 func move(job *Job, batch, falseStep, width uint64) error {
 	for _, width := range []uint64{width, width / 64} {
@@ -73,8 +76,10 @@ func BenchmarkWholeDuels(b *testing.B) {
 	busy = slices.Repeat(busy, 1+*wholeDuels/len(busy))[:*wholeDuels]
 	steps := make([]uint64, len(busy))
 	for i, at := range busy {
-		steps[i] = machine.Position(at.index+random.Uint32N(replay.StretchFrames), random.Uint32N(1<<20))
+		steps[i] = machine.Position(at.index+random.Uint32N(replay.StretchFrames), lateStep+random.Uint32N(1<<18))
 	}
+	_, err = engine.FrameRoots(1, []uint32{1}) // a duel's first moves give the probe the time to load
+	require.NoError(b, err)
 	trace := New(engine, testChain)
 	for turn, width := range []uint64{1 << 24, 1 << 12, 1} {
 		began, cpu := time.Now(), cpuTime(b)
