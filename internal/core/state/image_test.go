@@ -77,8 +77,8 @@ func TestADamagedImageIsRefusedAndASoundOneThenLoads(t *testing.T) {
 
 func TestAWitnessSurvivesItsEncoding(t *testing.T) {
 	_, s, m := filled(5, 300)
-	for _, indexes := range [][]Index{nil, slices.Sorted(maps.Keys(m))[20:90]} {
-		witness, err := DecodePartial(s.Witness(indexes).AppendTo(nil))
+	for _, indexes := range [][]Index{nil, {0}, {Cells - 1}, {6, 7, 8, 9, 15, Cells - 1}, slices.Sorted(maps.Keys(m))[20:90], slices.Collect(maps.Keys(m))} {
+		witness, err := DecodePartial(PlanWitness(indexes)(s))
 		require.NoError(t, err)
 		require.Equal(t, s.Root(), witness.Root())
 		for _, i := range indexes {
@@ -91,14 +91,16 @@ func TestAWitnessSurvivesItsEncoding(t *testing.T) {
 func FuzzLoadAndDecodePartial(f *testing.F) {
 	_, s, m := filled(1, 2)
 	f.Add(imageBytes(f, s))
-	f.Add(s.Witness(slices.Collect(maps.Keys(m))).AppendTo(nil))
+	f.Add(PlanWitness(slices.Collect(maps.Keys(m)))(s))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if err := New().LoadImage(sectionOf(data)); err != nil {
 			require.ErrorIs(t, err, ErrImage)
 		}
 		cutPages(data, 0)
 		if witness, err := DecodePartial(data); err == nil {
-			require.Equal(t, data, witness.AppendTo(nil))
+			for _, i := range witness.members.list() {
+				require.True(t, VerifyCell(witness.Root(), i, witness.Get(i), witness.Prove(i)))
+			}
 		}
 	})
 }

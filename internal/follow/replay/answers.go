@@ -183,9 +183,9 @@ func (a *answers) rootsFrom(batch uint64, first uint32) []merkle.Hash {
 }
 
 // saveWitness writes: frames' root ‖ u32 their count ‖ the path ‖ the frame, as in a part ‖ the state.
-func (a *answers) saveWitness(batch uint64, index uint32, w Witness) {
+func (a *answers) saveWitness(batch uint64, index uint32, w *Witness, cells []byte) {
 	head := w.Frame.AppendTag(encode(w.Frames, w.Count, w.Path, false, uint32(len(w.Frame.Bytes))))
-	a.save(answerKey{batch, index, witnessKind}, head, w.Frame.Bytes, w.State.AppendTo(nil))
+	a.save(answerKey{batch, index, witnessKind}, head, w.Frame.Bytes, cells)
 }
 
 func (a *answers) witnessOf(batch uint64, index uint32) (w Witness, ok bool) {

@@ -93,12 +93,17 @@ func (e *Engine) Witnesses(number uint64, frames []uint32) ([]Witness, error) {
 	if err != nil {
 		return nil, err
 	}
-	saved := func(f uint32) (Witness, bool) {
+	saved := func(f uint32) (*Witness, bool) {
 		w, ok := e.answers.witnessOf(number, f)
 		root, _ := e.KnownRoot(number, f)
-		return w, ok && w.State.Root() == root
+		return &w, ok && w.State.Root() == root
 	}
-	return answerEach(e, b, frames, saved, (*visit).witness)
+	found, err := answerEach(e, b, frames, saved, (*visit).witness)
+	var witnesses []Witness
+	for _, w := range found {
+		witnesses = append(witnesses, *w)
+	}
+	return witnesses, err
 }
 
 // answerEach has the probe find, in rising order, the answers for some frames that are not known.
@@ -120,7 +125,6 @@ func answerEach[T any](e *Engine, b batch, frames []uint32, known func(uint32) (
 		*buffer = fileBuffers.Get().(*[]byte)
 		defer fileBuffers.Put(*buffer)
 	}
-	defer v.saving.Wait()
 	err := e.withProbe(func(probe *cursor) error {
 		v.probe = probe
 		return e.mending(probe, func() (err error) {
@@ -137,7 +141,7 @@ func answerEach[T any](e *Engine, b batch, frames []uint32, known func(uint32) (
 			return err
 		})
 	})
-	if err != nil {
+	if err := cmp.Or(err, v.decoding.Wait()); err != nil {
 		return nil, err
 	}
 	return answers, nil

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/core/state"
@@ -15,13 +17,13 @@ import (
 // visit is a probe's work in one batch.
 type visit struct {
 	*Engine
-	probe  *cursor
-	batch  batch
-	survey survey
-	tree   *merkle.Tree // over the stretches, once it is needed
-	inside *stretch     // nil unless the probe is in one
-	part   *openPart    // the last that it was in
-	saving sync.WaitGroup
+	probe    *cursor
+	batch    batch
+	survey   survey
+	tree     *merkle.Tree // over the stretches, once it is needed
+	inside   *stretch     // nil unless the probe is in one
+	part     *openPart    // the last that it was in
+	decoding errgroup.Group
 
 	frameBuffer, journalBuffer, changeBuffer *[]byte
 }
@@ -217,28 +219,34 @@ func (v *visit) rootBefore(f uint32) (root merkle.Hash, _ error) {
 	return roots[f-first], nil
 }
 
-func (v *visit) witness(f uint32) (w Witness, _ error) {
+// witness returns one that has its state once the visit is over. All moves wait for the probe, so that only copies out the bytes.
+func (v *visit) witness(f uint32) (*Witness, error) {
 	want, err := v.rootBefore(f)
 	if err != nil {
-		return w, err
+		return nil, err
 	}
 	s, err := v.enter(f)
 	if err != nil {
-		return w, err
+		return nil, err
 	}
 	p := v.probe
 	var hashing sync.WaitGroup
 	hashing.Go(func() { p.store.Root() })
-	w = v.place(s.wave, f)
-	fill := state.PlanWitness(exchange.CellsUsed(&p.trial, p.store, w.Frame))
+	w := v.place(s.wave, f)
+	write := state.PlanWitness(exchange.CellsUsed(&p.trial, p.store, w.Frame))
 	hashing.Wait()
-	w.State = fill(p.store)
-	if err := v.expectRoot(w.State.Root(), want, v.batch.number, f); err != nil {
-		return w, err
+	if err := v.expectRoot(p.store.Root(), want, v.batch.number, f); err != nil {
+		return nil, err
 	}
-	found := w
-	v.saving.Go(func() { v.answers.saveWitness(v.batch.number, f, found) })
-	return w, nil
+	cells := write(p.store)
+	v.answers.saveWitness(v.batch.number, f, &w, cells)
+	v.decoding.Go(func() (err error) {
+		if w.State, err = state.DecodePartial(cells); err != nil {
+			return err
+		}
+		return v.expectRoot(w.State.Root(), want, v.batch.number, f)
+	})
+	return &w, nil
 }
 
 // place returns a witness that has all but its state.

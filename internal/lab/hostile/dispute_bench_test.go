@@ -46,7 +46,7 @@ func duelCosts(b *testing.B, store *state.Store, placed frame.Placed) map[string
 	for _, i := range cells {
 		sparse.Set(i, store.Get(i))
 	}
-	saved, steps := sparse.Witness(cells).AppendTo(nil), make([]uint32, 64)
+	saved, steps := state.PlanWitness(cells)(sparse), make([]uint32, 64)
 	for i := range steps {
 		steps[i] = uint32((i + 1) * machine.FrameSteps / len(steps))
 	}
