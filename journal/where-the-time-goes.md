@@ -99,6 +99,44 @@ These are the leader's goroutines, on average over 24 s of each run:
 - The posted state's lock is the next limit: its stage is occupied for 82% of the time, and both `order` and `recheck` queue for it.
 - Raft, the disk and the backlog, which were all suspects, hold up next to nothing.
 
+## The whole table, before the leader is staged
+
+The same command at 459b7f2, on a fresh machine of the same kind, where it prints the table itself. That commit times every node, and its rules
+are a little leaner. Each cell has the range of three runs. Three of 6c0f158 ran between them, and served 331,130 to 399,700 a second on the
+same processor time: 954 to 969 s, against 947 to 970.
+
+**It accepted 11.9 to 12.0 million in 30 s, and the limit is 20.6 to 21.1 s:** the nodes' processor time over 32 cores. The serial thread was
+busy for 18.8 to 20.8 s. Nothing was given up, and no answer was wrong.
+
+| single requests, in ms | typical | slowest 1% |
+| --- | --- | --- |
+| accepted | 39 to 175 | 182 to 414 |
+| posted | 1,196 to 1,288 | 2,190 to 2,384 |
+| replayed | 3,101 to 3,869 | 4,900 to 5,144 |
+
+| phase, in ms, for the median block | half | 90%, and the last | the worst block | why it was last |
+| --- | --- | --- | --- | --- |
+| 7 validators stored it | 1 to 2 | 4 to 7 | 18 | none was, in over 4 blocks of 15 |
+| 3 sequencers fetched it | 4 to 5 | 7 to 9 | 21 | none was, in over 6 |
+| they ran it | 1,102 to 1,191 | 1,360 to 1,582 | 1,748 | more work: the leader, in 14 or 15 |
+| the verifier fetched it | | 59 to 101 | 308 | the only one, and it runs under `nice` |
+| it ran it | | 1,446 to 1,855 | 2,632 | computing |
+| it recorded it | | 1,678 to 2,211 | 3,025 | computing |
+
+Of the 32 cores, 20.3 to 20.7 computed, 3.5 to 3.8 were in the kernel, 0.4 to 0.5 waited for the disk, up to 0.4 were withheld, and 6.4 to 7.0
+were idle. Loopback carried 312 MB a second, and the disk took 276 to 300. These are the goroutines of one node of each role, in the middle run
+by its waits:
+
+| node, and its cores | busy | sending | on the disk | waiting |
+| --- | --- | --- | --- | --- |
+| gateway, 1.9 | `signatures` 1.37 | 0.05 | | for earlier batches 0.44 |
+| leader, 6.2 | `recheck` 4.13, `rules` 0.66, `posted` 0.52, `order` 0.41 | 0.24 | 0.46 | `order` for gas 0.34, the posted state 0.13 and earlier batches 0.10; `rules` for input 0.27; `recheck` for keys 1.05; `posted` for readers 0.17; `replicate` for followers 1.44; `answer` for Raft 0.69 |
+| follower, 1.5 | `preview` 0.54, `posted` 0.53 | 0.62 | 0.38 | |
+| validator, 0.2 | | | 0.12 | for uploads 0.03 |
+| verifier, 4.4 | `signatures` 7.08, `execution` 0.52, `packing` 0.18, `survey` 0.14, `history` 0.14 | | 0.10 | `execution` for signatures 0.19 |
+
+The verifier's stages add up to twice its cores, so they spent half of their busy time waiting for one.
+
 ## How it is measured
 
 | choice | what lost, and why |
