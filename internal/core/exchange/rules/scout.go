@@ -61,6 +61,8 @@ const (
 	toWallet   // the table of its other balances: the same
 	toOwner    // an account: the orders that a cancel-all removes
 	toPresence // its other bits of presence: the same
+	toAnnex    // an account's: the root of its index of references
+	toNode     // one of that index: the next, by the lowest bits of the key
 	goals
 )
 
@@ -232,6 +234,10 @@ func (h *Host) advance(g goal, s *search) {
 		h.advanceAtOwner(s)
 	case toPresence:
 		h.advanceAtPresence(s)
+	case toAnnex:
+		h.followReference(as[annexCell](s.at)[s.account%annexesPerCell].references, s.key)
+	case toNode:
+		h.followReference(as[indexCell](s.at).children[s.key&3], s.key>>2)
 	}
 }
 

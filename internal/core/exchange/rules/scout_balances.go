@@ -112,6 +112,20 @@ func (h *Host) foundHolding(account uint32, asset uint16) uint64 {
 	return 0
 }
 
+// scoutReference starts the search for the place of the nth operation's reference, if the decoder has named it.
+func (h *Host) scoutReference(s *Scratch, n, account uint32, r *frame.Reference) {
+	if low, _, found := s.Name(n, r); found && !h.isAtDesk() {
+		to := h.search(toAnnex, annexIndex(account), 0)
+		to.account, to.key = account, low
+	}
+}
+
+func (h *Host) followReference(at ref, digits uint64) {
+	if at != 0 {
+		h.search(toNode, at.in(referenceRegion), 0).key = digits
+	}
+}
+
 // fewChanges are settled sooner without a scout.
 const fewChanges = 3
 

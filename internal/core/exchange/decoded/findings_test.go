@@ -37,3 +37,15 @@ func TestADecoderChecksTheKeysThatAFramePaysFor(t *testing.T) {
 	_, known = f.UsableKey(1, &good)
 	require.False(t, known, "and for one frame")
 }
+
+func TestADecoderHashesTheReferencesThatAFramePaysFor(t *testing.T) {
+	ops := []frame.Op{{Kind: frame.Transfer, Amount: 1, Reference: frame.NewReference("A-1")}, {Kind: frame.Transfer, Amount: 1, Reference: frame.NewReference("A-2")}}
+	var f decoded.Frame
+	f.Decode(&frame.Placed{Bytes: workload.ForgeFrame([][]byte{frame.AppendBody(nil, 0, 0, ops)}, exchange.ReferenceWork)}, true)
+	for n := range uint32(2) {
+		for k := range ops {
+			_, _, found := f.Name(n, &ops[k].Reference)
+			require.Equal(t, n == 0 && k == 0, found, "reference %d at operation %d", k, n)
+		}
+	}
+}

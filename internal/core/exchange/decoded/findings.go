@@ -1,0 +1,62 @@
+package decoded
+
+import (
+	"github.com/tidewell/quayside/internal/core/exchange/host"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/sig"
+)
+
+// The rules charge at least this for an operation whose public key they check, and for one whose reference they hash.
+const keyWork, referenceWork = 32, 16
+
+// longOp is an operation that does not pack, with the costly part of its work that needs no state.
+type longOp struct {
+	frame.Op
+	found     bool // or else the rules work it out
+	usable    bool
+	low, high uint64 // of its reference's name
+}
+
+// find works that out for a transaction whose operations are long from first on, as far as some work pays, and returns the work that is left.
+func (f *Frame) find(first int, work uint32) uint32 {
+	allowance := min(work, frame.TxWork)
+	left := allowance
+	for i := first; i < len(f.long); i++ {
+		switch op := &f.long[i]; op.Kind {
+		case frame.Withdraw, frame.OpenAccount, frame.AddKey, frame.KeepKey:
+			if op.found = left >= keyWork; op.found {
+				op.usable, left = sig.UsableKey(&op.PublicKey), left-keyWork
+			}
+		case frame.Transfer:
+			if op.found = left >= referenceWork; op.found {
+				var spelling [1 + frame.MaxReferenceText]byte
+				op.low, op.high = host.Digest(spelling[:op.Reference.Spell(&spelling)])
+				left -= referenceWork
+			}
+		}
+	}
+	return work - (allowance - left)
+}
+
+func (f *Frame) foundAt(n uint32) *longOp {
+	if n >= f.Ops() || f.ops[n].kind != 0 || !f.long[f.ops[n].id].found {
+		return nil
+	}
+	return &f.long[f.ops[n].id]
+}
+
+// UsableKey returns the verdict on a key, if that is the nth operation's and has been checked.
+func (f *Frame) UsableKey(n uint32, key *[32]byte) (usable, found bool) {
+	if op := f.foundAt(n); op != nil && op.Kind != frame.Transfer && op.PublicKey == *key {
+		return op.usable, true
+	}
+	return false, false
+}
+
+// Name returns that of a reference, if that is the nth operation's and has been hashed.
+func (f *Frame) Name(n uint32, r *frame.Reference) (low, high uint64, found bool) {
+	if op := f.foundAt(n); op != nil && op.Kind == frame.Transfer && op.Reference == *r {
+		return op.low, op.high, true
+	}
+	return 0, 0, false
+}
