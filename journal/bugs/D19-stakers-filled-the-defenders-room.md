@@ -30,6 +30,13 @@ Since run against a real challenger and 200 liars, with one validator, a room of
 The challenger's connection was closed again and again: it used at least 19 to 56, against one with no flood. It beat every liar in three runs, and a fourth was ended unfinished after 113 blocks.
 In the two runs that measured it, no move waited more than 10 blocks, and its clock was never seen below 145, from 159.
 
-**Left.** What was not shown is now an open bug. So is a second way: stakers who redial past their pool's 8,192 connections get the quietest closed, and a challenger that waits for a block is quiet.
-`budget.TestAWaitingChallengerKeepsItsConnectionAmongStakersWhoRedial` shows that, and is expected to fail. A connection for every stake would not end it, since a key keeps its standing after its money has moved to the next.
-Left to try: a pool of its own, with one connection for each stake that is in play.
+**A second way** was then found: stakers who redial past their pool's 8,192 connections get the quietest closed, and a challenger that waits for a block is quiet.
+A connection for every stake would not end it, since a key keeps its standing after its money has moved to the next.
+
+**Second fix.** A pool for stakes was weighed and not built: backing the true root costs nothing, so 20,480 stakes could fill it. A duel does cost one side its bond. So a validator counts each key's duels at each call.
+A full pool closes the client with the most connections for its duels, and a quarter of its memory is shared out by duels. To beat a challenger in one duel, most of the pool's connections must be of keys in duels of their own: by reckoning, about a thousand keys with eight hosts each. Some two hundred such keys can shrink its memory to what it had before.
+
+**Tests.** `budget.TestAChallengerInADuelKeepsItsConnectionAmongStakersWhoRedial`, `...WhoRenewTheirCalls`, and `validator.TestAChallengerInADuelKeepsItsWaitingCallsAmongStakers`. No flood was run against a real challenger.
+
+**Still left.** A challenger in no duel is no different from the flood. It has a window in which to land one short request, but nothing proves that it does.
+`budget.TestAChallengerInNoDuelKeepsItsConnectionAmongStakersWhoRedial` is expected to fail.

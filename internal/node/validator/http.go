@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/parallel"
 	"github.com/tidewell/quayside/internal/follow"
@@ -37,7 +38,7 @@ func (n *node) mount(server *serve.Server) {
 		scans: budget.NewTurns(parallel.Cores() / 4)}
 	n.files = budget.NewSeats(maxOpenFiles, "downloads")
 	n.archiveReads = budget.NewSeats(maxArchiveReads, "reads of its archive")
-	server.Standing = n.standing
+	server.Standing, server.Duels = n.standing, n.duelsOf
 	reads := connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
 		if spec.IdempotencyLevel != connect.IdempotencyNoSideEffects { // its answer must never be refused
 			return nil
@@ -76,6 +77,15 @@ func (n *node) standing(key [32]byte) budget.Standing {
 	n.app.mu.RLock()
 	defer n.app.mu.RUnlock()
 	return ledgerclient.StandingOf(n.app.state, key)
+}
+
+// duelsOf does not wait while a block is applied, since a challenger's calls would wait with it.
+func (n *node) duelsOf(key [32]byte) (count int, known bool) {
+	if !n.app.mu.TryRLock() {
+		return 0, false
+	}
+	defer n.app.mu.RUnlock()
+	return n.app.state.Game().DuelsOf(game.Key(key)), true
 }
 
 // seated runs a download that keeps a file open, if there is a seat for it.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
@@ -97,4 +98,44 @@ func TestADefenderIsHeardAmongAnyNumberOfStakers(t *testing.T) { // assumptions 
 			}
 		})
 	}
+}
+
+func TestAChallengerInADuelKeepsItsWaitingCallsAmongStakers(t *testing.T) { // D19
+	const calls = 8
+	keys := make([]ed25519.PrivateKey, 2+*stakersMiB<<20/(32<<10)/calls)
+	w := newWorld(t, 1, func(g *genesis.Genesis) {
+		for i := range keys {
+			keys[i] = validatortest.Key(fmt.Sprint("staker ", i))
+			g.Balances = append(g.Balances, genesis.Balance{Address: keyfile.Public(keys[i]), Amount: g.Game.MinBond})
+		}
+	})
+	w.Nodes[0].Config.ClientMiB = uint32(*stakersMiB)
+	w.StartAll()
+	batch := w.sealBatch(&chunker{id: w.state.ID()})
+	for i, key := range keys[:2] {
+		entry := game.Entry{Batch: batch, Parent: w.state.Final().Root, Root: merkle.Hash{byte(i + 1)}}
+		w.land(w.sign(key, &ledger.Play{Tx: &game.Back{Amount: w.Genesis.Game.MinBond, Entries: []game.Entry{entry}, Until: w.until()}}))
+	}
+	w.followUntil("a duel", func(ledgerclient.Block, *ledger.Effects) bool {
+		return w.state.Game().DuelsOf(game.Key(keyfile.Public(keys[0]))) == 1
+	})
+	w.advance(1) // so that the node has run that block
+
+	client := showing{serve.NewClient(), pass.Sign(keys[0], w.state.ID(), w.Addresses[0])}
+	defer client.CloseIdleConnections()
+	node := apiconnect.NewLedgerServiceClient(client, serve.URL(w.Addresses[0]))
+	must(node.GetStatus(t.Context(), &api.LedgerGetStatusRequest{}))
+	ctx, stop := context.WithCancel(t.Context())
+	var waits sync.WaitGroup
+	defer waits.Wait()
+	defer stop()
+	for range calls {
+		waits.Go(func() {
+			if _, err := node.GetHeader(ctx, &api.LedgerGetHeaderRequest{Height: 1 << 40}); ctx.Err() == nil && !connect.IsWireError(err) {
+				t.Errorf("the challenger lost its connection: %v", err)
+			}
+		})
+	}
+	w.loiter(keys[2:], calls)
+	w.eventually("many connections are closed", func() bool { return w.metric(0, `quayside_client_drops_total{standing="staker"}`) > 32 })
 }

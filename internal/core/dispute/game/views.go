@@ -71,6 +71,14 @@ func (s *State) StakesOf(owner Key) []Stake {
 	return stakes
 }
 
+// DuelsOf counts the duels that a key's stakes are in.
+func (s *State) DuelsOf(owner Key) (count int) {
+	for _, k := range s.stakes.byOwner[owner] {
+		count += k.duels
+	}
+	return count
+}
+
 // Stakes yields every stake, oldest first.
 func (s *State) Stakes() iter.Seq[Stake] {
 	return func(yield func(Stake) bool) {

@@ -18,6 +18,7 @@
 // A rich attacker can be thousands of stakers, and make the share smaller than one request of
 // moves. So a staker is not held to a share under [stakerBytes]. If that fills 7/8 of the pool, the
 // connections with the oldest calls make way, among the clients that are over an equal share.
+// A key in a duel has a share beside that: see [InDuels].
 package budget
 
 import (
@@ -85,6 +86,9 @@ type client struct {
 	conns int
 	bytes int64
 	lines lines
+
+	duels   int // see [InDuels]
+	counted time.Time
 }
 
 // New returns a budget with these limits for strangers, stakers and peers.
@@ -148,17 +152,17 @@ func (p *pool) hangUp(c *conn) {
 	go c.Conn.Close() // it waits for a read or write in progress
 }
 
-// leastDeserving picks, of a few connections at random, the quietest of the clients
-// that have the most. So a newcomer is all but safe until it has proved its key. An upgraded one is the last resort.
+// leastDeserving picks, of a few connections at random, the quietest of the clients that have the most
+// for their duels. So a newcomer is all but safe until it has proved its key. An upgraded one is the last resort.
 func (p *pool) leastDeserving() (worst *conn) {
 	const sample, few = 32, 8
-	seen := 0
+	seen, now := 0, time.Now()
 	for c := range p.conns {
 		if c.upgraded {
 			worst = cmp.Or(worst, c)
 			continue
 		}
-		if worst == nil || worst.upgraded || cmp.Or(cmp.Compare(c.client.conns/few, worst.client.conns/few), worst.heard.Compare(c.heard)) > 0 {
+		if worst == nil || worst.upgraded || cmp.Or(overweight(c.client, worst.client, now), cmp.Compare(c.client.conns/few, worst.client.conns/few), worst.heard.Compare(c.heard)) > 0 {
 			worst = c
 		}
 		seen++
@@ -213,7 +217,8 @@ func (p *pool) heldBeyond(share int64) []*conn {
 
 // dropOldest spares what is quick, as a defender's calls are. To beat one, an attacker must renew all of its own in less time.
 func (p *pool) dropOldest(share int64, now time.Time) {
-	conns, ages := p.heldBeyond(share), map[*conn]time.Duration{}
+	perDuel, ages := p.duelShare(now), map[*conn]time.Duration{}
+	conns := slices.DeleteFunc(p.heldBeyond(share), func(c *conn) bool { return c.client.bytes <= perDuel*int64(c.client.duelsAt(now)) })
 	for _, c := range conns {
 		for k := range c.calls {
 			ages[c] = max(ages[c], now.Sub(k.began))

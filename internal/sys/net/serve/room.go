@@ -113,9 +113,21 @@ func (s *Server) admitPasses(next http.Handler) http.Handler {
 				}
 			}
 			v.mu.Unlock()
+			s.countDuels(r.Context())
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+func (s *Server) countDuels(ctx context.Context) {
+	if s.Duels == nil {
+		return
+	}
+	if proved, standing := budget.Identity(ctx); standing == budget.Staker {
+		if duels, known := s.Duels(proved.Key); known {
+			budget.InDuels(ctx, duels)
+		}
+	}
 }
 
 type hostsOfKeys struct {
