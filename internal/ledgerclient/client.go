@@ -51,20 +51,21 @@ var ErrUnreachable = light.ErrUnreachable
 type Client struct {
 	*light.Client // the reads that need no block
 
-	genesis  *genesis.Genesis
-	chain    frame.ChainID
-	signers  signers
-	http     *http.Client
-	gate     gate
-	listed   []*node
-	roster   atomic.Pointer[roster]
-	meeting  sync.Mutex // keeps the roster and the ranking in step
-	ranking  *ranking
-	tip      tipTracker
-	inBlocks held
-	fetching *semaphore.Weighted // bytes of chunks
-	atHand   atomic.Pointer[func(ledger.Summary) *ledger.Data]
-	lastData atomic.Pointer[time.Time]
+	genesis    *genesis.Genesis
+	chain      frame.ChainID
+	signers    signers
+	http       *http.Client
+	gate       gate
+	listed     []*node
+	roster     atomic.Pointer[roster]
+	meeting    sync.Mutex // keeps the roster and the ranking in step
+	ranking    *ranking
+	tip        tipTracker
+	inBlocks   held
+	fetching   *semaphore.Weighted // bytes of chunks
+	atHand     atomic.Pointer[func(ledger.Summary) *ledger.Data]
+	lastData   atomic.Pointer[time.Time]
+	rollFailed atomic.Bool // the last one did
 
 	// blockTimeout bounds the first try at a block, and chunkTimeout that at a chunk.
 	blockTimeout, chunkTimeout time.Duration

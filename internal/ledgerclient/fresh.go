@@ -33,12 +33,17 @@ type Fresh struct {
 // one may have several addresses. One that is behind, or does not vote yet, may
 // have lost its disk and forgotten what it signed, and so does not count.
 func (c *Client) FreshHeight(ctx context.Context) (Fresh, error) {
-	statuses := c.Statuses(ctx)
+	asking := ctx
+	if c.rollFailed.Load() {
+		asking = ranked(ctx, rollCall)
+	}
+	statuses := c.Statuses(asking)
 	tip := c.Tip().Height
 	if err := c.Eras.CheckRecent(tip); err != nil {
 		return Fresh{}, fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
 	fresh, err := freshHeight(c.Validators(), statuses, tip)
+	c.rollFailed.Store(err != nil)
 	if err == nil && fresh.Height == tip && c.servesNext(ctx, statuses, tip) {
 		fresh.Height++
 	}

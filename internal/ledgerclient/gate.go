@@ -21,19 +21,20 @@ const disputeBlocks = 16
 type rank int
 
 const (
-	poll   rank = iota // it is soon asked again anyway
-	needed             // blocks, chunks, and whatever else somebody waits for
-	play               // the game's transactions
+	poll     rank = iota // it is soon asked again anyway
+	needed               // blocks, chunks, and whatever else somebody waits for
+	rollCall             // after one has failed; a node serves nobody until it has had one
+	play                 // the game's transactions
 	ranks
 )
 
-type playKey struct{}
+type rankKey struct{}
 
-func asPlay(ctx context.Context) context.Context { return context.WithValue(ctx, playKey{}, true) }
+func ranked(ctx context.Context, r rank) context.Context { return context.WithValue(ctx, rankKey{}, r) }
 
 func rankOf(request *http.Request) rank {
-	if request.Context().Value(playKey{}) != nil {
-		return play
+	if r, given := request.Context().Value(rankKey{}).(rank); given {
+		return r
 	}
 	switch request.URL.Path {
 	case apiconnect.LedgerServiceGetStatusProcedure, apiconnect.LedgerServiceGetCursorsProcedure,
@@ -57,7 +58,7 @@ type gate struct {
 	mu       sync.Mutex
 	doors    map[string]*door // by host
 	disputed time.Time        // until when
-	changed  clock.Signal     // a play has made a claim, or given one up
+	changed  clock.Signal     // a play or a roll call has made a claim, or given one up
 }
 
 // door is what is known of the way to one node.
@@ -99,9 +100,9 @@ func (g *gate) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
-var errInTheWay = errors.New("it made way for a move")
+var errInTheWay = errors.New("it made way for another request")
 
-// unlessInTheWay withdraws a request, once, if a play is turned away before its answer has begun.
+// unlessInTheWay withdraws a request, once, if a play or a roll call is turned away before its answer has begun.
 // The wait for the next block may be what holds the last place under a limit on requests at once.
 func (g *gate) unlessInTheWay(request *http.Request, r rank) (*http.Response, error) {
 	ctx, withdraw := context.WithCancelCause(request.Context()) // it must outlive this call, and ends with the request's
@@ -113,7 +114,7 @@ func (g *gate) unlessInTheWay(request *http.Request, r rank) (*http.Response, er
 			case <-answered:
 				return
 			case <-changed:
-				if changed = g.changed.Next(); g.limitsPlays(request.URL.Host) {
+				if changed = g.changed.Next(); g.isInTheWay(request.URL.Host) {
 					withdraw(errInTheWay)
 				}
 			}
@@ -135,24 +136,24 @@ func (g *gate) unlessInTheWay(request *http.Request, r rank) (*http.Response, er
 
 // await holds a request back while one of higher rank has a claim. It fails it at once if the node has asked for a rest.
 func (g *gate) await(ctx context.Context, host string, r rank) (waited bool, _ error) {
-	// Half a block is time for a play to be tried twice, and costs a reader in step nothing.
-	limit := time.Now().Add([ranks]time.Duration{poll: 2 * g.blockTime, needed: g.blockTime / 2}[r])
-	for ; ; waited = true {
+	for began := time.Now(); ; waited = true {
 		changed := g.changed.Next()
-		givesWay, err := g.review(host, r)
-		if !givesWay || time.Until(limit) <= 0 {
+		most, err := g.review(host, r)
+		left := most - time.Since(began)
+		if left <= 0 {
 			return waited, err
 		}
 		select {
 		case <-changed:
-		case <-time.After(min(minPatience, time.Until(limit))): // claims also lapse
+		case <-time.After(min(minPatience, left)): // claims also lapse
 		case <-ctx.Done():
 			return waited, context.Cause(ctx)
 		}
 	}
 }
 
-func (g *gate) review(host string, r rank) (givesWay bool, _ error) {
+// review returns the longest that a request is to give way, as things stand.
+func (g *gate) review(host string, r rank) (most time.Duration, _ error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now, own := time.Now(), g.door(host)
@@ -162,19 +163,28 @@ func (g *gate) review(host string, r rank) (givesWay bool, _ error) {
 	}
 	if left := own.advised.Add(rest).Sub(now); left > 0 {
 		g.claim(own, r, now)
-		return false, fmt.Errorf("it has asked not to be called for another %v", left.Round(time.Millisecond))
+		return 0, fmt.Errorf("it has asked not to be called for another %v", left.Round(time.Millisecond))
 	}
-	for higher := r + 1; higher < ranks && !givesWay; higher++ {
-		givesWay = g.concerns(own, func(d *door) bool { return now.Before(d.claimed[higher]) })
+	for higher := r + 1; higher < ranks; higher++ {
+		claimed := func(d *door) bool { return now.Before(d.claimed[higher]) }
+		switch {
+		case !g.concerns(own, claimed):
+		case r == poll || higher == play && claimed(own): // a play is kept no longer than this
+			return keepBlocks * g.blockTime, nil
+		default: // time for two more tries, which costs a reader in step nothing
+			most = g.blockTime / 2
+		}
 	}
-	return givesWay, nil
+	return most, nil
 }
 
-func (g *gate) limitsPlays(host string) bool {
+func (g *gate) isInTheWay(host string) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()
-	return g.concerns(g.door(host), func(d *door) bool { return d.limited && now.Before(d.claimed[play]) })
+	return g.concerns(g.door(host), func(d *door) bool {
+		return d.limited && now.Before(d.claimed[play]) || now.Before(d.claimed[rollCall])
+	})
 }
 
 // concerns reports whether a thing holds of a door, or of so many that they may share a limit with it. It needs the lock.
@@ -215,6 +225,9 @@ func (g *gate) note(host string, r rank, advice time.Duration, err error) {
 	}
 	if err != nil {
 		g.claim(d, r, now)
+	}
+	if r == rollCall {
+		g.changed.Notify()
 	}
 	if r != play || err == nil && d.claimed[play].IsZero() {
 		return

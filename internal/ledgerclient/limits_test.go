@@ -223,3 +223,15 @@ func TestTransactionsGoInAsManyRequestsAsAProxysLimitOnBodiesNeeds(t *testing.T)
 		require.NoError(t, up.Submit(t.Context(), slices.Repeat([][]byte{aPlay}, 11)...))
 	})
 }
+
+func TestARollCallGetsPastTheWaitForTheNextBlock(t *testing.T) {
+	p := &proxied{limit: atOnce(shared)}
+	p.run(t, func(t *testing.T, up *ledgerclient.Client, start func(func(context.Context))) {
+		start(func(ctx context.Context) { _ = up.Get(ctx, "mock://0/v1/blocks/9") })
+		synctest.Wait()
+		for range 2 {
+			_, _ = up.FreshHeight(t.Context()) // these nodes vouch for nothing
+		}
+		require.Len(t, slices.DeleteFunc(p.seen("GetStatus"), func(c proxiedCall) bool { return !c.passed }), 5)
+	})
+}

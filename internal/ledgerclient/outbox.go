@@ -228,7 +228,7 @@ func (c *Client) request(n *node, txs [][]byte, plays bool) ([]*api.LedgerRefusa
 	ctx, cancel := context.WithTimeout(c.life, callTimeout)
 	defer cancel()
 	if plays {
-		ctx = asPlay(ctx)
+		ctx = ranked(ctx, play)
 	}
 	if slices.ContainsFunc(txs, ledger.IsMove) {
 		c.gate.moved()
