@@ -90,6 +90,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [exchange-execution](exchange-execution.md) | What is left to gain in the one thread that executes? |
 | | [signature-checks](signature-checks.md) | How cheap can a signature check be, with IFMA and without? |
 | | [ledger-archive](ledger-archive.md) | Where do a year's blocks go, and how does a node find the right ones in a store that it does not trust? |
+| | [proxies](proxies.md) | How does a move get past a rate limit, and when is a store's error damage? |
 | | [old-history](old-history.md) | How is a year of history indexed, and given to a new verifier? |
 | | [history-store](history-store.md) | Why is history a log, and not a key-value store? |
 | users | [client-failover](client-failover.md) | What does the Go client do when nodes or other programs get in its way? |
