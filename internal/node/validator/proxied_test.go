@@ -61,7 +61,7 @@ func TestOnlyItsSenderCanAddToAChunkAndOnlyInOrder(t *testing.T) {
 	frames := slices.Concat(next.data.Pieces()...)
 	send := func(name string, offset int, piece []byte) int {
 		address := fmt.Sprintf("%s/v1/chunks?upload=%s&offset=%d", serve.URL(w.Addresses[0]), name, offset)
-		answer, err := http.Post(address, "", bytes.NewReader(append(next.Label.Append(nil), piece...)))
+		answer, err := http.Post(address, "", bytes.NewReader(append(next.Append(nil), piece...)))
 		require.NoError(t, err)
 		defer answer.Body.Close()
 		return answer.StatusCode

@@ -26,10 +26,10 @@ func (c *client) duelsAt(now time.Time) int {
 	return c.duels
 }
 
-// overweight is positive if a has more connections than b for the duels that each is in. It is 0 if they are in as many.
+// overweight is positive if a has more connections than b for the duels that each is in. It is 0 if neither is in any.
 func overweight(a, b *client, now time.Time) int {
 	ofA, ofB := a.duelsAt(now), b.duelsAt(now)
-	if ofA == ofB {
+	if ofA+ofB == 0 {
 		return 0
 	}
 	return a.conns*(1+ofB) - b.conns*(1+ofA)
