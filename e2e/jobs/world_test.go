@@ -33,13 +33,8 @@ var programs string // the folder of quayside and the examples
 
 func TestMain(m *testing.M) {
 	var err error
-	if programs, err = os.MkdirTemp("", "quayside-jobs"); err != nil {
+	if programs, err = devnettest.Programs(); err != nil {
 		log.Fatal(err)
-	}
-	defer os.RemoveAll(programs)
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", programs, "../../cmd/quayside", "../../examples/...")
-	if output, err := build.CombinedOutput(); err != nil {
-		log.Panicf("%v\n%s", err, output)
 	}
 	m.Run()
 }

@@ -31,36 +31,38 @@ func Parallel(t *testing.T) {
 	t.Cleanup(func() { <-seats })
 }
 
-// Binary builds the quayside command, and returns its path. All tests share one file, which Go leaves
-// alone if it is up to date: linking one for each would keep the cores and the disk from the clusters.
+// Binary builds the quayside command, and returns its path.
 func Binary(t testing.TB) string {
 	t.Helper()
-	path, err := build()
+	folder, err := Programs()
 	if err != nil {
 		t.Fatalf("building quayside: %v", err)
 	}
-	return path
+	return filepath.Join(folder, "quayside")
 }
 
-var build = sync.OnceValues(func() (string, error) {
+// Programs builds the quayside command and the examples, and returns their folder. All tests share it, and Go leaves
+// alone what is up to date: linking a copy for each process would keep the cores and the disk from the clusters.
+var Programs = sync.OnceValues(func() (string, error) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", err
 	}
-	path := filepath.Join(filepath.Dir(string(module)), "bin", "test", "quayside")
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+	root := filepath.Dir(string(module))
+	folder := filepath.Join(root, "bin", "test")
+	if err := os.MkdirAll(folder, 0o755); err != nil {
 		return "", err
 	}
-	lock := flock.New(path + ".lock") // against the tests of other packages
+	lock := flock.New(filepath.Join(folder, "quayside.lock")) // against the tests of other processes
 	if err := lock.Lock(); err != nil {
 		return "", err
 	}
 	defer lock.Close()
-	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "github.com/tidewell/quayside/cmd/quayside").CombinedOutput()
+	output, err := exec.Command("go", "build", "-C", root, "-buildvcs=false", "-o", folder, "./cmd/quayside", "./examples/...").CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("%w\n%s", err, output)
 	}
-	return path, nil
+	return folder, nil
 })
 
 // Start runs a devnet until the test ends, and fails the test if a node crashes.
