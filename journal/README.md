@@ -121,6 +121,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [faults-elsewhere](faults-elsewhere.md) | Which faults have broken other systems, and which test covers each here? |
 | | [cheats](cheats.md) | What did validators that lie, and an operator's bad frames, break? |
 | | [flaky-tests](flaky-tests.md) | Why did CI never pass in one piece? |
+| | [test-queue](test-queue.md) | What does each test cost, and how many can CI run at once? |
 | | [closing-check](closing-check.md) | Did release 0.2.0 keep each promise under faults and load? |
 | code | [design-review](design-review.md) | Which warnings hid a fault, and what was written twice? |
 | | [style-review](style-review.md) | What did a newcomer trip over, in the manual and the code? |
