@@ -88,6 +88,16 @@ func TestWhatRestoredSequencersLostIsSentAgainAtTheFirstGap(t *testing.T) {
 	require.Equal(t, []int{1, 1, 2}, []int{len(<-node.requests), len(<-node.requests), len(<-node.requests)})
 }
 
+func TestWhatIsNotPostedIsSentAgainAsSoonAsTheLogHasANewID(t *testing.T) {
+	s := sender{accepted: []*flight{{ticket: 5, log: 1, due: time.Now().Add(time.Hour)}}}
+	for _, log := range []uint64{7, 7, 1, 0, 1} { // a node may lag, or have no mark
+		s.pass(&api.PostedMark{LogId: log})
+		require.Empty(t, s.waiting)
+	}
+	s.pass(&api.PostedMark{LogId: 2, Ticket: 9})
+	require.Len(t, s.waiting, 1)
+}
+
 func TestAnOverloadedSequencerIsGivenItsTimeAndIsNotLeft(t *testing.T) {
 	full := refusal(api.Refusal_OVERLOADED, 100)
 	node, other := newScripted(full, full, full), newScripted()

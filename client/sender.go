@@ -65,6 +65,7 @@ type sender struct {
 	*Signer
 	waiting  []*flight // not accepted, in sequence order
 	accepted []*flight // not posted, oldest acceptance first
+	markLog  uint64    // the id in the last mark that had one
 	patience time.Duration
 	took     time.Duration // the last request
 	size     int           // of that
@@ -100,14 +101,16 @@ func (s *sender) run() {
 	s.abandon(context.Cause(s.life))
 }
 
-// pass settles what the mark covers, and queues again what is overdue.
+// pass settles what the mark covers, and queues again what is overdue, or was accepted by a log that has been replaced.
 func (s *sender) pass(mark *api.PostedMark) {
 	for len(s.accepted) > 0 && s.accepted[0].log == mark.GetLogId() && s.accepted[0].ticket <= mark.GetTicket() {
 		raise(&s.client.reported, mark.Height)
 		s.land(s.accepted[0], nil)
 		s.accepted = s.accepted[1:]
 	}
-	if len(s.accepted) > 0 && !time.Now().Before(s.accepted[0].due) {
+	renamed := s.markLog != 0 && mark.GetLogId() != 0 && mark.GetLogId() != s.markLog // so no mark will cover the old log's tickets
+	s.markLog = cmp.Or(mark.GetLogId(), s.markLog)
+	if len(s.accepted) > 0 && (renamed && s.accepted[0].log != s.markLog || !time.Now().Before(s.accepted[0].due)) {
 		s.waiting, s.accepted = slices.Concat(s.accepted, s.waiting), nil
 		slices.SortFunc(s.waiting, func(a, b *flight) int { return cmp.Compare(a.sent.Sequence, b.sent.Sequence) })
 	}

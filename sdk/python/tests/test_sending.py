@@ -110,6 +110,22 @@ async def test_a_mark_of_another_log_covers_nothing(stage):
     assert node.submitted == node.submitted[:1] * 2
 
 
+async def test_what_is_not_posted_is_sent_again_as_soon_as_the_log_has_a_new_id(stage):
+    accepted = asyncio.Event()
+
+    async def marks(_):
+        await accepted.wait()
+        return [s.PostedMark(log_id=1), s.PostedMark(log_id=2)]
+
+    node = await stage.node(Submit=in_turn(accepting, posting), WatchPosted=marks)
+    node.chain.block_time_ms = 3_600_000  # so that nothing is overdue
+    sent = await (await stage.signer(node)).send(PAY)
+    await sent.accepted()
+    accepted.set()
+    await asyncio.wait_for(sent.posted(), 60)
+    assert node.submitted == node.submitted[:1] * 2
+
+
 async def test_what_the_sequencers_have_lost_is_sent_again_at_the_first_gap(stage):
     node = await stage.node(Submit=in_turn(accepting, refusing("SEQUENCE_GAP"), posting))
     node.chain.block_time_ms = 3_600_000  # so that nothing is overdue

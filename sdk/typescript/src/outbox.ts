@@ -71,6 +71,8 @@ export class Outbox {
   /** Fetch shows no progress of an upload, so on a slow line requests shrink until they fit a node's time. */
   #last = { ms: 0, size: 0 };
   #requestBytes = REQUEST_BYTES;
+  /** The id in the last mark that had one. */
+  #markLog = 0n;
   #running = false;
   #wake: (() => void) | undefined;
   readonly #signingId: Uint8Array;
@@ -158,6 +160,13 @@ export class Outbox {
       this.reader.heard(mark?.height);
       covered.forEach(({ sent }) => sent.settle("posted"));
       this.owner.madeRoom();
+    }
+    if (mark?.logId && mark.logId !== this.#markLog) {
+      const [oldest] = this.#accepted;
+      if (this.#markLog && oldest && oldest.log !== mark.logId) {
+        oldest.due = 0; // no mark will cover the old log's tickets
+      }
+      this.#markLog = mark.logId;
     }
   }
 

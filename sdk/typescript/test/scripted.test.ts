@@ -37,6 +37,8 @@ interface Script {
   /** What a sequencer finds for any public key. */
   keys?: MessageInitShape<typeof verifier.KeySchema>[];
   gateways?: string[];
+  /** The log of the next posted mark. */
+  markLog?: () => bigint;
   /** The request, from 1, whose answer says to try another node. */
   passesOn?: number;
   /** Holds up a submission on its way to a node. */
@@ -90,7 +92,7 @@ async function scripted(t: TestContext, script: Script) {
       // These marks are of another log, so they must cover no ticket.
       async *watchPosted(_, { signal }) {
         while (!signal.aborted) {
-          yield { ticket: 1000n, height: 5n, logId: 2n };
+          yield { ticket: 1000n, height: 5n, logId: script.markLog?.() ?? 2n };
           await sleep(20);
         }
       },
@@ -498,6 +500,17 @@ test("a mark of another log covers nothing, so what is overdue is sent again", a
     receipt: (_, request) => (request === 1 ? { status: Status.ACCEPTED, ticket: 1n } : posted),
   });
   await (await signer.send(pay(1))).posted();
+  assert.deepEqual(requests[1], requests[0]);
+});
+
+test("what is not posted is sent again as soon as the log has a new id", async (t) => {
+  let log = 2n;
+  const { signer, requests } = await scripted(t, {
+    verifier: { getChain: () => ({ chainId: vectors.chain, blockTimeMs: 3_600_000n }) }, // so that nothing is overdue
+    receipt: (_, request) => (request === 1 ? { status: Status.ACCEPTED, ticket: 1n } : posted),
+    markLog: () => log++,
+  });
+  await (await signer.send(pay(1))).posted({ timeoutMs: 20_000 });
   assert.deepEqual(requests[1], requests[0]);
 });
 

@@ -53,6 +53,7 @@ class Outbox:
         self._pass = pen.pass_header()
         self._loop = asyncio.get_running_loop()
         self._numbering = Numbering(sequence)
+        self._mark_log = 0  # the id in the last mark that had one
         self._called = False  # the loop will take in what is signed
         self._waiting: deque[Flight] = deque()
         self._accepted: deque[Flight] = deque()
@@ -170,6 +171,11 @@ class Outbox:
             self._verifiers.heard(mark.height)
             self._wake.set()
             self._changed()
+        if mark and mark.log_id not in (0, self._mark_log):
+            if self._mark_log and accepted and accepted[0].log != mark.log_id:
+                accepted[0].resend_at = 0  # no mark will cover the old log's tickets
+                self._wake.set()
+            self._mark_log = mark.log_id
 
     def _requeue_overdue(self) -> None:
         if self._accepted and not left(self._accepted[0].resend_at):
