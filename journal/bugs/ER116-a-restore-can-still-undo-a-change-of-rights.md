@@ -17,6 +17,9 @@ Status: partly fixed
 | all of an account's full keys were replaced | Revoking the old ones locks the money in for good, and adding the new one on a verifier's word lets that verifier steal. Carrying the signed transaction is still to try. |
 | more than 16,384 keys | The act must fit in a block. |
 
+**Weighed on paper: refuse an act that no listed verifier has informed.** `act` cannot tell a verifier that its owner forgot to start from one whose disk is lost. The guide's restore of a whole cluster has none,
+so every released script for it would stop, in the worst hour, and its owner would learn to pass the flag that overrides this. The other three rows need new rules.
+
 **Tests.** `operate.TestARestoreRevivesNoKeyThatAVerifierSawRevoked`. `ledger.TestARestoreUnderEdition2CanRevokeAKeyAgain` is expected to fail.
 
 **Restarted verifiers.** A model tester showed that each went back to its last checkpoint, and forgot about a batch. Now a block's journals show which keys it touched, and those that it ended are saved at once in a small file,

@@ -27,6 +27,9 @@ The chain does not show which of these it was. The patch helps only in the last 
 - Carrying the signed transaction. A signature does not show that it was ever posted, or that its signer was still live. So the thief of the old paper could sign an addition, and have a false verifier carry it.
   The rules would have to check the frame against the lost block's signed header, and verifiers keep those frames. That is the fix left to try.
 
+**Under frozen rules.** Only a transaction under the new signing id can add a key, and the lost one was signed under the old. So neither an act, a sequencer nor a verifier can add it with edition 3.
+What needs no new rule is to lose less: to archive each signed block and its chunks at once, so that a restore goes back seconds. Verifiers keep no signed blocks, so that is a new store. It was not built.
+
 **Test.** `verifier.TestARestoreEndsNoReplacedKeyWithoutItsSuccessor` is expected to fail.
 
 Second reading: of the new words and the changed test only, which is stricter.
