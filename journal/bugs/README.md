@@ -21,6 +21,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PA721](PA721-a-saved-file-was-paid-again.md) | a file that LibreOffice had saved was paid again | partly fixed |
 | [PA722](PA722-two-runs-paid-a-row-and-its-rewriting.md) | two runs at once paid a row and its rewriting | partly fixed |
 | [PA115](PA115-a-long-shared-invoice-has-two-references.md) | a long invoice number that payees share has two references | partly fixed |
+| [AP901](AP901-a-purse-went-to-the-wrong-account-or-to-nobody.md) | an unsold fast withdrawal went to the browser's next account, or to nobody | partly fixed |
 | [AP12](AP12-a-held-spare-key-needs-a-fee-to-replace.md) | a spare key that a lost phone holds cannot be replaced without a fee | fixed in edition 3 |
 | [ER116](ER116-a-restore-can-still-undo-a-change-of-rights.md) | a restore can still undo a change of rights | partly fixed |
 | [ER420](ER420-a-restore-ends-a-key-without-its-successor.md) | a restore ends a replaced key, and does not add its successor | open |
@@ -180,8 +181,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [AP780](AP780-a-phone-closed-at-sign-up-kept-the-spare-key.md) | a phone that was closed as its sign-up ended kept the spare key through a takeover | fixed |
 | [AP781](AP781-no-phone-said-that-no-paper-worked.md) | no paper worked, and the app's advice was to do nothing | fixed |
 | [AP900](AP900-replacing-a-paper-could-leave-none.md) | replacing the spare key could leave no paper that worked | fixed |
-| [AP901](AP901-a-purse-went-to-the-wrong-account-or-to-nobody.md) | an unsold fast withdrawal went to the browser's next account, or to nobody | fixed |
 | [AP902](AP902-a-receipt-left-out-later-fills.md) | a receipt left out later fills, a reload lost a cancel, and smaller faults of the app | fixed |
+| [EX900](EX900-the-explorer-gave-a-date-that-was-not-coming.md) | the explorer gave a date that was not coming, and its search hid accounts | fixed |
 | [AP580](AP580-a-second-sign-up-keeps-a-lost-phones-key.md) | a second sign-up with one paper leaves the lost phone its key | fixed |
 | [AP600](AP600-a-takeovers-end-lost-a-form.md) | the end of a takeover or sign-up showed "signed out" for a moment, and lost a form | fixed |
 | [NT460](NT460-queued-answers-to-pings-were-not-charged.md) | unread answers to pings were hardly charged to the budget | fixed |

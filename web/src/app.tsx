@@ -1,6 +1,6 @@
 import { Reader, RestoredError, type verifier } from "@tidewell/quayside";
 import { type ComponentChildren, render } from "preact";
-import { useEffect, useErrorBoundary } from "preact/hooks";
+import { useEffect, useErrorBoundary, useState } from "preact/hooks";
 import { Chain, ChainContext, useChain } from "./chain.js";
 import { falseRootIsFinal } from "./dispute/holdup.js";
 import { Dispute } from "./dispute/page.js";
@@ -61,7 +61,7 @@ function healthOf({ data, error }: Polled<Status>): string {
   return error ? "offline" : !data ? "connecting" : data.notReady || data.freshness?.stale ? "stale" : "live";
 }
 
-function Header({ section, status }: { section: string; status: Polled<Status> }) {
+function Header({ section, status, onRepeat }: { section: string; status: Polled<Status>; onRepeat?: () => void }) {
   const { data } = status;
   const health = healthOf(status);
   const search = (event: SubmitEvent) => {
@@ -70,7 +70,11 @@ function Header({ section, status }: { section: string; status: Polled<Status> }
     const query = new FormData(form).get("query");
     form.reset();
     if (typeof query === "string" && query.trim()) {
+      const before = location.hash;
       location.hash = href("search", query.trim());
+      if (location.hash === before) {
+        onRepeat?.();
+      }
     }
   };
   return (
@@ -156,6 +160,7 @@ function Guard({ children }: { children: ComponentChildren }) {
 function Connected({ chain }: { chain: Chain }) {
   const route = useRoute();
   const status = usePoll((call) => chain.reader.status(call), []);
+  const [repeats, setRepeats] = useState(0);
   const served = status.data?.chainId;
   const restored = status.error instanceof RestoredError;
   useEffect(() => {
@@ -165,7 +170,7 @@ function Connected({ chain }: { chain: Chain }) {
   }, [served, restored]);
   return (
     <ChainContext.Provider value={chain}>
-      <Header section={route[0] ?? ""} status={status} />
+      <Header section={route[0] ?? ""} status={status} onRepeat={() => setRepeats(repeats + 1)} />
       <main class={status.error && "offline"}>
         {status.data?.diverged && <Alarm agreedBatch={status.data.agreedBatch} />}
         <Health status={status} />
@@ -179,7 +184,7 @@ function Connected({ chain }: { chain: Chain }) {
             {sentence(status.data.slowed)}
           </Notice>
         )}
-        <Guard key={route.slice(0, 2).join("/")}>{page(route)}</Guard>
+        <Guard key={[repeats, ...route.slice(0, 2)].join("/")}>{page(route)}</Guard>
       </main>
       <footer>
         {chain.genesis.devnet ? "Devnet" : "Chain"} <code>{chain.params.chainId}</code>, as this verifier has replayed

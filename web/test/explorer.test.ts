@@ -56,6 +56,7 @@ test("a new chain shows that it is loading, and then that it is empty", async ()
     transactions: "No transaction has been posted",
     "market/lax-usd": "The book is empty",
     "account/99": "Not found",
+    "batch/1": "Not sealed yet",
     "batch/99": "no batch 99",
     "batch/x": "no such page",
     constructor: "no such page",
@@ -96,6 +97,11 @@ test("accounts, transactions and markets are found by the search box, and show w
   await look("transactions");
   await search(` ${tx.id.toUpperCase()} `);
   await see(`Transaction #${tx.number}`);
+  for (const copied of [`${tx.id};`, `(id ${tx.id})`]) {
+    await open("markets");
+    await search(copied);
+    await page.waitForURL(`**/tx/${tx.id}`); // after a restore, its number may be another's
+  }
 
   await search(carrier.key.publicKey);
   await card("Statement").getByText("+102.00 USD").waitFor();
@@ -161,6 +167,51 @@ test("a key that somebody else has added does not lead to that account", async (
   assert.match(page.url(), /search/);
 });
 
+test("a search by key goes on past a stranger's 101 additions, and keeps up with later ones", async () => {
+  const { signer } = await trader("hider", "1,000 USD");
+  const file = join(devnet.folder, "hidden.key");
+  const { publicKey } = await createKeyFile(file);
+  await signer.execute(Array.from({ length: 101 }, () => addKey(publicKey, { tradeOnly: false })));
+  await search(publicKey);
+  await see("without its owner’s consent");
+  await devnet.quayside("deposit", "--open", "--key", file, "--from", devnet.faucet, "1 USD");
+  await see("was opened with this key");
+  const rows = await card(/^Matches/)
+    .locator("tbody tr")
+    .allInnerTexts();
+  assert.deepEqual(
+    rows.map((row) => row.includes("was opened")),
+    [true, false],
+  );
+  await look("key-search");
+});
+
+test("an account's orders and statement can be paged, and large amounts fit a phone", async () => {
+  const { signer } = await trader("pager", "90,000,000 USD");
+  const bids = Array.from({ length: 60 }, (_, i) =>
+    placeOrder({ market: 0, orderId: i, side: "buy", price: 1000 - i, lots: 100_000 }),
+  );
+  await signer.execute(bids);
+  for (const units of [101, 102, 103]) {
+    await signer.execute(Array.from({ length: 50 }, () => transfer(0, { asset: 0, units })));
+  }
+  await open(`account/${signer.account}`);
+  await see("1 to 50 of 60", "−1.03 USD");
+  await card("Open orders").getByRole("button", { name: "Next" }).click();
+  await see("51 to 60 of 60");
+  assert.equal(await card("Open orders").locator("tbody tr").count(), 10);
+  for (const line of ["−1.02 USD", "−1.01 USD", "+90,000,000.00 USD"]) {
+    await card("Statement").getByRole("button", { name: "Older" }).click();
+    await see(line);
+    assert.equal(await card("Statement").locator("tbody tr").count(), line.startsWith("+") ? 1 : 50);
+    await signer.execute(transfer(0, { asset: 0, units: 1 })); // which must not move the pages
+  }
+  assert.equal(await page.getByRole("button", { name: "Older" }).count(), 0);
+  await look("account-paged");
+  await card("Statement").getByRole("button", { name: "Newer" }).click();
+  await see("−1.01 USD");
+});
+
 test("the page of a repeated payment says that the first stands", async () => {
   const { signer } = await trader("repeater", "10 USD");
   const invoice = transfer(0, { asset: 0, units: 1 }, { reference: "INV-1" });
@@ -213,6 +264,11 @@ test("a market with a slash is found by its name, and shows its fees", async () 
   await admin("fees", "WEST/USD", "--maker", "0.1%", "--taker", "0.2%", "--account", "0");
   await search("west/usd");
   await see("Takers pay 0.2% of each trade, and makers 0.1%.");
+  const { signer } = await trader("taker", "100 USD");
+  await admin("fees", "LAX-USD", "--maker", "0.1%", "--taker", "0.2%", "--account", "0");
+  await signer.execute(placeOrder({ market: 0, orderId: 1, side: "buy", price: 2600, lots: 1, timeInForce: "ioc" }));
+  await open(`account/${signer.account}`);
+  await card("Statement").getByText("trading fee", { exact: true }).waitFor();
 });
 
 test("what a user types stays text", async () => {
@@ -273,6 +329,8 @@ test(`a dispute with ${RIVALS} rivals is told as the ledger has it, on the page 
   assert.match(text, /4,398,046,511,104 steps[^]*\n64 steps[^]*\n1 step\n/);
   assert.ok(text.includes(`#${duel.step.transaction ?? ""}`));
   assert.ok(text.includes(`Stake ${duel.loser} lost, and forfeited ${bond}.`));
+  assert.ok(text.includes(`gets half, ${client.catalog.formatAmount(0, client.chain.minimumBond / 2n)}`));
+  await see(`The winners get up to ${client.catalog.formatAmount(0, record.forfeited / 2n)}`);
   await page.getByRole("button", { name: "Show all" }).click();
   await eventually(async () => (await card("Stakes").locator("tbody tr").count()) === record.rivalCount);
   await card("Stakes")
@@ -302,13 +360,15 @@ test(`a dispute with ${RIVALS} rivals is told as the ledger has it, on the page 
   await page.route("**/GetDispute", async (route) => {
     const response = await route.fetch();
     const told = fromBinary(verifier.GetDisputeResponseSchema, await response.body());
-    const rivals = told.rivals.map((rival) => ({ ...rival, outInBatch: 1n }));
+    const rivals = told.rivals.map((rival) => ({ ...rival, outInBatch: 1n, forfeited: false }));
     const body = toBinary(verifier.GetDisputeResponseSchema, { ...told, rivals, duels: [] });
     await route.fulfill({ response, body: Buffer.from(body) });
   });
   await open(`batch/${batch}/${duel.loser}`);
   const onward = page.getByRole("link", { name: "See how it lost in batch 1" });
   assert.equal(await onward.getAttribute("href"), `#/batch/1/${duel.loser}`);
+  await card("Stakes").getByRole("link", { name: "see batch 1" }).first().waitFor();
+  assert.doesNotMatch(await card("Stakes").innerText(), /locked/);
   await page.unrouteAll({ behavior: "ignoreErrors" });
 
   const { id } = await signer.execute(transfer(0, { asset: 0, units: 1 }));

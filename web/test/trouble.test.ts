@@ -3,11 +3,21 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
 import { withdraw } from "@tidewell/quayside";
-import { createKeyFile } from "@tidewell/quayside/node";
+import { createKeyFile, readKeyFile } from "@tidewell/quayside/node";
+import type { Request } from "playwright-core";
 import { eventually } from "../../sdk/typescript/test/devnet.js";
 import { openStage } from "./stage.js";
 
 const { devnet, client, page, open, card, see, look } = await openStage("100ms");
+
+/** Waits until the page asks for nothing but the status in its header. */
+async function fallsQuiet(): Promise<void> {
+  let statuses = 0;
+  const count = (request: Request) => (statuses = request.url().endsWith("/GetVerifierStatus") ? statuses + 1 : 0);
+  page.on("request", count);
+  await eventually(() => statuses >= 5);
+  page.off("request", count);
+}
 
 test("in overtime a withdrawal says which dispute it waits for", async () => {
   const file = join(devnet.folder, "leaver.key");
@@ -52,10 +62,31 @@ test("a stake that threw its duel is told as fined", async () => {
   await see(`Stake ${fined.stake} ran out of time, and is fined ${client.catalog.formatAmount(0, fined.fine)}.`);
 });
 
-test("a false root that becomes final is an alarm on every page", async () => {
-  await Promise.all(devnet.addresses.verifiers.map((_, index) => devnet.kill("verifier", index)));
+test("with no challenger a withdrawal has no date, and says what it waits for", async (t) => {
+  const key = await readKeyFile(join(devnet.folder, "leaver.key"));
+  const signer = await client.signer(key);
+  t.after(() => signer.close());
   await devnet.kill("challenger", 0);
-  await assert.rejects(devnet.quayside("liar", "invented-withdrawal"), /got away with it/);
+  const { batch, operations } = await signer.execute(withdraw(key.publicKey, { asset: 0, units: 100 }));
+  const waits = /It has no date: it waits for somebody to back the valid root of batch \d+/;
+  await open(`withdrawal/${operations[0]?.withdrawal?.number ?? 0}`);
+  await see(waits);
+  await look("unbacked-withdrawal");
+  await open(`batch/${batch}`);
+  await see("It waits for somebody to back its valid root");
+  await open("batches");
+  await see("no date until its valid root is backed");
+  await open("");
+  await see("waits for somebody to back its valid root");
+});
+
+test("a false root that becomes final is an alarm on every page", async () => {
+  const lie = assert.rejects(devnet.quayside("liar", "invented-withdrawal"), /got away with it/);
+  await open("withdrawal/1");
+  await see("If nobody does, a false root will be final");
+  assert.doesNotMatch(await card("Record").innerText(), /at the soonest/);
+  await Promise.all(devnet.addresses.verifiers.map((_, index) => devnet.kill("verifier", index)));
+  await lie;
   devnet.background("verifier", "--home", join(devnet.network, "verifier0")); // it will never be ready
   await eventually(async () => (await client.status()).diverged);
 
@@ -70,9 +101,11 @@ test("a false root that becomes final is an alarm on every page", async () => {
   await page.getByRole("link", { name: "transaction in" }).click();
   await card("In the posted order").getByRole("link", { name: "#" }).first().click();
   await see(/A false root is final for batch \d+, so this cannot be/);
+  await fallsQuiet();
 
   await open("withdrawal/0");
   await see("It cannot be checked", "stays paid");
+  await fallsQuiet();
   await look("unsafe-withdrawal");
   devnet.background("deposit", "--key", join(devnet.folder, "leaver.key"), "--from", devnet.faucet, "1 USD");
   await open("batches");

@@ -195,7 +195,11 @@ function Ending({ story, duel }: Props) {
       Stake {duel.loser} {duel.end === Defeat.CLOCK ? "ran out of time" : "lost"}
       {loser?.forfeited ? (
         <>
-          , and forfeited <b>{chain.stake(loser.amount)}</b>.
+          , and forfeited <b>{chain.stake(loser.amount)}</b>.{" "}
+          {!loser.paidTo && story.rival(duel.winner)?.forfeited
+            ? "The winner is forfeited too, so the final root’s oldest backer"
+            : `Stake ${duel.winner}`}{" "}
+          gets half, <b>{chain.stake(loser.amount / 2n)}</b>, less half of any debt that the loser had.
         </>
       ) : loser && loser.fine > 0n ? (
         <>

@@ -27,6 +27,23 @@ export function falseRootsRemoved(batch: verifier.Batch): number {
   return batch.removedRoots - Number(validRootRemoved(batch));
 }
 
+/** Whether no stake stands behind its valid root, though one could. Its blocks to final then stand still, or are a liar's. */
+export function isUnbacked({ state, periodOpen, finalHeight, roots }: verifier.Batch): boolean {
+  const deserted = roots.some(({ verdict, liveBackers }) => verdict === Verdict.VALID && liveBackers === 0);
+  return finalHeight === 0n && !periodOpen && (state === PostedState.POSTED || deserted);
+}
+
+export const falseRootStands = ({ roots }: verifier.Batch) =>
+  roots.some(({ verdict, liveBackers }) => verdict === Verdict.INVALID && liveBackers > 0);
+
+function whyUnbacked(batch: verifier.Batch): string {
+  if (!batch.trueRoot) {
+    return `This node has not checked batch ${batch.number} yet, so it cannot say when.`;
+  }
+  const waits = `It has no date: it waits for somebody to back the valid root of batch ${batch.number}.`;
+  return falseRootStands(batch) ? `${waits} If nobody does, a false root will be final.` : waits;
+}
+
 /** The first thing that keeps a batch from a date: batches are decided in order, so it may be an earlier one. */
 export function holdupOf(batches: verifier.Batch[], wanted: bigint): { batch: bigint; why: string } | undefined {
   for (const batch of batches.filter(({ number, periodFirst }) => (periodFirst || number) <= wanted)) {
@@ -35,6 +52,9 @@ export function holdupOf(batches: verifier.Batch[], wanted: bigint): { batch: bi
     }
     if (batch.overtime) {
       return { batch: batch.overtime.batch, why: sentence(batch.overtime.reason) };
+    }
+    if (isUnbacked(batch)) {
+      return { batch: batch.number, why: whyUnbacked(batch) };
     }
   }
   return undefined;

@@ -1,4 +1,4 @@
-import type { verifier } from "@tidewell/quayside";
+import { isNotFound, type verifier } from "@tidewell/quayside";
 import { useEffect, useRef } from "preact/hooks";
 import { type Chain, useChain } from "../chain.js";
 import { counted, number, sentence } from "../format.js";
@@ -10,7 +10,7 @@ import { BatchLink } from "../parts/terms.js";
 import { usePoll } from "../poll.js";
 import { href } from "../route.js";
 import { DuelCard } from "./duel.js";
-import { falseRootIsFinal, falseRootsRemoved, inOvertime } from "./holdup.js";
+import { falseRootIsFinal, falseRootsRemoved, falseRootStands, inOvertime, isUnbacked } from "./holdup.js";
 import { Rivals, Stakes } from "./rivals.js";
 import { Rounds } from "./rounds.js";
 import { Story } from "./story.js";
@@ -21,7 +21,8 @@ const LISTED = 1024;
 const DECIDED_PAUSE_MS = 15_000;
 
 export function Dispute({ batch, stake }: { batch: bigint; stake: bigint | undefined }) {
-  const { reader, blockMs } = useChain();
+  const chain = useChain();
+  const { reader, blockMs } = chain;
   const polled = usePoll(
     async (call) => {
       const all = await reader.dispute(batch, { ...call, limit: LISTED });
@@ -33,6 +34,12 @@ export function Dispute({ batch, stake }: { batch: bigint; stake: bigint | undef
     },
     [stake],
     (data) => (data?.all.batch?.finalHeight ? DECIDED_PAUSE_MS : blockMs),
+  );
+  const missing = !polled.data && isNotFound(polled.error);
+  const { data: unsealed } = usePoll(
+    async (call) => (missing ? batch === (await reader.status(call)).sealedBatch + 1n : undefined),
+    [missing],
+    (told) => (missing && told === undefined ? blockMs : Infinity),
   );
   const shown = polled.data?.all.batch;
   const [first, last] = shown?.periodFirst ? [shown.periodFirst, shown.periodLast] : [batch, batch];
@@ -51,16 +58,23 @@ export function Dispute({ batch, stake }: { batch: bigint; stake: bigint | undef
           Next
         </a>
       </Title>
-      <Loaded from={polled}>
-        {({ all, duels, stake, asked }) =>
-          all.batch && (
-            <>
-              <Telling story={new Story(all, all.batch)} duels={duels} stake={stake} />
-              <Contents batch={asked ?? all.batch} />
-            </>
-          )
-        }
-      </Loaded>
+      {missing && unsealed ? (
+        <Nothing title="Not sealed yet">
+          What is posted now goes into this batch. It shows here once the ledger seals it, which it does every{" "}
+          {chain.time(chain.params.batchBlocks)} if there is data.
+        </Nothing>
+      ) : (
+        <Loaded from={missing && unsealed === undefined ? {} : polled}>
+          {({ all, duels, stake, asked }) =>
+            all.batch && (
+              <>
+                <Telling story={new Story(all, all.batch)} duels={duels} stake={stake} />
+                <Contents batch={asked ?? all.batch} />
+              </>
+            )
+          }
+        </Loaded>
+      )}
     </>
   );
 }
@@ -153,6 +167,11 @@ function timing(
   if (overtime) {
     return ["Can be final", `after batch ${overtime.batch}`, "Batches are decided in order"];
   }
+  if (isUnbacked(batch)) {
+    return falseRootStands(batch)
+      ? ["A false root is final in", chain.time(blocksToFinal), "Unless somebody backs the valid one"]
+      : ["Can be final", "no date", "It waits for somebody to back its valid root"];
+  }
   const window =
     windowCloses > 0n ? `The window closes in block ${number(windowCloses)}` : "The window opens with the first root";
   return ["Can be final in", chain.time(blocksToFinal), window];
@@ -188,7 +207,9 @@ function Totals({ story: { batch, dispute, standing }, contested }: { story: Sto
         {contested ? `${number(dispute.stepProofs)} decided by one instruction` : "Nobody disagrees"}
       </Stat>
       <Stat label="Stakes forfeited" value={chain.stake(dispute.forfeited)}>
-        Half goes to the winner, and half is burned
+        {dispute.forfeited > 0n
+          ? `The winners get up to ${chain.stake(dispute.forfeited / 2n)}, and the rest is burned`
+          : "Half goes to the winner, and half is burned"}
         {dispute.fined > 0n && `. Fines burn ${chain.stake(dispute.fined)} more`}
         {dispute.forfeited > 0n && ". A stake that lied in several batches shows in each, and is lost once"}
       </Stat>

@@ -96,7 +96,7 @@ export function Stakes({ story }: { story: Story }) {
       : batch.finalHeight > 0n
         ? "won"
         : "still in";
-  const money = ({ forfeited, paidTo, out, verdict, fine }: verifier.Rival) =>
+  const money = ({ stake, forfeited, paidTo, out, outInBatch, verdict, fine }: verifier.Rival) =>
     forfeited ? (
       <>
         <span class="ink bad">forfeited</span>
@@ -108,6 +108,10 @@ export function Stakes({ story }: { story: Story }) {
       </>
     ) : out === Defeat.NONE && batch.finalHeight > 0n ? (
       <span class={`ink ${toneOf(verdict)}`}>kept</span>
+    ) : outInBatch > 0n ? (
+      <a href={href("batch", outInBatch, stake)}>see batch {outInBatch}</a>
+    ) : verdict === Verdict.VALID && batch.finalHeight > 0n ? (
+      "neither fined nor forfeited here"
     ) : (
       "locked"
     );

@@ -1,6 +1,6 @@
 import { verifier } from "@tidewell/quayside";
 import { type Chain, useChain } from "../chain.js";
-import { falseRootIsFinal, falseRootsRemoved, followsFalseRoot, inOvertime } from "../dispute/holdup.js";
+import { falseRootIsFinal, falseRootsRemoved, followsFalseRoot, inOvertime, isUnbacked } from "../dispute/holdup.js";
 import { number, spaced } from "../format.js";
 import { useDiverged } from "../parts/diverged.js";
 import { Badge, Card, Hash, Meter, Table, Title } from "../parts/layout.js";
@@ -64,6 +64,8 @@ export function Batches({ from, disputed }: { from: bigint | undefined; disputed
       ) : (
         `after batch ${batch.overtime.batch}`
       )
+    ) : isUnbacked(batch) ? (
+      "no date until its valid root is backed"
     ) : (
       <span class="beside">
         <Meter share={progressOf(batch, chain)} tone={stageOf(batch).tone} /> in {chain.wait(batch.blocksToFinal)}

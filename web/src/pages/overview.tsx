@@ -1,6 +1,6 @@
 import type { verifier } from "@tidewell/quayside";
 import { useChain } from "../chain.js";
-import { falseRootIsFinal, inOvertime } from "../dispute/holdup.js";
+import { falseRootIsFinal, inOvertime, isUnbacked } from "../dispute/holdup.js";
 import { bare, compact, countdown, counted, duration, number, sentence } from "../format.js";
 import { Badge, Card, Meter, percent, Stat, Table, Title } from "../parts/layout.js";
 import { Plot } from "../parts/plot.js";
@@ -147,7 +147,9 @@ function BatchLine({ batches, diverged }: { batches: verifier.Batch[]; diverged:
       ? `Batch ${next.number} follows a false root, so it has no date`
       : inOvertime(next)
         ? `Batch ${next.number} is in overtime, and later ones wait for it`
-        : `Batch ${next.number} can be final in ${chain.wait(next.blocksToFinal)}`);
+        : isUnbacked(next)
+          ? `Batch ${next.number} waits for somebody to back its valid root`
+          : `Batch ${next.number} can be final in ${chain.wait(next.blocksToFinal)}`);
   return (
     <Card
       title={`${chain.params.periodBlocks > 0n ? "Periods by their last batch" : "Batches"}, from posted to final`}
@@ -162,7 +164,10 @@ function BatchLine({ batches, diverged }: { batches: verifier.Batch[]; diverged:
         {shown.map((batch) => {
           const { word, tone } = stageOf(batch);
           const decided = tone === "good" ? "final" : "unsure";
-          const left = diverged || batch.overtime ? "waits" : countdown(Number(batch.blocksToFinal) * chain.blockMs);
+          const left =
+            diverged || batch.overtime || isUnbacked(batch)
+              ? "waits"
+              : countdown(Number(batch.blocksToFinal) * chain.blockMs);
           return (
             <li key={batch.number}>
               <a

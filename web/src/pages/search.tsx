@@ -1,5 +1,5 @@
 import { type CallOptions, formatAccount, isDropped, isNotFound, type Reader, type verifier } from "@tidewell/quayside";
-import { useEffect } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { useChain } from "../chain.js";
 import { counted, number } from "../format.js";
 import { Card, Table, Title } from "../parts/layout.js";
@@ -25,7 +25,9 @@ const MOST_RIVALS = 4096;
 /** Nor have the addresses that withdrawals pay, so this many of the latest unpaid ones are read. */
 const SEARCHED_WITHDRAWALS = 50;
 const LISTED_MATCHES = 50;
-/** A search that has found nothing looks again this often, in blocks. */
+/** Anybody can add a key any number of times, so only this many pages of its entries are read unasked. */
+const KEY_PAGES = 20;
+/** A search looks again this often, in blocks. */
 const RETRY_BLOCKS = 2;
 const RECENT_RETRY_BLOCKS = 30;
 /** An account's number with a check letter. */
@@ -44,7 +46,7 @@ async function stakes(reader: Reader, wanted: (rival: verifier.Rival) => boolean
       matches.push({ name: `Stake ${stake}`, to: href("batch", batch, stake), detail });
     }
   }
-  return matches.slice(0, LISTED_MATCHES);
+  return matches;
 }
 
 async function withdrawal(reader: Reader, n: bigint, call: CallOptions): Promise<Match & { address?: string }> {
@@ -69,7 +71,7 @@ function transaction(reader: Reader, which: string | bigint, call: CallOptions):
       ? [
           {
             name: `Transaction #${number(tx.number)}`,
-            to: href("tx", tx.number),
+            to: href("tx", which), // after a restore, an id's number may be another's
             detail: `posted in block ${number(tx.height)}`,
           },
         ]
@@ -93,7 +95,10 @@ function byNumber(reader: Reader, kind: string, n: bigint, call: CallOptions): P
   };
   // These are dearer, so a bare number does not try them.
   const named = {
-    withdrawal: async () => [await withdrawal(reader, n, call)],
+    withdrawal: async () =>
+      (await reader.status(call)).diverged
+        ? [{ name: `Withdrawal ${n}`, to: href("withdrawal", n), detail: "cannot be checked" }]
+        : [await withdrawal(reader, n, call)],
     stake: () => stakes(reader, ({ stake }) => stake === n, call),
   };
   const wanted = kind === "tx" ? "transaction" : kind;
@@ -102,22 +107,30 @@ function byNumber(reader: Reader, kind: string, n: bigint, call: CallOptions): P
   );
 }
 
-/** What the verifier has an index for. */
-function byHash(reader: Reader, hash: string, call: CallOptions): Promise<Match[]>[] {
-  const keys = reader.findKeys(hash, call).then(({ keys }) =>
-    keys.map((key) => ({
-      name: `Account ${formatAccount(key.account)}`,
-      to: href("account", key.account),
-      detail:
-        (key.openedAccount ? "was opened with this key" : "added this key, as anyone can without its owner’s consent") +
-        (key.revoked ? ", and has revoked it" : ""),
-      doubtful: !key.openedAccount || key.revoked,
-    })),
-  );
-  return [transaction(reader, hash, call), keys];
+/** The accounts that have had a public key, each once, and first those that it opened or still works for. */
+async function accountsWith(reader: Reader, publicKey: string, mostPages: number, call: CallOptions) {
+  const entries: verifier.Key[] = [];
+  let [pages, more] = [0, true];
+  for (; more && pages < mostPages; pages++) {
+    const page = await reader.findKeys(publicKey, { ...call, from: (entries.at(-1)?.index ?? -1n) + 1n });
+    entries.push(...page.keys);
+    more = page.more;
+  }
+  const rank = ({ openedAccount, revoked }: verifier.Key) => 2 * Number(!openedAccount) + Number(revoked);
+  const best = new Map<bigint, verifier.Key>();
+  entries.sort((a, b) => rank(a) - rank(b)).forEach((key) => best.set(key.account, best.get(key.account) ?? key));
+  const matches = [...best.values()].map((key): Match => ({
+    name: `Account ${formatAccount(key.account)}`,
+    to: href("account", key.account),
+    detail:
+      (key.openedAccount ? "was opened with this key" : "added this key, as anyone can without its owner’s consent") +
+      (key.revoked ? ", and has revoked it" : ""),
+    doubtful: !key.openedAccount || key.revoked,
+  }));
+  return { matches, pages, more };
 }
 
-/** The rest, which can take megabytes after a large dispute. */
+/** What the verifier has no index for, which can take megabytes after a large dispute. */
 function amongRecent(reader: Reader, hash: string, call: CallOptions): Promise<Match[]>[] {
   const roots = reader
     .batches({ ...call, limit: SEARCHED_BATCHES })
@@ -132,19 +145,23 @@ function amongRecent(reader: Reader, hash: string, call: CallOptions): Promise<M
 
 const plainName = (name: string) => name.toUpperCase().replaceAll("/", "-");
 
-async function search(reader: Reader, query: string, call: CallOptions) {
+async function search(reader: Reader, query: string, keyPages: number, call: CallOptions) {
   const [, kind = "", digits] = /^([a-z]*)\s*#?([\d,]+)$/.exec(query.toLowerCase()) ?? [];
   const [n, hash] = [wholeNumber(digits), hash32(query)];
-  const lookups = hash ? byHash(reader, hash, call) : n !== undefined ? byNumber(reader, kind, n, call) : [];
+  const lookups = hash ? [transaction(reader, hash, call)] : n !== undefined ? byNumber(reader, kind, n, call) : [];
   const account = accountIn(LETTERED.exec(query)?.[1]);
   if (!hash && account !== undefined) {
     lookups.push(...byNumber(reader, "account", account, call));
   }
-  const [{ matches, dropped }, catalog] = await Promise.all([gather(lookups), reader.refreshCatalog(call)]);
+  const [{ matches, dropped }, catalog, keys] = await Promise.all([
+    gather(lookups),
+    reader.refreshCatalog(call),
+    hash ? accountsWith(reader, hash, keyPages, call) : { matches: [], pages: 1, more: false },
+  ]);
   const markets = catalog.markets
     .filter(({ name }) => plainName(name).includes(plainName(query)))
     .map(({ name }) => ({ name, to: href("market", name), detail: "market" }));
-  return { matches: [...matches, ...markets], dropped };
+  return { ...keys, matches: [...matches, ...keys.matches, ...markets], dropped };
 }
 
 async function gather(lookups: Promise<Match[]>[]) {
@@ -192,13 +209,22 @@ function NoMatch({ query, dropped }: { query: string; dropped: boolean }) {
   );
 }
 
+/** An id or a number without the words and punctuation that are copied with it from a sentence. */
+function tidy(typed: string): string {
+  const bare = typed.replace(/^[\s([{"'“‘`]+|[\s)\]}"'”’`;:,.]+$/g, "");
+  const id = bare.replace(/^(?:tx|transaction|id)\s+/i, "");
+  return hash32(id) ? id : /^[a-z]*\s*#?[\d,]+[a-z]?$/i.test(bare) ? bare : typed;
+}
+
 export function Search({ query: typed }: { query: string }) {
-  const query = typed.replace(/^(?:tx|transaction)\s+(?=\w{64})/i, "");
+  const query = tidy(typed);
+  const [keyPages, setKeyPages] = useState(KEY_PAGES);
+  const [all, setAll] = useState(false);
   const { reader, blockMs } = useChain();
   const polled = usePoll(
-    (call) => search(reader, query, call),
-    [],
-    (found) => (found?.matches.length ? Infinity : RETRY_BLOCKS * blockMs),
+    (call) => search(reader, query, keyPages, call),
+    [keyPages],
+    (found) => (found?.pages ?? 1) * RETRY_BLOCKS * blockMs,
   );
   // A transaction's id is nothing else. Any other hash is also looked for among the recent, which holds up no answer.
   const indexed = polled.data?.matches;
@@ -206,11 +232,12 @@ export function Search({ query: typed }: { query: string }) {
   const recent = usePoll(
     async (call) => (hash ? (await gather(amongRecent(reader, hash, call))).matches : undefined),
     [hash],
-    (found) => (!hash || found?.length ? Infinity : RECENT_RETRY_BLOCKS * blockMs),
+    () => (hash ? RECENT_RETRY_BLOCKS * blockMs : Infinity),
   );
   const matches: Match[] = [...(indexed ?? []), ...(recent.data ?? [])];
   const looking = hash !== undefined && recent.data === undefined;
-  const only = matches.length === 1 && !looking && !matches[0]?.doubtful ? matches[0]?.to : undefined;
+  const only =
+    matches.length === 1 && !looking && !polled.data?.more && !matches[0]?.doubtful ? matches[0]?.to : undefined;
   useEffect(() => {
     if (only) {
       location.replace(only);
@@ -220,17 +247,27 @@ export function Search({ query: typed }: { query: string }) {
     <>
       <Title text="Search" />
       <Loaded from={polled}>
-        {({ dropped }) =>
+        {({ dropped, more }) =>
           matches.length > 0 ? (
             <Card title={`Matches for “${query}”`}>
               <Table
-                rows={matches}
+                rows={all ? matches : matches.slice(0, LISTED_MATCHES)}
                 empty=""
                 columns={[
                   { head: "Match", cell: ({ name, to }) => <a href={to}>{name}</a> },
                   { head: "About", kind: "prose", cell: ({ detail }) => detail },
                 ]}
               />
+              {!all && matches.length > LISTED_MATCHES && (
+                <button class="button" onClick={() => setAll(true)}>
+                  Show all {number(matches.length)}
+                </button>
+              )}
+              {more && (
+                <button class="button" onClick={() => setKeyPages(2 * keyPages)}>
+                  This key has more entries: search on
+                </button>
+              )}
             </Card>
           ) : (
             <NoMatch query={query} dropped={dropped} />

@@ -1,6 +1,7 @@
 import { isNotFound, type Reader, verifier } from "@tidewell/quayside";
 import { useChain } from "../chain.js";
 import { counted, number, spaced } from "../format.js";
+import { useDiverged } from "../parts/diverged.js";
 import { Card, Facts, Hash, Table, Title } from "../parts/layout.js";
 import { hasAccount, OperationText, OrderChanges, TransactionText } from "../parts/operation.js";
 import { MaybeLost, ReusedNumber } from "../parts/restored.js";
@@ -117,10 +118,11 @@ export function Transactions({ from, before }: Range) {
 
 export function Transaction({ which }: { which: string | bigint }) {
   const chain = useChain();
+  const diverged = useDiverged();
   const polled = usePoll(
     (call) => chain.reader.transaction(which, { ...call, signingId: chain.reader.signingId }),
-    [],
-    (found) => (found?.state === PostedState.FINAL ? Infinity : chain.blockMs),
+    [diverged],
+    (found) => (found && (diverged || found.state === PostedState.FINAL) ? Infinity : chain.blockMs),
   );
   const found = polled.data;
   return (
@@ -282,15 +284,18 @@ function Effects({ op }: { op: verifier.Operation }) {
 
 function Withdrawal({ which }: { which: bigint }) {
   const chain = useChain();
+  const diverged = useDiverged();
   const { data } = usePoll(
-    (call) => chain.reader.withdrawal(which, { ...call, signingId: chain.reader.signingId }),
-    [which],
-    (state) => (state?.paid ? Infinity : 5 * chain.blockMs),
+    async (call) =>
+      diverged ? undefined : chain.reader.withdrawal(which, { ...call, signingId: chain.reader.signingId }),
+    [which, diverged],
+    (state) => (diverged || state?.paid ? Infinity : 5 * chain.blockMs),
   );
   return (
     <li>
       <a href={href("withdrawal", which)}>withdrawal {which}</a>
       {data &&
+        !diverged &&
         (data.sale
           ? ", which its payee has sold"
           : data.paid

@@ -35,6 +35,20 @@ async function trace(reader: Reader, found: verifier.GetWithdrawalResponse, call
 }
 
 export function Withdrawal({ which }: { which: bigint }) {
+  return useDiverged() ? (
+    <>
+      <Title text={`Withdrawal ${which}`} />
+      <Nothing title="It cannot be checked">
+        A false root is final, and under it the ledger may have paid this number to anyone. Money that was paid before
+        that stays paid: see the payee’s balance on the ledger.
+      </Nothing>
+    </>
+  ) : (
+    <Record which={which} />
+  );
+}
+
+function Record({ which }: { which: bigint }) {
   const chain = useChain();
   const polled = usePoll(
     (call) => chain.reader.withdrawal(which, { ...call, signingId: chain.reader.signingId }),
@@ -48,17 +62,6 @@ export function Withdrawal({ which }: { which: bigint }) {
       [found?.transaction, found?.paid],
       (past) => (past ? Infinity : 5 * chain.blockMs),
     ).data ?? {};
-  if (useDiverged()) {
-    return (
-      <>
-        <Title text={`Withdrawal ${which}`} />
-        <Nothing title="It cannot be checked">
-          A false root is final, and under it the ledger may have paid this number to anyone. Money that was paid before
-          that stays paid: see the payee’s balance on the ledger.
-        </Nothing>
-      </>
-    );
-  }
   const badge =
     found &&
     (found.paid || found.sale ? (

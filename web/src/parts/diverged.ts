@@ -7,7 +7,7 @@ export function useDiverged(): boolean {
   const { data } = usePoll(
     (call) => reader.status(call),
     [],
-    () => blockMs,
+    (status) => (status?.diverged ? Infinity : blockMs),
   );
   return data?.diverged ?? false;
 }

@@ -105,13 +105,21 @@ export interface Column<Row> {
 /** The most columns that a phone shows side by side. */
 const NARROW_COLUMNS = 3;
 
-export function Table<Row>({ rows, columns, empty }: { rows: readonly Row[]; columns: Column<Row>[]; empty: string }) {
+interface TableProps<Row> {
+  rows: readonly Row[];
+  columns: Column<Row>[];
+  empty: string;
+  /** A phone lists each row's cells, since they may not fit side by side. */
+  wide?: boolean;
+}
+
+export function Table<Row>({ rows, columns, empty, wide = columns.length > NARROW_COLUMNS }: TableProps<Row>) {
   if (rows.length === 0) {
     return <Nothing title={empty} />;
   }
   return (
     <div class="scroll">
-      <table class={columns.length > NARROW_COLUMNS ? "wide" : undefined}>
+      <table class={wide ? "wide" : undefined}>
         <thead>
           <tr>
             {columns.map(({ head, kind }) => (
@@ -131,6 +139,20 @@ export function Table<Row>({ rows, columns, empty }: { rows: readonly Row[]; col
           ))}
         </tbody>
       </table>
+    </div>
+  );
+}
+
+/** A button for each way in which a list goes on. */
+export function Pager({ to }: { to: Record<string, false | undefined | (() => void)> }) {
+  const ways = Object.entries(to).flatMap(([label, go]) => (go ? [{ label, go }] : []));
+  return ways.length === 0 ? null : (
+    <div class="pager">
+      {ways.map(({ label, go }) => (
+        <button key={label} class="button" onClick={go}>
+          {label}
+        </button>
+      ))}
     </div>
   );
 }

@@ -1,5 +1,6 @@
 import { useChain } from "../chain.js";
 import { holdupOf } from "../dispute/holdup.js";
+import { number } from "../format.js";
 import { usePoll } from "../poll.js";
 import { href } from "../route.js";
 
@@ -10,18 +11,23 @@ export function Waiting({ batch, blocksToFinal }: { batch: bigint; blocksToFinal
     async (call) => {
       const status = await chain.reader.status(call);
       const list = await chain.reader.batches({ ...call, from: status.agreedBatch + 1n, periods: true });
-      return { holdup: holdupOf(list.batches, batch) };
+      return { holdup: holdupOf(list.batches, batch), status };
     },
     [batch],
-    () => chain.blockMs,
+    (told) => (told?.status.diverged && told.holdup ? Infinity : chain.blockMs),
   );
   if (!data) {
     return null;
   }
-  const { holdup } = data;
+  const { holdup, status } = data;
+  const barred = status.backingFrom > (status.position?.height ?? 0n);
+  if (batch === 0n) {
+    return <>Not yet. This verifier does not keep its record, so it cannot say when.</>;
+  }
   return holdup ? (
     <>
-      {holdup.why} <a href={href("batch", holdup.batch)}>See batch {holdup.batch}</a>
+      {holdup.why} {barred && `No root can be backed before block ${number(status.backingFrom)}. `}
+      <a href={href("batch", holdup.batch)}>See batch {holdup.batch}</a>
     </>
   ) : (
     <>In {chain.wait(blocksToFinal)} at the soonest.</>

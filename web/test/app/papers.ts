@@ -33,6 +33,7 @@ export function paperJobs(app: App): void {
     await settled();
     assert.ok(await works(account, free), "no paper works");
     const third = await replaceSpare(phone);
+    await phone.card("Balance").waitFor();
     await phone.see("Keep your old paper", "Your new spare key does not work yet");
     await settled();
     assert.ok(await works(account, free), "no paper works after a second try");

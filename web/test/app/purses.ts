@@ -4,9 +4,10 @@ import { test } from "node:test";
 import { verifier } from "@tidewell/quayside";
 import { eventually } from "../../../sdk/typescript/test/devnet.js";
 import { Spare } from "../../app/src/keys.js";
+import { expectKnownBug } from "../known-bug.js";
 import { accountTools, replaceSpare } from "./accounts.js";
 import { amend, answer } from "./fees.js";
-import { takeOver } from "./keys.js";
+import { STORED_DEVICE, takeOver } from "./keys.js";
 import type { App, Phone } from "./stage.js";
 import { LEDGER_SUBMIT, ledgerBalance, newAddress, providerIsUp, reviewWithdrawal } from "./withdrawals.js";
 
@@ -53,6 +54,11 @@ export function purseJobs(app: App): void {
       await old.page.evaluate(AS_RELEASED);
     }
     await old.look("earlier-account");
+    await expectKnownBug("AP901", "can still sign", async () => {
+      const signers = await old.page.evaluate<number>(`${STORED_DEVICE}.then(({ phone, purses }) =>
+        purses.filter((purse) => purse.phone !== phone.publicKey && purse.secret.usages.includes("sign")).length)`);
+      assert.equal(signers, 0, "a program in the revoked phone's browser can still sign for its purse");
+    });
     await old.page.unrouteAll({ behavior: "ignoreErrors" });
     assert.equal(await eventually(() => ledgerBalance(app, to)), 90_000n - client.chain.ledgerFee);
   });

@@ -58,15 +58,18 @@ export function NoAccess({ device, actions, state }: Required<Stored> & { state?
   const own = (device.spare ?? device.phone).publicKey;
   const revoked = state?.keys.some((key) => key.revoked && key.publicKey === own);
   const replaced = state && !hasHad(state, device.phone.publicKey) && device.oldPapers?.[0] !== undefined;
+  const { restored } = device;
   const account = formatAccount(device.account ?? state?.account ?? 0n);
   return (
     <Screen title="This phone is signed out">
       <p>
         {!state
           ? `Account ${account} was opened after the backup from which the exchange was restored, so it is gone. Start again, and create an account. If the office has opened one for your old sign-up code, use your spare key.`
-          : revoked
-            ? `Its key for account ${account} has been revoked, as when another phone takes over. If that was not you, use your spare key now.`
-            : `Account ${account} does not have its key, as after a restore of the exchange, a move that did not get through, or one whose fee it could not pay. Use your spare key now, since a phone that you had revoked may work again.`}
+          : replaced && !restored
+            ? `It has no key of its own for account ${account} yet, and no longer holds a spare key that works.`
+            : revoked
+              ? `Its key for account ${account} has been revoked, as when another phone takes over. If that was not you, use your spare key now.`
+              : `Account ${account} does not have its key, as after a restore of the exchange, a move that did not get through, or one whose fee it could not pay. Use your spare key now, since a phone that you had revoked may work again.`}
       </p>
       {replaced && liveKey(state, device.sparePublic) && (
         <Notice tone="info" title="Your new spare key works.">

@@ -159,7 +159,7 @@ function TakeOver({
           {held && (
             <label class="tick">
               <input type="checkbox" checked={replaces} onChange={() => setReplaces(!replaces)} />
-              Replace this spare key. Your old phone may still hold it.
+              Replace this spare key, and end its open orders. Your old phone may still hold it.
             </label>
           )}
         </Card>
