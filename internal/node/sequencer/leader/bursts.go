@@ -1,9 +1,9 @@
 package leader
 
 import (
-	"math"
-
+	"github.com/tidewell/quayside/internal/core/hint"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
 )
 
 // Each gate foresees only what it has admitted itself, so bursts through several at once could fill
@@ -73,10 +73,19 @@ func (b *bursts) of(key uint64) *use {
 	}
 	had := &b.used[page][key%pageKeys]
 	if age := b.blocks - had.blocks; age > 0 {
-		left := float32(math.Ldexp(1, -int(age)))
+		left := 1 / float32(uint64(1)<<min(age, 62))
 		*had = use{had.all * left, had.surplus * left, b.blocks}
 	}
 	return had
+}
+
+// fetch starts to bring the counters of some transactions' keys into the cache.
+func (b *bursts) fetch(txs []job.Tx) {
+	for i := range txs {
+		if page := txs[i].Key / pageKeys; page < uint64(len(b.used)) && b.used[page] != nil {
+			hint.WillRead(b.used[page][txs[i].Key%pageKeys:][:1])
+		}
+	}
 }
 
 // level returns the backlog with all that has been accepted.

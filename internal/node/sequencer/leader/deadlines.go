@@ -2,6 +2,7 @@ package leader
 
 import (
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
 	"github.com/tidewell/quayside/internal/node/sequencer/posted"
 )
 
@@ -40,25 +41,28 @@ func (d *deadlines) follow(view *posted.View, ticket uint64) {
 	}
 }
 
+func (d *deadlines) expired(k *sketch) bool { return k.lastBlock != 0 && k.lastBlock < d.oldest }
+
 func (d *deadlines) tooSoon(lastBlock uint64) bool {
 	return lastBlock >= d.oldest && lastBlock < d.soonest
 }
 
 // refuses reports whether what a transaction does depends on the block that takes it.
-func (d *deadlines) refuses(tx *frame.Tx, account uint64) bool {
+func (d *deadlines) refuses(tx *job.Tx, k *sketch, account uint64) bool {
 	switch {
-	case tx.LastBlock != 0 && tx.LastBlock < d.oldest:
+	case d.expired(k):
 		return false
-	case d.tooSoon(tx.LastBlock):
+	case d.tooSoon(k.lastBlock):
 		return true
-	case tx.Orders+tx.Replacements == 0:
+	case !k.places:
 		return false
 	}
 	switched := d.switchOf(account)
-	if tx.Expiring == 0 && !d.trips(switched) && !maySwitch(&tx.Entry) {
+	if !k.dated && !d.trips(switched) {
 		return false
 	}
-	for ops, op := tx.OpReader(), (frame.Op{}); ops.Next(&op); {
+	parsed := parse(tx)
+	for ops, op := parsed.OpReader(), (frame.Op{}); ops.Next(&op); {
 		if op.Kind == frame.CancelAfter {
 			switched = op.LastBlock
 		} else if op.Places() && op.TimeInForce.Rests() && (d.tooSoon(op.LastBlock) || d.trips(switched)) {
@@ -81,16 +85,14 @@ func (d *deadlines) switchOf(account uint64) uint64 {
 }
 
 // accept notes a switch that a transaction sets.
-func (d *deadlines) accept(tx *frame.Tx, account, ticket uint64) {
-	if !maySwitch(&tx.Entry) || tx.LastBlock != 0 && tx.LastBlock < d.oldest {
+func (d *deadlines) accept(tx *job.Tx, k *sketch, account, ticket uint64) {
+	if !k.dated || d.expired(k) {
 		return
 	}
-	for ops, op := tx.OpReader(), (frame.Op{}); ops.Next(&op); {
+	parsed := parse(tx)
+	for ops, op := parsed.OpReader(), (frame.Op{}); ops.Next(&op); {
 		if op.Kind == frame.CancelAfter {
 			d.accepted[account] = setting{op.LastBlock, ticket}
 		}
 	}
 }
-
-// maySwitch is true of every transaction that sets a switch, and of few others.
-func maySwitch(tx *frame.Entry) bool { return tx.Desk == frame.NoDesk }

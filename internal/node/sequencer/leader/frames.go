@@ -47,9 +47,9 @@ type trader struct {
 }
 
 // frames returns 1 for a key's first trade in a row of its transactions, and otherwise 0.
-func (t *trader) frames(key uint64, tx *frame.Entry) int {
+func (t *trader) frames(key uint64, trades bool) int {
 	before := t.traded && t.key == key
-	*t = trader{key, before || trades(tx)}
+	*t = trader{key, before || trades}
 	if t.traded && !before {
 		return 1
 	}

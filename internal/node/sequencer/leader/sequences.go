@@ -51,7 +51,7 @@ func (s *sequences) read(steps []backlog.Step) {
 		s.fetch(len(txs), func(i int) uint64 { return txs[i].Key })
 		for i := range txs {
 			tx := &txs[i]
-			s.accept(slot{tx.Key, tx.Sequence}, step.Frame[tx.Start:tx.End+frame.PointSize])
+			s.accept(slot{tx.Key, tx.Sequence}, s.tickets.hash(step.Frame[tx.Start:tx.End+frame.PointSize]))
 		}
 	}
 }
@@ -106,9 +106,9 @@ func (s *sequences) fetch(count int, key func(i int) uint64) []*keyState {
 }
 
 // lacks appends the batch's keys that have not been looked up.
-func (s *sequences) lacks(keys []uint64, batch []*job.Job) []uint64 {
+func (s *sequences) lacks(keys []uint64, batch []sketched) []uint64 {
 	for _, j := range batch {
-		for i, k := range s.fetchFor(j) {
+		for i, k := range s.fetchFor(j.Job) {
 			if !k.known() {
 				keys = append(keys, j.Txs[i].Key)
 			}
@@ -142,11 +142,11 @@ func (s *sequences) skip(key uint64, k *keyState, to uint64) {
 	}
 }
 
-// accept gives the next ticket to a transaction, of which posted is the body and R.
-func (s *sequences) accept(at slot, posted []byte) (ticket uint64) {
+// accept gives the next ticket to a transaction with that [tickets.hash].
+func (s *sequences) accept(at slot, hash uint64) (ticket uint64) {
 	k := s.state(at.key)
 	s.skip(at.key, k, at.sequence)
-	ticket = s.tickets.add(at, posted, k.lastTicket())
+	ticket = s.tickets.add(at, hash, k.lastTicket())
 	k.next, k.last = max(k.next, at.sequence+1), k.last&lookedUp|ticket
 	return ticket
 }

@@ -23,7 +23,7 @@ func TestEveryRecentTicketIsFound(t *testing.T) {
 		}
 		at := slot{key, next[key]}
 		next[key], given = at.sequence+1, append(given, at)
-		if got := s.accept(at, signedAs(at, 0)); got != ticket {
+		if got := s.accept(at, s.tickets.hash(signedAs(at, 0))); got != ticket {
 			t.Fatalf("ticket %d came as %d", ticket, got)
 		}
 		if ticket%10_000 == 0 && ticket > unposted {

@@ -48,7 +48,7 @@ func TestAStandbyKnowsEveryUnpostedTicket(t *testing.T) {
 				found, _ := known.ticketOf(txs[ticket-1])
 				require.Equal(t, ticket, found)
 			}
-			known.accept(slot{1, 1 << 40}, []byte("this never commits"))
+			known.accept(slot{1, 1 << 40}, known.tickets.hash([]byte("this never commits")))
 			resign()
 		}
 	}

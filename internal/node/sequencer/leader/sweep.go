@@ -24,12 +24,12 @@ const (
 )
 
 // needsSweepBefore reports whether a transaction may meet orders that one before it in the batch has ended.
-func (d *drafter) needsSweepBefore(tx *frame.Entry) bool {
-	return d.drafts != nil && (d.drafts.ending || d.drafts.trips) && tx.Orders+tx.Replacements > 0 && len(d.earlier) < maxSplits
+func (d *drafter) needsSweepBefore(k *sketch) bool {
+	return d.drafts != nil && (d.drafts.ending || d.drafts.trips) && k.places && len(d.earlier) < maxSplits
 }
 
 // tripsSwitch reports whether a transaction gives its account a last block that the leader has swept for already.
-func tripsSwitch(tx *frame.Tx, swept uint64) bool {
+func tripsSwitch(tx frame.Tx, swept uint64) bool {
 	for ops, op := tx.OpReader(), (frame.Op{}); ops.Next(&op); {
 		if op.Kind == frame.CancelAfter && op.LastBlock != 0 && op.LastBlock <= swept {
 			return true

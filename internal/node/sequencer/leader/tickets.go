@@ -46,15 +46,18 @@ func (t *tickets) place(ticket uint64) (*ticketPage, uint64) {
 	return t.pages[(ticket-t.first)/ticketsPerPage], (ticket - t.first) % ticketsPerPage
 }
 
+// hash is of a transaction's body and R.
+func (t *tickets) hash(posted []byte) uint64 { return maphash.Bytes(t.seed, posted) }
+
 // add gives the next ticket. Before is the key's last one, or 0.
-func (t *tickets) add(at slot, posted []byte, before uint64) uint64 {
+func (t *tickets) add(at slot, hash, before uint64) uint64 {
 	ticket := t.next
 	if ticket-t.first == uint64(len(t.pages))*ticketsPerPage {
 		t.grow()
 	}
 	t.next++
 	page, i := t.place(ticket)
-	page.hashes[i], page.back[i] = maphash.Bytes(t.seed, posted), 0
+	page.hashes[i], page.back[i] = hash, 0
 	if before >= t.first && ticket-before <= math.MaxUint32 {
 		page.back[i] = uint32(ticket - before)
 	}
@@ -82,7 +85,7 @@ func (t *tickets) endGroup(at slot, ticket uint64) {
 
 // find returns the ticket of a transaction whose key's newest is last, and whose next number is next.
 func (t *tickets) find(at slot, posted []byte, last, next uint64) (uint64, bool) {
-	hash := maphash.Bytes(t.seed, posted)
+	hash := t.hash(posted)
 	if next-at.sequence <= groupSize {
 		return t.search(hash, last)
 	}
