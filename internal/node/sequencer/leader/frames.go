@@ -7,10 +7,13 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/node/sequencer/preview"
 )
 
 // tried is a frame that has been run, and declares no work yet.
 type tried struct {
+	drafts *drafts
+	first  int // among those
 	data   []byte
 	txs    []*job.Tx
 	parsed []frame.Tx
@@ -21,19 +24,27 @@ type tried struct {
 	wanted uint32   // its margin, if there is room
 }
 
-// measure runs a batch's drafts and writes them: each as it is, unless its work is too much for one frame, or its trades must be kept apart.
-func (b *builder) measure(d *drafts, next batch) {
-	b.work, b.spread, b.keepsWork = b.work[:0], b.pen.View().Spread(), b.pen.ReadsExtras()
-	if d.wide {
-		b.tryTurns(d, next.hurry)
-	} else {
-		b.work = b.pen.Try(b.work, d.parsed, next.hurry)
-		b.weigh(d.parsed, b.work)
-		for _, f := range d.frames {
-			b.writeDraft(d, f, !b.keepsWork)
-		}
+// writeDrafts writes those that have been run: each as it is, unless its work is too much for one frame, or its trades must be kept apart.
+func (b *builder) writeDrafts(d *drafts) {
+	b.timer.Wait("aggregation")
+	d.aggregating.Wait()
+	b.timer.Busy()
+	b.work = b.scribe.Work(b.work[:0], &d.Trial)
+	b.weigh(d.Txs, b.work)
+	for i := range d.frames {
+		b.writeDraft(d, &d.frames[i])
 	}
-	b.sweeper.due = b.sweeper.due || d.trips || d.ending && b.pen.LeftEnded(d.parsed)
+	d.release()
+}
+
+// writeOwn writes a transaction of the operator's.
+func (b *builder) writeOwn(data []byte, trial *preview.Trial) {
+	if len(b.entry) >= entryBytes {
+		b.send(nil)
+	}
+	now, work := time.Now(), b.scribe.Work(nil, trial)
+	b.join(now)
+	b.append(frame.AppendFrame(nil, [][]byte{data}, new([frame.ScalarSize]byte), work[0]), trial, 0, 1, now)
 }
 
 // trades reports whether a transaction can need more work than was foreseen. Before edition 2 it takes that from those behind it in its
@@ -56,37 +67,39 @@ func (t *trader) frames(key uint64, trades bool) int {
 	return 0
 }
 
-// writeDraft writes one that has been run. It does not read the state, on which the next may be running.
-func (b *builder) writeDraft(d *drafts, f draft, apart bool) {
+func (b *builder) writeDraft(d *drafts, f *draft) {
 	if len(b.entry) >= entryBytes {
 		b.send(nil)
 	}
 	if cap(b.entry)-len(b.entry) <= f.size { // grown once, so that no frame is copied twice
 		b.entry = slices.Grow(b.entry, min(d.size-f.at+len(d.txs)*frame.MaxExtraSize, entryBytes+frame.MaxFrameSize)+len(d.frames)+otherRecordBytes)
 	}
+	if f.order != nil {
+		b.moves = append(b.moves, newMove(b.tickets+1, f.order))
+	}
 	for first := f.first; first < f.end; {
-		part := b.nextOf(d, f, first, apart)
+		part := b.nextOf(d, f, first)
 		b.write(&part)
 		first += len(part.txs)
 	}
 }
 
 // nextOf returns as much of a draft as one frame can hold, from a transaction on.
-func (b *builder) nextOf(d *drafts, f draft, first int, apart bool) tried {
+func (b *builder) nextOf(d *drafts, f *draft, first int) tried {
 	var surcharge uint32
 	if f.newestKey >= d.oldKeys {
 		surcharge = exchange.YoungKeyWork
 	}
-	t, end := tried{data: d.data(f), wanted: maxMargin}, first
+	t, end := tried{drafts: d, first: first, data: d.data(f), wanted: maxMargin}, first
 	for traded := false; end < f.end; end++ {
-		margin := marginOf(&d.parsed[end].Entry, b.work[end])
+		margin := marginOf(&d.Txs[end].Entry, b.work[end])
 		if t.work+b.work[end]+surcharge+t.wanted+margin > frame.MaxFrameWork || traded && d.txs[end].Key != d.txs[end-1].Key {
 			break
 		}
 		t.work, t.young, t.wanted = t.work+b.work[end]+surcharge, t.young+surcharge, t.wanted+margin
-		traded = traded || apart && trades(&d.parsed[end].Entry)
+		traded = traded || !d.keepsWork && trades(&d.Txs[end].Entry)
 	}
-	t.txs, t.parsed, t.each = d.txs[first:end], d.parsed[first:end], b.work[first:end]
+	t.txs, t.parsed, t.each = d.txs[first:end], d.Txs[first:end], b.work[first:end]
 	if first == f.first { // the draws of the rest were foreseen from the wrong place
 		t.turn = min(f.turn, len(t.txs))
 	}
@@ -103,18 +116,18 @@ func (b *builder) write(t *tried) {
 	b.pace.ran(t.work, now)
 	b.extras = appendExtras(b.extras[:0], t.parsed, t.each, room)
 	work, extras := t.work+granted(t.wanted, room), b.extras
-	if len(t.txs) == 1 || !b.keepsWork {
+	if len(t.txs) == 1 || !t.drafts.keepsWork {
 		extras = nil
 	}
 	turn, span := b.turnOf(t, work, room)
 	b.margins.recent.add(-float64(work-span), now)
 	b.frame = frame.AppendTurn(b.frame[:0], t.data, span, turn, extras)
 
-	joins := turn.Txs == 0 && t.young == 0 && b.keepsWork
+	joins := turn.Txs == 0 && t.young == 0 && t.drafts.keepsWork
 	if !joins || !b.parts.take(t, work) {
 		b.join(now)
 	}
-	b.append(b.frame, len(t.txs), now)
+	b.append(b.frame, &t.drafts.Trial, t.first, t.first+len(t.txs), now)
 	if joins {
 		b.parts.add(t, b.frame, b.extras, granted(maxMargin, room))
 	}

@@ -50,7 +50,7 @@ func (b *builder) join(now time.Time) {
 		size := backlog.SizeOf(p.joined)
 		if chunk := b.size.Minus(p.size).Plus(size); chunk.Per(b.room.Chunk) <= 1 { // extras can make it the longer
 			b.entry.Join(p.size.Frames, p.joined)
-			b.pen.Join(backlog.Step{Join: &backlog.Join{Count: p.size.Frames, Frame: b.entry[len(b.entry)-len(p.joined):]}, Ticket: b.tickets + 1})
+			b.scribe.Join(backlog.Step{Join: &backlog.Join{Count: p.size.Frames, Frame: b.entry[len(b.entry)-len(p.joined):]}, Ticket: b.tickets + 1})
 			b.pace.joined(p.size.Frames, now)
 			b.size = chunk
 		}

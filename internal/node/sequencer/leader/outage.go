@@ -116,36 +116,37 @@ func calmInbox(items []ledger.InboxItem) (last uint64) {
 }
 
 // markable returns the last item of the inbox that may be asked for now, or 0. The rules hold no forced order, so those wait here.
-func (b *builder) markable(items []ledger.InboxItem, now time.Time) uint64 {
+func (r *runner) markable(items []ledger.InboxItem, now time.Time) uint64 {
 	if len(items) == 0 {
 		return 0
 	}
-	if b.outage.inGrace || b.outage.stranded(now) && b.pen.TakesOwn() && b.quoted() {
+	if r.outage.inGrace || r.outage.stranded(now) && r.pen.TakesOwn() && r.quoted() {
 		return calmInbox(items)
 	}
 	return items[len(items)-1].Number
 }
 
-func (b *builder) quoted() bool {
-	_, books, _ := b.pen.View().Room()
+func (r *runner) quoted() bool {
+	_, books, _ := r.pen.View().Room()
 	return books.Used > 0
 }
 
 // reopen comes before each batch that the leader is open for.
-func (b *builder) reopen(now time.Time, reached bool, silent time.Time) {
-	o, before := &b.outage, b.outage
-	holding := o.holds(moment{now: now, seen: b.head.Seen, reached: reached, silent: silent, quoted: b.quoted(), height: b.head.Height, tip: b.view.Ledger.Tip().Height,
-		added: b.head.InboxPlaced + uint64(len(b.head.Inbox)), ahead: max(b.inbox, b.head.InboxPlaced)})
+func (r *runner) reopen(now time.Time, reached bool, silent time.Time) {
+	o, before := &r.outage, r.outage
+	holding := o.holds(moment{now: now, seen: r.head.Seen, reached: reached, silent: silent, quoted: r.quoted(), height: r.head.Height, tip: r.view.Ledger.Tip().Height,
+		added: r.head.InboxPlaced + uint64(len(r.head.Inbox)), ahead: max(r.inbox, r.head.InboxPlaced)})
 	if o.inGrace && !before.inGrace {
-		b.log.Warn("no transaction could be sent for a while, so cancels go first", "since", before.lastOpen, "hold", o.grace)
+		r.log.Warn("no transaction could be sent for a while, so cancels go first", "since", before.lastOpen, "hold", o.grace)
 	}
-	switch held := b.pen.View().TradingHeld(); {
+	switch held := r.pen.View().TradingHeld(); {
 	case holding && !held:
-		b.own(frame.Op{Kind: frame.HoldTrading})
+		r.own(frame.Op{Kind: frame.HoldTrading})
 	case held && !holding:
-		b.own(frame.Op{Kind: frame.ResumeTrading})
+		r.own(frame.Op{Kind: frame.ResumeTrading})
 	}
 	if o.notes(now, !holding && reached && silent.IsZero()) {
-		b.entry.Open(o.forLog(b.head.Late))
+		open := o.forLog(r.head.Late)
+		r.then(func(b *builder) { b.entry.Open(open) })
 	}
 }

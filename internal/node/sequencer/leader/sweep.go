@@ -1,9 +1,7 @@
 package leader
 
 import (
-	"fmt"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
@@ -52,9 +50,9 @@ func (s *sweeper) newBlock(blockWork uint64) {
 	s.due, s.left = true, max(1, int(sweepShare*float64(blockWork))/exchange.RemoveWork)
 }
 
-func (b *builder) sweep() {
-	if b.sweeper.due {
-		b.own(b.sweeper.removals(time.Now(), b.pen.Ended(b.head.Height+1))...)
+func (r *runner) sweep() {
+	if r.sweeper.due {
+		r.own(r.sweeper.removals(time.Now(), r.pen.Ended(r.head.Height+1))...)
 	}
 }
 
@@ -80,34 +78,17 @@ func (s *sweeper) removals(now time.Time, ended iter.Seq[exchange.EndedOrder]) (
 	return ops
 }
 
-func (b *builder) collectFees() {
-	s, v := &b.sweeper, b.pen.View()
-	if b.head.Height < s.collected+s.batchBlocks {
+func (r *runner) collectFees() {
+	s, v := &r.sweeper, r.pen.View()
+	if r.head.Height < s.collected+s.batchBlocks {
 		return
 	}
-	s.collected = b.head.Height
+	s.collected = r.head.Height
 	var ops []frame.Op
 	for market := range uint16(len(v.Setup().Markets)) {
 		if v.MarketFees(market).Gathered > 0 {
 			ops = append(ops, frame.Op{Kind: frame.CollectFees, Market: market})
 		}
 	}
-	b.own(ops...)
-}
-
-// own runs and writes operations of the operator's. They take no tickets.
-func (b *builder) own(ops ...frame.Op) {
-	for part := range slices.Chunk(ops, frame.MaxOps) {
-		if len(b.entry) >= entryBytes {
-			b.send(nil)
-		}
-		data := frame.OperatorTx(b.head.Height, part)
-		tx, err := frame.ParseTx(data)
-		if err != nil {
-			panic(fmt.Sprintf("leader: its own transaction does not parse: %v", err))
-		}
-		b.join(time.Now())
-		work := b.pen.Try(nil, []frame.Tx{tx}, false)
-		b.append(frame.AppendFrame(nil, [][]byte{data}, new([frame.ScalarSize]byte), work[0]), 1, time.Now())
-	}
+	r.own(ops...)
 }

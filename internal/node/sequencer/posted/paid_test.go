@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/exchange/decoded"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/lab/workload"
@@ -25,7 +26,9 @@ func TestATrialKnowsThatPayoutsMakeRoomInTheOutbox(t *testing.T) {
 		tx, err := frame.ParseTx(frame.Sign(population.PrivateKey(1), frame.ChainID{}, frame.DomainSequenced, 1, uint64(sequence),
 			[]frame.Op{{Kind: frame.Withdraw, PublicKey: population.PublicKey(1), Amount: 1}}))
 		require.NoError(t, err)
-		r.Try([]frame.Tx{tx}, 1, step.paid, false)
-		require.Equal(t, []exchange.Outcome{step.want}, r.Record.Outcomes)
+		txs, frames, record := []frame.Tx{tx}, make([]decoded.Frame, 1), new(exchange.Recorder)
+		frames[0].DecodeTxs(txs)
+		r.Try(frames, txs, 1, step.paid, record)
+		require.Equal(t, []exchange.Outcome{step.want}, record.Outcomes)
 	}
 }

@@ -97,8 +97,7 @@ func (b *Books) copyMarket() (moved bool) {
 	p := b.p
 	p.copier.Lock()
 	defer p.copier.Unlock()
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	defer p.still()()
 	end, ok := p.Feed.end(b.cursor)
 	if p.run == nil || p.run.stale || !ok {
 		return false

@@ -39,7 +39,11 @@ type Preview struct {
 	view     *posted.View
 	replica  *backlog.Replica
 	rebuilds atomic.Uint64
-	copier   sync.Mutex // taken before mu by readers of [Books], so that at most one of them is ahead of the preview itself
+	copier   sync.Mutex // taken before rules by readers of [Books], so that at most one of them is ahead of the preview itself
+
+	// A leader changes the state of run under rules, and all else of it later, under mu. See [Preview.still].
+	rules     sync.Mutex
+	unwritten sync.WaitGroup
 
 	mu      sync.Mutex
 	run     *run // nil until it can be built
@@ -63,10 +67,17 @@ func (p *Preview) Rebuilds() uint64 { return p.rebuilds.Load() }
 
 // Run keeps the preview in step with the log and the ledger until ctx ends.
 func (p *Preview) Run(ctx context.Context) {
+	var aged [2]uint64
 	for tick := time.Tick(syncPoll); ctx.Err() == nil; {
 		committed, executed := p.replica.Changed.Next(), p.view.Executed.Next()
-		if ran := p.view.Ran(); ran != nil && !p.advance(ran.Height) {
-			p.rebuild()
+		if ran := p.view.Ran(); ran != nil {
+			if !p.advance(ran.Height) {
+				p.rebuild()
+			}
+			if now := [2]uint64{p.Feed.Checked(), p.replica.Log().Start()}; now != aged && ran.Limits.Width > 1 {
+				aged = now
+				p.ageCredits()
+			}
 		}
 		p.Moved.Notify()
 		select {
@@ -75,6 +86,24 @@ func (p *Preview) Run(ctx context.Context) {
 		case <-tick:
 		case <-ctx.Done():
 		}
+	}
+}
+
+// still locks the whole preview, once its state is that after its steps. A leader waits meanwhile.
+func (p *Preview) still() (unlock func()) {
+	p.rules.Lock()
+	p.unwritten.Wait()
+	p.mu.Lock()
+	return func() {
+		p.mu.Unlock()
+		p.rules.Unlock()
+	}
+}
+
+func (p *Preview) ageCredits() {
+	defer p.still()()
+	if p.run != nil {
+		p.run.ageCredits(p.replica.Log())
 	}
 }
 
@@ -170,8 +199,7 @@ func (p *Preview) rebuild() {
 		log = p.replica.Log()
 	}
 
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	defer p.still()()
 	if p.leading {
 		p.ahead = slices.DeleteFunc(p.ahead, func(h held) bool { return h.position < r.position })
 		for i := 0; i < len(p.ahead) && p.ahead[i].position == r.position; i++ {
