@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/lab/audit"
 	"github.com/tidewell/quayside/internal/lab/workload"
@@ -77,6 +78,10 @@ func sequencerAt(client *http.Client, address string) apiconnect.SequencerServic
 func (s *signer) offer(ctx context.Context, txs [][]byte, waitForPosted bool) int {
 	receipts := s.submit(ctx, s.anySequencer(s.random), txs, waitForPosted)
 	count := settled(receipts)
+	if count < len(receipts) && receipts[count].GetRefusal().GetCode() == api.Refusal_TOO_SOON { // as the clients do
+		refused, _ := frame.ParseTx(txs[count])
+		txs[count] = frame.Sign(s.private, s.chain, frame.DomainSequenced, refused.Key, refused.Sequence, []frame.Op{client.Nothing()})
+	}
 	s.revoked = s.revoked || slices.ContainsFunc(receipts[:count], saysRevoked)
 	return count
 }

@@ -174,6 +174,13 @@ func (f *Feed) Checked() uint64 {
 	return f.checked
 }
 
+// Next returns the ticket that follows the last record.
+func (f *Feed) Next() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.next
+}
+
 func (f *Feed) setCurrent(current bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
