@@ -17,3 +17,10 @@ func (x *Executor) TryDecoded(frames []decoded.Frame, txs []frame.Tx, height, pa
 	}
 	x.writer.Cut()
 }
+
+// RunDecoded is [Executor.Run] for one frame that the caller has decoded with the same verdict, and such an executor.
+func (x *Executor) RunDecoded(f *decoded.Frame, p *frame.Placed, authentic bool, recorder *exchange.Recorder) {
+	x.host.Recorder = recorder
+	x.host.ApplyDecoded(f, p, authentic)
+	x.writer.Cut()
+}

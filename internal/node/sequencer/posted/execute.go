@@ -1,0 +1,120 @@
+package posted
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/exchange/decoded"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/hint"
+	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/follow/replay"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
+	"github.com/tidewell/quayside/internal/sys/stage"
+)
+
+const (
+	// maxTurn is the longest that running frames keeps readers out, give or take a round.
+	maxTurn = 10 * time.Millisecond
+	// A round is one frame, since a stream's requests each wait for one. Another core decodes them in groups,
+	// which are worth waking it for, and keeps so many ahead. A view that is a block behind takes a group as a round.
+	groupFrames, groupsAhead = 16, 2
+)
+
+// made returns whether each of a block's frames is known to have come from this node's log.
+func (v *View) made(effects *ledger.Effects) []bool {
+	made, log := make([]bool, len(effects.Frames)), v.Replica.Log()
+	for _, chunk := range effects.Chunks {
+		own := log.Made(backlog.Link{Number: chunk.Number, Hash: chunk.Hash})
+		for i := chunk.Start; i < chunk.End; i++ {
+			made[i] = own
+		}
+	}
+	return made
+}
+
+// authenticate returns whether each frame's signatures hold. Unless the block is doubted, it checks
+// only those that the log has not made.
+func (v *View) authenticate(effects *ledger.Effects, made []bool, doubted bool) []bool {
+	authentic := slices.Clone(made)
+	if doubted {
+		clear(authentic)
+	}
+	var others []frame.Placed
+	for i, placed := range effects.Frames {
+		if !authentic[i] {
+			others = append(others, placed)
+		}
+	}
+	verdicts := replay.Authenticate(effects.SigningID, v.runner.Store, others)
+	for i := range authentic {
+		if !authentic[i] {
+			authentic[i], verdicts = verdicts[0], verdicts[1:]
+		}
+	}
+	return authentic
+}
+
+// execute runs a block's frames, and returns their fingerprints.
+func (v *View) execute(effects *ledger.Effects, doubted bool, timer *stage.Timer) []Fingerprint {
+	began, frames, made := time.Now(), effects.Frames, v.made(effects)
+	authentic := v.authenticate(effects, made, doubted)
+	prints, spare := make([]Fingerprint, 0, len(frames)), v.Genesis.BlockTime()/16
+	groups := v.decoder.start(frames, authentic)
+	var group []decoded.Frame // what is left of it
+	for len(prints) < len(frames) {
+		asked, hurry := time.Now(), v.Hurries()
+		timer.Wait("readers")
+		v.cells.Lock()
+		timer.Busy()
+		// On a busy machine readers are slow to leave. Keeping the lock for as long
+		// as it took to get gives this side its half, and on an idle one is one round.
+		until := time.Now().Add(min(time.Since(asked), maxTurn))
+		for more := true; more; more = len(prints) < len(frames) && (hurry && len(group) > 0 || time.Now().Before(until)) {
+			if len(group) == 0 {
+				timer.Wait("decoding")
+				group = <-groups
+				timer.Busy()
+			}
+			first, end := len(prints), len(prints)+len(group)
+			if hurry && exchange.NewView(v.runner.Store).Width() > 1 { // several cores share its turns
+				prints = v.runner.Run(prints, frames[first:end], authentic[first:end], true)
+			} else {
+				prints = append(prints, v.runner.RunDecoded(&group[0], &frames[first], authentic[first]))
+			}
+			group = group[len(prints)-first:]
+			v.noteVoid(effects.Height, made[first:len(prints)])
+		}
+		v.cells.Unlock()
+		// Linux takes this thread's core for a quiet one at first, and wakes others onto it, where each would wait for
+		// milliseconds. Giving way is free on an idle machine, and a busy one loses only the spare time. See journal/the-wait.md.
+		if !hurry && time.Since(began) < spare {
+			hint.GiveWay()
+		}
+	}
+	return prints
+}
+
+// decoder is the memory of the groups that wait, the one that is being decoded, and the one that is being run.
+type decoder [groupsAhead + 2][groupFrames]decoded.Frame
+
+// start decodes frames, and sends them in groups. Each is good until the next is received. The caller must take them all.
+func (d *decoder) start(frames []frame.Placed, authentic []bool) <-chan []decoded.Frame {
+	groups := make(chan []decoded.Frame, groupsAhead)
+	decode := func(first int) {
+		timer, group := stage.Start("decode"), d[first/groupFrames%len(d)][:min(groupFrames, len(frames)-first)]
+		for i := range group {
+			group[i].Decode(&frames[first+i], authentic[first+i])
+		}
+		timer.Stop()
+		groups <- group
+	}
+	decode(0) // so that no reader waits for it
+	go func() {
+		for first := groupFrames; first < len(frames); first += groupFrames {
+			decode(first)
+		}
+	}()
+	return groups
+}
