@@ -49,3 +49,13 @@ func TestADecoderHashesTheReferencesThatAFramePaysFor(t *testing.T) {
 		}
 	}
 }
+
+func TestADecoderChecksTheKeysOfTransactionsThatAreInNoFrame(t *testing.T) {
+	smallOrder := [32]byte{1}
+	tx, err := frame.ParseBody(frame.AppendBody(nil, 0, 0, []frame.Op{{Kind: frame.OpenAccount, PublicKey: smallOrder}}))
+	require.NoError(t, err)
+	var f decoded.Frame
+	f.DecodeTxs([]frame.Tx{tx})
+	usable, known := f.UsableKey(0, &smallOrder)
+	require.True(t, known && !usable)
+}
