@@ -37,8 +37,8 @@ func (s Scribe) Work(work []uint32, t *Trial) []uint32 {
 // Frame says which frame holds a trial's transactions from first up to end.
 func (s Scribe) Frame(step backlog.Step, t *Trial, first, end int) {
 	txs := t.Record.Txs[first:end]
-	print, record := posted.FingerprintOf(step.Frame, &t.Record, txs), newRecord(step, &t.Record, txs)
-	s.hold(step, record, func(r *run) { r.prints = append(r.prints, print) })
+	fingerprint, record := posted.FingerprintOf(step.Frame, &t.Record, txs), newRecord(step, &t.Record, txs)
+	s.hold(step, record, func(r *run) { r.prints = append(r.prints, fingerprint) })
 }
 
 // Join says that the last frames will be posted as one.
