@@ -91,7 +91,7 @@ func (h *Host) scoutOwned(market uint16, account uint32, ownBits uint, count uin
 	if h.scout.branches <= 0 {
 		return
 	}
-	h.scout.branches--
+	h.scout.branches -= 2 // the way to the first order, and that order
 	at := h.site(market)
 	s := h.search(toSpread, at.at(ordersOf(account).cell), market)
 	s.key, s.account, s.bits, s.count = at.orderKey(account, 0), account, uint8(ownBits), count

@@ -166,7 +166,7 @@ func (s *Split) Serve(h *Host, desk int) []uint8 {
 	s.scratch.WillRead(at.Txs)
 	h.post.open(&s.scratch.draws)
 	h.scout.height = x.height
-	h.scoutOnly(&h.scratch, at.Txs, at.Work+spare)
+	h.scoutOnly(&h.scratch, at.Txs, spare)
 	for _, i := range at.Txs {
 		x.spendFrom(s.scratch.draws[:], int(i))
 		d := x.draw
@@ -204,7 +204,7 @@ func (s *Split) Close(h *Host, shard int) {
 func (s *Split) Finish(h *Host) {
 	var x exchange
 	s.deliverWaiting(&x, h)
-	h.scoutOnly(&h.scratch, Places(s.scratch.Turn.Txs, len(s.scratch.Entries)), s.scratch.Work)
+	h.scoutOnly(&h.scratch, Places(s.scratch.Turn.Txs, len(s.scratch.Entries)), s.scratch.Turn.Spare)
 	x.runTail(&h.scratch, s.scratch.Entries, nil, false, s.scratch.Turn.Spare)
 	x.end()
 	h.recordFrame(Applied)
