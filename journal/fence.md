@@ -44,6 +44,10 @@ lifts its group above all dates, at the cost of one election.
 A start of most sequencers, the first included, accepts nothing for a block or two, and not at all while the ledger takes no chunk.
 The extra election took 24 and 51 ms in two test clusters on a busy machine. A failover does no more than before: `TestAFailoverNeedsNoFence` has one accept while the ledger takes no chunk.
 
+On real processes, three sequencers of 0.4.0 were upgraded one by one under payments, with nine joint kills and one emptied disk among old, mixed and new releases.
+All 56,870 accepted payments were posted. With 2 s blocks on two overloaded cores, three joint starts took 11.8 to 19.1 s before, and 17.7 to 18.6 s after.
+Those are too noisy to show the fence's share, and steal was not recorded.
+
 ## What it does not replace
 
 The pledge stays, and so does [SQ523](bugs/SQ523-a-sequencer-with-no-good-pledge-waits-for-a-dead-peer.md). The review guessed otherwise. A fence

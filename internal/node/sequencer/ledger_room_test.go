@@ -52,12 +52,13 @@ func TestAllThatIsAcceptedIsPostedBeforeTheLedgersBacklogIsFull(t *testing.T) {
 	})
 	leader, _, _ := c.roles()
 	p, up := &payer{cluster: c}, c.ledger.Client()
-	c.await("the ledger is full", func() bool {
+	full := func() bool { return must(up.Cursors(t.Context())).Backlogged }
+	for !full() { // however slowly, so long as it goes on
+		c.await("more is accepted, or the ledger is full", func() bool { return p.offer(leader) == nil || full() })
 		for refused := false; !refused; {
 			refused = p.offer(leader) != nil
 		}
-		return must(up.Cursors(t.Context())).Backlogged
-	})
+	}
 	c.awaitHeight(leader, c.height()+5)
 	require.Equal(t, api.Refusal_PAUSED, p.offer(leader).GetCode())
 	c.pruned = true // the audit waits for a node that is ready
