@@ -63,11 +63,14 @@ func (o *Operator) combTx() tx {
 		kind = frame.Cancel
 	}
 	near, nth := uint64(o.nearPrices()), 0
-	return o.repeat(o.dealers[1+dealer], each, func() frame.Op {
+	return o.repeat(o.comber(dealer), each, func() frame.Op {
 		op := inMarket(first + nth%markets)
 		op.Kind, op.OrderID, op.Price = kind, uint32(nth/markets)<<(4*(digits-1))|tooth, nearFrom+o.rng.Uint64N(near)
 		if o.Attack.isInLanes() {
 			op.Market, op.Price = uint16(o.laneOf(dealer, first+nth%lanes)), lanePrices[op.Price%2]
+		}
+		if o.Attack == Depths && lanes == each { // a lane has one comb, and short ids let a frame hold all its work
+			op.OrderID = tooth
 		}
 		nth++
 		return op
