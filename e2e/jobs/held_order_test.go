@@ -36,7 +36,9 @@ func TestAnOrderHeldUntilAfterAForcedCancelDoesNotRest(t *testing.T) {
 			}
 		}
 		posted(true)
-		deliver()
+		for deliver().GetRefusal().GetCode() == api.Refusal_TOO_SOON { // until its last block has passed
+			time.Sleep(10 * time.Millisecond)
+		}
 		order := posted(false)
 		err := cmd.Wait()
 

@@ -298,6 +298,17 @@ test("under load, with nodes killed and paused, all is posted once and no feed h
     livesUntil.set(tx.id, least);
     sent.push(tx);
   };
+  // One whose life is all but over is refused, and an empty transaction then takes its nonce.
+  const refused = new Set<string>();
+  const unlessTooSoon = (tx: quayside.Sent, wait: Promise<unknown>) =>
+    wait.catch((error: unknown) => {
+      assert.ok(error instanceof quayside.NotTakenError && error.message.includes("TOO_SOON"), String(error));
+      refused.add(tx.id);
+    });
+  const outlast = async (mark: number) => {
+    const tx = await eventually(() => sent[mark]);
+    await unlessTooSoon(tx, tx.outcome());
+  };
   let rounds = 0;
   const load = (async () => {
     while (!faults.over) {
@@ -318,8 +329,7 @@ test("under load, with nodes killed and paused, all is posted once and no feed h
   })();
   const outage = async (role: "sequencer" | "verifier", index: number) => {
     await devnet.kill(role, index);
-    const mark = sent.length + 100;
-    await (await eventually(() => sent[mark])).outcome();
+    await outlast(sent.length + 100);
     await devnet.restart(role, index);
   };
   try {
@@ -334,8 +344,7 @@ test("under load, with nodes killed and paused, all is posted once and no feed h
       ["verifier", 1],
     ] as const) {
       devnet.signal(role, index, "SIGSTOP");
-      const mark = sent.length + 100;
-      await (await eventually(() => sent[mark])).outcome();
+      await outlast(sent.length + 100);
       devnet.signal(role, index, "SIGCONT");
     }
   } finally {
@@ -343,13 +352,14 @@ test("under load, with nodes killed and paused, all is posted once and no feed h
     await load;
   }
 
-  await Promise.all(sent.map((tx) => tx.posted()));
+  await Promise.all(sent.map((tx) => unlessTooSoon(tx, tx.posted())));
   const balances = [await dollars(carrier.signer.account), await dollars(shipper.signer.account)];
   const end = await client.book("LAX-USD", { depth: 1000 });
   await eventually(() => seen.posted.length >= sent.length && book?.next === end.position?.transactions);
   const done = { payments: 0n, buys: 0n, sells: 0n };
   let expired = 0;
-  for (const { id, height, lastBlock, operations } of seen.posted) {
+  const taken = seen.posted.filter(({ id }) => livesUntil.has(id));
+  for (const { id, height, lastBlock, operations } of taken) {
     assert.ok(lastBlock >= (livesUntil.get(id) ?? 0n), `${id} had too short a life`);
     const right = height > lastBlock ? "expired" : "ok";
     if (height > lastBlock) {
@@ -364,19 +374,20 @@ test("under load, with nodes killed and paused, all is posted once and no feed h
   }
   const trades = done.buys < done.sells ? done.buys : done.sells;
   assert.deepEqual(balances, [paid + done.payments + trades, held - done.payments - done.buys]);
-  assert.ok(expired > 0 || Object.values(done).every((count) => count === BigInt(rounds)));
+  assert.ok(expired + refused.size > 0 || Object.values(done).every((count) => count === BigInt(rounds)));
   await eventually(() => seen.trades >= trades);
   stop.abort();
   await watchers;
   assert.ok(seen.posted.every(({ number }, i) => number === start + BigInt(i)));
-  assert.deepEqual(seen.posted.map(({ id }) => id).sort(), sent.map(({ id }) => id).sort());
+  assert.deepEqual([...taken.map(({ id }) => id), ...refused].sort(), sent.map(({ id }) => id).sort());
+  assert.equal(seen.posted.length, sent.length);
   assert.equal(BigInt(seen.trades), trades);
   const levels = (side: quayside.Book["asks"] = []) => side.map(({ price, lots }) => [price, lots]);
   const unmatched = done.buys > trades ? [[1n, done.buys - trades]] : [];
   assert.deepEqual([levels(book?.bids), levels(book?.asks)], [unmatched, levels(end.asks)]);
   assert.ok(trades > 0 && seen.resets > 1 && seen.fills > 0 && end.asks.length > 1);
   t.diagnostic(
-    `${sent.length} transactions, ${expired} expired, ${seen.reads} reads, ${seen.resets} provisional resets`,
+    `${sent.length} transactions, ${expired} expired, ${refused.size} too soon, ${seen.reads} reads, ${seen.resets} resets`,
   );
 });
 

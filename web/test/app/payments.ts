@@ -106,8 +106,11 @@ export function paymentJobs({ client, newPhone, newTab }: App): void {
     await phone.see("Not sent", "safe to do it again");
     const request = await held;
     const headers = { "Content-Type": "application/proto" };
-    await fetch(request.url(), { method: "POST", headers, body: new Uint8Array(request.postDataBuffer() ?? []) });
-    const late = await eventually(() => client.transaction({ key, sequence }).catch(() => undefined));
+    // A leader that is a block behind the verifier refuses it as too soon.
+    const late = await eventually(async () => {
+      await fetch(request.url(), { method: "POST", headers, body: new Uint8Array(request.postDataBuffer() ?? []) });
+      return client.transaction({ key, sequence }).catch(() => undefined);
+    });
     assert.equal(late.transaction?.operations[0]?.outcome, "expired");
     await phone.close();
   });
