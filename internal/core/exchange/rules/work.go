@@ -26,7 +26,7 @@ const (
 	// sweepWork is how far a transaction may sweep while a cancel-all is still to come in it.
 	sweepWork = frame.TxWork / 2
 
-	// UnitInstructions is the most that one unit may take in the machine.
+	// UnitInstructions is the most that one unit may take in the machine, unless a whole frame of its kind is tested.
 	UnitInstructions = 1300
 )
 
