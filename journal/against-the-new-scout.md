@@ -56,7 +56,7 @@ neighbour ended early gave 1.70 to 2.57 s.
 - **`depths`** does real work, so no change to the scout's budget removes it. It writes 71 MiB of journal where `crosses` writes 61.
 
 Not built: bluffs beside real spare work, which can still use up its budget; sweeps and tripped switches, which have no scout, but whose
-8 units an order seem to pay for their misses; and addresses that share a set of the cache. Nothing was timed in turns or on a swollen state.
+8 units an order seem to pay for their misses; and addresses that share a set of the cache. No block was timed in turns or on a swollen state.
 
 ## Larger witnesses and longer frames
 
@@ -64,6 +64,7 @@ Not built: bluffs beside real spare work, which can still use up its budget; swe
 | --- | --- | --- | --- | --- |
 | `snipes` | 41,513 | 5.8 | 10.4 | 172 |
 | `depths` | 59,775 | 7.9 | 12.1 | 168 |
+| `depths`, on a swollen state of 300,000 accounts, with less beside it | 67,450 | 7.8 | 12.9 | 120 |
 
 The first guess was that failing orders would give the largest witness. They came to 37,000 cells, because ids of five bytes filled the
 frame at two thirds of its work.
