@@ -9,7 +9,7 @@ import { accountTools, replaceSpare } from "./accounts.js";
 import { amend, answer } from "./fees.js";
 import { STORED_DEVICE, takeOver } from "./keys.js";
 import type { App, Phone } from "./stage.js";
-import { LEDGER_SUBMIT, ledgerBalance, newAddress, providerIsUp, reviewWithdrawal } from "./withdrawals.js";
+import { blockSends, ledgerBalance, newAddress, providerIsUp, reviewWithdrawal } from "./withdrawals.js";
 
 /** Release 0.4.0 stored an inherited purse like any other. */
 const AS_RELEASED = `(async () => {
@@ -37,7 +37,7 @@ export function purseJobs(app: App): void {
   test("a revoked phone's next account cannot redirect its withdrawal, which a new phone sees with no reload", async (t) => {
     const [old, next] = await Promise.all([phoneFor(t), phoneFor(t)]);
     const [{ spare }, to] = await Promise.all([old.signUp(), newAddress()]);
-    await old.page.route(LEDGER_SUBMIT, (route) => route.abort());
+    const unblock = await blockSends(old);
     await withdrawUnsold(old, to);
     await takeOver(next, spare);
     await next.tap("Use this phone");
@@ -48,8 +48,7 @@ export function purseJobs(app: App): void {
     for (const stored of ["now", "by the released app"]) {
       await old.page.reload();
       await old.see("100 LAX", /^Deposit|^From /);
-      await old.page.waitForRequest(LEDGER_SUBMIT);
-      await old.page.waitForResponse("**/quayside.v1.LedgerService/GetAccount");
+      await eventually(() => old.page.evaluate<boolean>("window.blockedSends > 20")); // several tries at every node
       assert.equal(await old.page.getByLabel("Ledger address").count(), 0, `it offers money that was stored ${stored}`);
       await old.page.evaluate(AS_RELEASED);
     }
@@ -59,7 +58,7 @@ export function purseJobs(app: App): void {
         purses.filter((purse) => purse.phone !== phone.publicKey && purse.secret.usages.includes("sign")).length)`);
       assert.equal(signers, 0, "a program in the revoked phone's browser can still sign for its purse");
     });
-    await old.page.unrouteAll({ behavior: "ignoreErrors" });
+    await unblock();
     assert.equal(await eventually(() => ledgerBalance(app, to)), 90_000n - client.chain.ledgerFee);
   });
 

@@ -34,6 +34,21 @@ export async function ledgerBalance({ devnet }: App, address: string): Promise<b
   return BigInt(((await answer.json()) as { balances?: string[] }).balances?.[0] ?? 0);
 }
 
+/** Fails the phone's sends on the ledger, in the page: one that reloads or closes gets requests past its routes. */
+export async function blockSends({ page }: Phone) {
+  const script = `{
+    const { fetch } = window;
+    window.fetch = (url, options) => {
+      if (!localStorage.blocksSends || !String(url).endsWith("LedgerService/Submit")) return fetch(url, options);
+      window.blockedSends = (window.blockedSends ?? 0) + 1;
+      return Promise.reject(new TypeError("blocked"));
+    };
+  } 0`;
+  await page.addInitScript(script);
+  await page.evaluate(`localStorage.blocksSends = 1; ${script}`);
+  return () => page.evaluate("delete localStorage.blocksSends");
+}
+
 export const providerIsUp = ({ client }: App) =>
   eventually(() => client.quoteWithdrawal({ asset: 0, units: 50_000 }).catch(() => undefined));
 
@@ -105,7 +120,6 @@ export function withdrawalJobs(app: App): void {
     const phone = await app.newPhone();
     const [{ account, spare }, first, second] = await Promise.all([phone.signUp(), newAddress(), newAddress()]);
     async function withdrawUntilSold(amount: string, to: string): Promise<bigint> {
-      await phone.page.route(LEDGER_SUBMIT, (route) => route.abort());
       await reviewWithdrawal(phone, "Fast", amount, to);
       const promised = await phone.page.locator("dd b").innerText();
       await phone.look("withdraw-fast");
@@ -116,13 +130,15 @@ export function withdrawalJobs(app: App): void {
       return client.catalog.parseAmount(promised).units;
     }
     await providerIsUp(app);
+    const unblock = await blockSends(phone);
     const promised = await withdrawUntilSold("400.00", first);
     await phone.page.reload();
-    await phone.page.unrouteAll({ behavior: "ignoreErrors" });
+    await unblock();
     await phone.see("Arrived.");
     await phone.look("withdrawn");
     assert.equal(await eventually(() => ledgerBalance(app, first)), promised);
 
+    await blockSends(phone);
     const stranded = await withdrawUntilSold("600.00", first);
     await phone.close();
     const next = await app.newPhone();

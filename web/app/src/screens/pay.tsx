@@ -60,11 +60,12 @@ async function planInvoice({ client, account, actions }: Session, payment: Payme
   const { payee, received, follows } = payment;
   const invoice = invoiceOf(payment.invoice, payee);
   const { shared, parts, all } = referencesOf(invoice, payee);
-  const sending = beingPaid(actions, payee, all);
+  const { used, fee, rulesEdition, nextNumber } = await client.references(account, all);
+  const unused = all.filter((_, at) => !used.some(({ index }) => index === at));
+  const sending = beingPaid(actions, payee, unused);
   if (sending) {
     throw new Error(`this invoice is being paid already: “${sending.title}” is on its way. Wait for its receipt`);
   }
-  const { used, fee, rulesEdition, nextNumber } = await client.references(account, all);
   const paid = used.filter(({ to }) => to === payee);
   const sumOf = (payments: { asset: number; amount: bigint }[]) =>
     payments.map(({ asset, amount }) => client.catalog.formatAmount(asset, amount)).join(" and ");
@@ -86,9 +87,7 @@ async function planInvoice({ client, account, actions }: Session, payment: Payme
     }
   }
   // Two phones that have seen the same payments choose the same reference, so the chain makes only one of theirs.
-  const reference = (paid.length > 0 ? parts : [invoice, shared]).find(
-    (one) => !used.some(({ index }) => all[index] === one),
-  );
+  const reference = (paid.length > 0 ? parts : [invoice, shared]).find((one) => unused.includes(one));
   if (reference === undefined) {
     throw new Error("this invoice number has been used too often. Agree on another with the payee");
   }
