@@ -81,4 +81,5 @@ verifiers, so whole frames were tried:
 | either as a turn, with no such filler | 13.15 and 13.17 |
 | bids, whose deep price takes five bytes; as a turn | 12.53; 11.86 |
 
-So it fits, with 12% to spare, and a test now runs the first. The image is frozen, so the ceiling cannot be met again.
+These fit, with 12% to spare, and a test now runs the first. The image is frozen, so the ceiling cannot be met again.
+They were not the worst: a dearer order and a denser filler [run out of steps](bugs/GM900-a-legal-frame-runs-out-of-steps.md).
