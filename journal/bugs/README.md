@@ -39,6 +39,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [GM91](GM91-false-deeds-stop-sales.md) | false deeds stop every sale for a window | partly fixed |
 | [CL20](CL20-a-hashed-reference-in-capitals.md) | a paid file was paid again once its references were in capitals | partly fixed |
 | [SQ523](SQ523-a-sequencer-with-no-good-pledge-waits-for-a-dead-peer.md) | a sequencer with no good pledge waits for a dead peer | open |
+| [SQ860](SQ860-an-abandoned-log-is-searched-entry-by-entry.md) | an abandoned log is searched entry by entry, so its node rejoins slowly | open |
 | [SQ200](SQ200-no-hold-after-every-sequencer-was-out-of-reach.md) | no hold followed a time in which every sequencer was out of reach | partly fixed |
 | [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |
 | [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | partly fixed |
