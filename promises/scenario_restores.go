@@ -60,12 +60,12 @@ func (r *Run) restoreAtOnce(ledgers, others []*Node) (story string) {
 	return story
 }
 
-// noteLoss records it if two or three sequencers are among some killed nodes that are to lose their disks.
+// noteLoss records it if most sequencers are among some killed nodes that are to lose their disks.
 func (r *Run) noteLoss(victims []*Node) {
-	switch left := slices.DeleteFunc(r.sequencers(), func(n *Node) bool { return slices.Contains(victims, n) }); len(left) {
-	case 0:
+	switch left := slices.DeleteFunc(r.sequencers(), func(n *Node) bool { return slices.Contains(victims, n) }); {
+	case len(left) == 0:
 		r.rec.add(Event{Loss: &Mark{}})
-	case 1:
+	case len(left) <= len(r.sequencers())/2:
 		status := r.sequencerStatus(left[0])
 		r.rec.add(Event{Loss: &Mark{Ticket: status.AcceptedTicket, LogID: status.Posted.LogID}})
 	}
