@@ -62,6 +62,26 @@ The five rows from 0cd8847 to 794b963 had six cores of their own, on a busy mach
 The runs on 8e6fe30, 9edb7da and fc5e910 had five cores of a crowded machine, and the full run on 8e6fe30 was packed as if for seven (`-cores 7`). A whole CI run shared those cores during the first two runs,
 and that full run's first nine minutes: all that it lists through `restarts`. The load average was between 80 and 520.
 
+## The fence, the marks and the staged leader
+
+[Their own page](185eb63.md) has the promises, the causes and the tests that were changed. The last row is the last run.
+
+| build | seed and verdicts | scenarios | broken |
+| --- | --- | --- | --- |
+| 185eb63 | [52291445](185eb63-52291445.txt) | `restored-sequencers`, `restored-some`, `upgrade`, `restored-most` | none |
+| 185eb63 | [498748327](185eb63-498748327.txt) | `fence`, `marks`, `fence-of-five` | in `fence-of-five`, NODE-1, POST-8 |
+| 185eb63 | [128956772](185eb63-128956772.txt) | `halt`, `fence-upgrade`, `outages` | none |
+| de07808 | [40180149](de07808-40180149.txt) | `expiring`, `turns`, `busy-leader` | none |
+| 324df42, as a control | [10893544](324df42-10893544.txt) | `fence-of-five`, `fence` | in `fence`, POST-2, for want of the fence |
+| de07808 | [349166496](de07808-349166496.txt) | `overload`, `dead-man`, `busy-leader` | none |
+| 324df42, as a control | [428988250](324df42-428988250.txt) | `lost-chunk` | in `lost-chunk`, POST-2, for want of the fence |
+| de07808 | [22039710](de07808-22039710.txt) | `lost-chunk` | in `lost-chunk`, POST-2, for want of the fence |
+| 2e78f5a | [46876014](2e78f5a-46876014.txt) | `lost-chunk` | none |
+| 2e78f5a | [117701480](2e78f5a-117701480.txt) | `fence`, `fence-of-five`, `faults` | none |
+| d929b0d | [566825736](d929b0d-566825736.txt) | `turns`, `busy-leader` | none |
+| d929b0d | [48414278](d929b0d-48414278.txt) | `halt`, `lost-chunk`, `gateways` | none |
+| d929b0d | [802562000](d929b0d-802562000.txt) | `more-nodes`, `power`, `stale-quotes`, `references`, `restored-ledger`, `lost-key`, `rolled-back`, `beside-dead`, `pruned`, `restarts`, `backlog` | none |
+
 ## Edition 2, as it was built
 
 These runs had three cores of a busy machine, and most sent 1,000 to 2,000 transactions a second. Each scenario was written from the promises and the authors' notes, and some ran before their feature was whole.
