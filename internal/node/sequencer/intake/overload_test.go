@@ -28,17 +28,18 @@ func startLed(t *testing.T, route func(*job.Job)) *Gate {
 func TestWhileTheLedgerIsAwayFewSignaturesAreChecked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		verdict := job.NoLedger
+		payment := [][]byte{frame.Sign(key, frame.ChainID{}, frame.DomainSequenced, 1, 0, []frame.Op{{Kind: frame.Transfer, Account: 2, Amount: 1}})}
 		g := startLed(t, func(j *job.Job) {
 			j.Fill(verdict)
 			j.Done(true)
 		})
 		for range 50 {
-			require.Equal(t, 1, count(g.Admit("a", "", signed(1, 1)), job.NoLedger))
+			require.Equal(t, 1, count(g.Admit("a", "", payment), job.NoLedger))
 		}
 		require.EqualValues(t, 1, g.Checked())
 		verdict = job.Accepted
 		time.Sleep(echoTime)
-		require.Equal(t, 1, count(g.Admit("a", "", signed(1, 1)), job.Accepted))
+		require.Equal(t, 1, count(g.Admit("a", "", payment), job.Accepted))
 	})
 }
 
