@@ -39,14 +39,15 @@ func (v noKeys) GetEscrow(ctx context.Context, _ *api.GetEscrowRequest) (*api.Ge
 
 // The verifier is so far ahead that a command need not wait for blocks to believe it.
 func TestACancelRefusesAKeyNumberThatDoesNotExist(t *testing.T) {
-	refusesAMissingNumber(t, 50, 1_000_000)
+	refusesAMissingNumber(t, 50, 1_000_000, "5s")
 }
 
+// Believing this verifier takes two or three blocks of 2 s, and the command allows it 13 s.
 func TestACancelRefusesAMissingKeyNumberAtTheDefaultBlockTime(t *testing.T) { // RU800
-	refusesAMissingNumber(t, genesis.Default().BlockMillis, 0)
+	refusesAMissingNumber(t, genesis.Default().BlockMillis, 0, "15s")
 }
 
-func refusesAMissingNumber(t *testing.T, blockMillis int, height uint64) {
+func refusesAMissingNumber(t *testing.T, blockMillis int, height uint64, timeout string) {
 	t.Chdir(t.TempDir())
 	keys := validatortest.Keys(1)
 	g := validatortest.Genesis(keys)
@@ -59,7 +60,7 @@ func refusesAMissingNumber(t *testing.T, blockMillis int, height uint64) {
 	_, err := ledger.Client().Block(t.Context(), 1)
 	require.NoError(t, err)
 
-	_, stderr, code := try(strings.Fields("order cancel-all --force --key a.key --key-number 40000 --timeout 1m --network .")...)
+	_, stderr, code := try(strings.Fields("order cancel-all --force --key a.key --key-number 40000 --network . --timeout " + timeout)...)
 	require.Equal(t, 2, code, "it was not refused: %s", stderr)
 	require.Contains(t, stderr, "there is no key number 40000")
 }

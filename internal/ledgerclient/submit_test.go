@@ -60,17 +60,29 @@ func TestSubmitReachesSlowNodesInOrderWithoutWaiting(t *testing.T) {
 	}
 }
 
+// mostTries is how many fit in a span, if each pause is at least half of one that doubles from 20 ms up to longest.
+func mostTries(span, longest time.Duration) (tries int64) {
+	for pause := 20 * time.Millisecond; span >= 0; pause = min(2*pause, longest) {
+		tries, span = tries+1, span-pause/2
+	}
+	return tries
+}
+
 func TestANodeThatWasAwayGetsWhatIsRecentAndNothingStale(t *testing.T) {
 	var away atomic.Bool
-	var refused atomic.Int64
+	var refused map[string]*atomic.Int64
 	received := make(chan string, 9)
 	g := validatortest.Genesis(validatortest.Keys(4))
 	open := func(blockMillis int) *ledgerclient.Client {
 		g.BlockMillis = blockMillis
+		counts := map[string]*atomic.Int64{"a": {}, "b": {}, "c": {}}
+		refused = counts
 		up := must(ledgerclient.New(g, []string{mockNode(t, func(w http.ResponseWriter, r *http.Request) {
 			rewrite(must(io.ReadAll(r.Body)), &api.LedgerSubmitRequest{}, func(m *api.LedgerSubmitRequest) {
 				if away.Load() {
-					refused.Add(1)
+					for _, tx := range m.Transactions {
+						counts[string(tx)].Add(1)
+					}
 					if len(m.Transactions) == 0 {
 						t.Error("an empty request was sent")
 					}
@@ -89,7 +101,6 @@ func TestANodeThatWasAwayGetsWhatIsRecentAndNothingStale(t *testing.T) {
 	for blockMillis, want := range map[int][]string{60_000: {"a", "b", "c"}, 30: {"c"}} {
 		up := open(blockMillis)
 		away.Store(true)
-		refused.Store(0)
 		began := time.Now()
 		for _, tx := range []string{"a", "b"} {
 			if err := up.Submit(t.Context(), []byte(tx)); !errors.Is(err, ledgerclient.ErrUnreachable) {
@@ -97,8 +108,12 @@ func TestANodeThatWasAwayGetsWhatIsRecentAndNothingStale(t *testing.T) {
 			}
 		}
 		time.Sleep(300 * time.Millisecond)
-		if got, took := refused.Load(), time.Since(began); blockMillis == 60_000 && got > 5+int64(took/(160*time.Millisecond)) {
-			t.Errorf("the node was asked %d times in %v while it was away", got, took)
+		longest := map[int]time.Duration{60_000: 500 * time.Millisecond, 30: 50 * time.Millisecond}[blockMillis]
+		for tx, count := range refused {
+			got, kept := count.Load(), min(time.Since(began), 2*g.BlockTime())
+			if most := mostTries(kept, longest); got > most {
+				t.Errorf("with blocks of %d ms, the node was sent %s %d times in %v while it was away, and not at most %d", blockMillis, tx, got, kept, most)
+			}
 		}
 		away.Store(false)
 		_ = up.Submit(t.Context(), []byte("c")) // the last refusal may still be on its way

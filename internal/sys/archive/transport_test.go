@@ -95,6 +95,7 @@ func TestAnObjectThatTheStoreCannotReadIsDamaged(t *testing.T) { // ER103
 		}
 		return false
 	})
+	require.Equal(t, 30*time.Second, a.UnreadableAfter, "it must come to that by default too")
 	a.Persistence, a.UnreadableAfter = 0, time.Nanosecond
 	f := put(t, a, "file", noise(page))
 	lost.Store(true)
