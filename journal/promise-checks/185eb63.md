@@ -33,6 +33,11 @@ de07808 is the staged leader before it met the fence, and failed `lost-chunk` in
 - **POST-8** there was the scenario's mistake. One disk kept a ticket through a first loss, and all five were lost before it was posted. The judges let only
   the first loss excuse a ticket. They are unchanged, and the scenario now takes the same disks twice.
 
+## What was broken on d929b0d
+
+**POST-4** in `storm`: 6 of 82,758 requests had no answer in 10 s. The cause was not found. It then held on 324df42 and on ae4ed89, side by side on a machine
+that was quieter by the end. That clears nothing, so it needs a run on idle cores.
+
 ## Tests that were changed
 
 | test | as strict? |
@@ -44,6 +49,7 @@ de07808 is the staged leader before it met the fence, and failed `lost-chunk` in
 | `loseBlocksBesideLiars` | Yes for a machine that has rebooted, which it now always stages. `marks` has the old disk that keeps its mark, with no liars. |
 | `TestNothingIsPostedToALedgerThatLacksBlocksWhichWereSeen`, `TestALedgerThatLostEveryCopyOfAChunk...` | Yes. They leave out only the first fence. |
 | `TestAllThatIsAcceptedIsPostedBeforeTheLedgersBacklogIsFull`, which is new | Its assertions are. Its one deadline became one for each step. |
+| `intake.TestWhileTheLedgerIsAwayFewSignaturesAreChecked` | It failed, since its filler was a cancel. It now sends a payment, with the same assertions. So a request that begins with a cancel is no longer spared its checks in a stall. |
 | the leader's tests of expiry | Yes, or stricter. The deadline is later, so is the block, and most now require that the transaction is accepted. |
 | `e2e/released` | Yes. It takes a JSON 0 for a missing field, and any other change still shows. |
 | the shared cases in `e2e` | Yes. An order that was not taken need have no last block. |

@@ -81,6 +81,10 @@ and that full run's first nine minutes: all that it lists through `restarts`. Th
 | d929b0d | [566825736](d929b0d-566825736.txt) | `turns`, `busy-leader` | none |
 | d929b0d | [48414278](d929b0d-48414278.txt) | `halt`, `lost-chunk`, `gateways` | none |
 | d929b0d | [802562000](d929b0d-802562000.txt) | `more-nodes`, `power`, `stale-quotes`, `references`, `restored-ledger`, `lost-key`, `rolled-back`, `beside-dead`, `pruned`, `restarts`, `backlog` | none |
+| d929b0d | [250104424](d929b0d-250104424.txt) | `pay`, `storm`, `one-key`, `links`, `decrees`, `cheats` | in `storm`, POST-4 |
+| 324df42, as a control | [115683365](324df42-115683365.txt) | `storm` | none |
+| ae4ed89 | [541381551](ae4ed89-541381551.txt) | `storm` | none |
+| ae4ed89 | [171150160](ae4ed89-171150160.txt) | `halt`, `lost-chunk`, `upgrade`, `turns`, `fence` | none |
 
 ## Edition 2, as it was built
 
