@@ -42,7 +42,7 @@ that was quieter by the end. That clears nothing, so it needs a run on idle core
 
 | test | as strict? |
 | --- | --- |
-| `ledgerclient.TestANodeThatWasAwayGetsWhatIsRecentAndNothingStale` | **No.** It allowed a node that was away 2 transactions. It now bounds only the requests, and only in its case with long blocks. That follows the design: a queue asks again with up to 4 MiB, where it asked with nothing to spare the link of a node that catches up. No test holds that cost now. |
+| `ledgerclient.TestANodeThatWasAwayGetsWhatIsRecentAndNothingStale` | **No.** It allowed a node that was away 2 transactions. Since 79c75e2 it bounds each transaction's tries instead, at both block times. That follows the design: a queue asks again with up to 4 MiB, where it asked with nothing to spare the link of a node that catches up. |
 | the two tests of wrong clocks, in `replication` | Deleted with the clocks. `TestAnAbandonedLogNeverOutranksTheOneThatFollowedIt` is stricter, since it checks what is posted. |
 | `TestBranchesFromOneBackupTakeDifferentTerms` | Yes, in three cases for one. |
 | the expected failures SQ768, ER114 and LE260 | Stricter: each must now pass. LE260 stays open for a reboot. |
