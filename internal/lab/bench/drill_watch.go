@@ -215,8 +215,8 @@ func (w *drillWatch) finish(referee *referee) {
 		r.VerifierRSSMB = max(r.VerifierRSSMB, node.PeakRSS()>>20)
 	}
 	operator, liars := WholeDrill(uint32(math.Ceil(w.gain()))) // a width is drilled with turns and without
-	if operator.Turns != 0 && w.Hostile.Attack == hostile.Hog {
-		operator.Attack = hostile.Hog // which is as slow
+	if other := otherSlowest[operator.Attack]; w.Hostile.Attack == other {
+		operator.Attack = other
 	}
 	r.Eased = []string{}
 	ease := func(when bool, how string) {
