@@ -1,5 +1,5 @@
 # GM900: a legal frame runs out of steps
-Status: open
+Status: partly fixed
 
 **How it showed.** A search for the dearest frame, after [one order passed the ceiling](../against-the-new-scout.md). Native replay applies the frame.
 The guest reaches its 2^24th step first, so the machine voids it. The ledger goes by the machine, so the root that honest verifiers
@@ -41,7 +41,14 @@ No upper bound was shown. A forced frame has half the gas and at most 256 operat
 
 **Test.** `machine.TestHeaviestOrdersBesideExpiredOperationsOfOneByteFitTheStepLimit`, which is expected to fail.
 
-**Ways to fix it.** None is built.
+**What is built** is the last row below, for every chain: a sequencer packs at most 6,144 gas in a frame. The dearest frame of that size, with the
+densest filler, takes 14.50 million steps. Ordinary frames have about 1,400 gas, so they are as before. `TestHeaviestFrameThatASequencerPacksLeavesATenthOfTheSteps`
+and the leader's `TestFramesDeclareWhatYoungKeysAndHeavyOperationsCost` check the two halves. A hostile operator can still post a larger one.
+
+Validators could also refuse to store a chunk with such a frame, which changes no stored chain. It would strand the chunks of a sequencer
+that has not been upgraded, and it is a rule of the ledger in all but name, so it waits for the next edition's rules.
+
+**Ways to fix it.**
 
 | way | what it takes |
 | --- | --- |

@@ -40,9 +40,10 @@ const (
 	TxWork = 4096
 	// DepositWork is what a deposit frame is charged.
 	DepositWork = 16
-	// MaxFrameWork is the most that a frame may declare. With the tested ceiling
-	// of instructions for a unit, it keeps every frame under the machine's step limit.
+	// MaxFrameWork is the most that a frame may declare. The dearest such frames pass the machine's step limit (GM900).
 	MaxFrameWork = 2 * TxWork
+	// SafeFrameWork keeps every known frame under that limit, whatever its other bytes hold. A sequencer packs no more, so no client can cause an overrun.
+	SafeFrameWork = MaxFrameWork * 3 / 4
 )
 
 // Header starts a sequenced frame. It is all that the ledger reads of one.

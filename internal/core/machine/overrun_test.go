@@ -81,8 +81,8 @@ func crowdedListings(edition uint32) *venue {
 	return x
 }
 
-// firstOrders is a frame of all its gas in orders, and then of an expired operation up to so many bytes.
-func firstOrders(filler frame.OpKind, bytes int) frame.Placed {
+// firstOrders is a frame of that much work in orders, and then of an expired operation up to so many bytes.
+func firstOrders(work int, filler frame.OpKind, bytes int) frame.Placed {
 	var signed [][]byte
 	size := frame.Overhead
 	add := func(key, lastBlock uint64, ops []frame.Op, limit int) bool {
@@ -95,7 +95,7 @@ func firstOrders(filler frame.OpKind, bytes int) frame.Placed {
 	}
 	for trader := range overrunTraders {
 		var ops []frame.Op
-		for n := trader; n < frame.MaxFrameWork/exchange.OrderWork; n += overrunTraders {
+		for n := trader; n < work/exchange.OrderWork; n += overrunTraders {
 			ops = append(ops, inMarket(uint16(overrunFrom+n/overrunTraders), sell(0, overrunPrice)))
 		}
 		add(uint64(overrunAccounts+1+trader), 0, ops, frame.MaxFrameSize)
@@ -105,7 +105,7 @@ func firstOrders(filler frame.OpKind, bytes int) frame.Placed {
 			count--
 		}
 	}
-	return frame.Placed{First: true, Height: 2, Bytes: aggregate(signed, slices.Repeat([][32]byte{publicKey(0)}, len(signed)), frame.MaxFrameWork)}
+	return frame.Placed{First: true, Height: 2, Bytes: aggregate(signed, slices.Repeat([][32]byte{publicKey(0)}, len(signed)), uint32(work))}
 }
 
 // An expired operation costs no gas, and one of a single byte takes the most instructions for its size.
@@ -113,11 +113,21 @@ func TestHeaviestOrdersBesideExpiredOperationsOfOneByteFitTheStepLimit(t *testin
 	knownbug.Expect(t, knownbug.Bug{ID: "GM900", Symptom: "ran out of steps"}, func(t *testing.T) {
 		x := crowdedListings(exchange.Edition)
 		for _, bytes := range []int{12 << 10, 14 << 10, frame.MaxFrameSize} {
-			x.frames = []frame.Placed{firstOrders(frame.RevokeOtherKeys, bytes)}
+			x.frames = []frame.Placed{firstOrders(frame.MaxFrameWork, frame.RevokeOtherKeys, bytes)}
 			runs, did := x.replay(t) // which requires that it ends in time
 			require.Equal(t, []exchange.Outcome{exchange.OK, exchange.Expired}, slices.Compact(did.Outcomes))
 			require.EqualValues(t, frame.MaxFrameWork, runs[0].work)
 			t.Logf("%d bytes take %d instructions of %d", len(x.frames[0].Bytes), runs[0].end.Steps, lastStep)
 		}
 	})
+}
+
+func TestHeaviestFrameThatASequencerPacksLeavesATenthOfTheSteps(t *testing.T) { // GM900
+	x := crowdedListings(exchange.Edition)
+	x.frames = []frame.Placed{firstOrders(frame.SafeFrameWork, frame.RevokeOtherKeys, frame.MaxFrameSize)}
+	runs, did := x.replay(t)
+	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.Expired}, slices.Compact(did.Outcomes))
+	require.EqualValues(t, frame.SafeFrameWork, runs[0].work)
+	require.Less(t, runs[0].end.Steps, uint32(lastStep/10*9))
+	t.Logf("%d instructions of %d", runs[0].end.Steps, lastStep)
 }

@@ -101,7 +101,7 @@ type End struct {
 	// Steps counts the real steps, from the boot to the halt. So step Steps-1
 	// is the last real one, and step Steps is the first of the padding.
 	Steps uint32
-	// Void says why the frame was discarded, or is empty. The exchange's rules never give it cause.
+	// Void says why the frame was discarded, or is empty. The exchange's rules should never give it cause (GM900).
 	Void string
 }
 

@@ -93,7 +93,7 @@ func (b *builder) nextOf(d *drafts, f *draft, first int) tried {
 	t, end := tried{drafts: d, first: first, data: d.data(f), wanted: maxMargin}, first
 	for traded := false; end < f.end; end++ {
 		margin := marginOf(&d.Txs[end].Entry, b.work[end])
-		if t.work+b.work[end]+surcharge+t.wanted+margin > frame.MaxFrameWork || traded && d.txs[end].Key != d.txs[end-1].Key {
+		if t.work+b.work[end]+surcharge+t.wanted+margin > frame.SafeFrameWork || traded && d.txs[end].Key != d.txs[end-1].Key {
 			break
 		}
 		t.work, t.young, t.wanted = t.work+b.work[end]+surcharge, t.young+surcharge, t.wanted+margin

@@ -62,6 +62,7 @@ func TestFramesDeclareWhatYoungKeysAndHeavyOperationsCost(t *testing.T) {
 	require.Greater(t, len(headers), 1)
 	for _, h := range headers {
 		require.GreaterOrEqual(t, h.Work, uint32(h.Signatures)*(opsEach*exchange.ReferenceWork+exchange.YoungKeyWork))
+		require.LessOrEqual(t, h.Work, uint32(frame.SafeFrameWork), "GM900")
 	}
 
 	txs = nil

@@ -27,7 +27,7 @@ type parts struct {
 // take reports whether a frame that declares that much fits with them.
 func (p *parts) take(t *tried, work uint32) bool {
 	count := len(p.txs) + len(t.txs)
-	return count <= frame.MaxSignatures && p.bytes+len(t.data)+count*frame.MaxExtraSize <= frame.MaxFrameSize && p.kept+p.spare+work <= frame.MaxFrameWork
+	return count <= frame.MaxSignatures && p.bytes+len(t.data)+count*frame.MaxExtraSize <= frame.MaxFrameSize && p.kept+p.spare+work <= frame.SafeFrameWork
 }
 
 // add is given a frame as it was written, and the spare work that one should have.

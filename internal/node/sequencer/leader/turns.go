@@ -54,7 +54,7 @@ func (b *builder) turnOf(t *tried, serial uint32, room float64) (frame.Turn, uin
 		b.entries[i].Extra = b.extras[i]
 	}
 	for turn := (frame.Turn{Txs: t.turn, Spare: granted(maxMargin, room)}); turn.Spare >= minMargin; turn.Spare /= 2 {
-		if span, work := exchange.SpanOf(t.drafts.spread, b.entries, turn); work <= frame.MaxFrameWork && span+t.young < serial {
+		if span, work := exchange.SpanOf(t.drafts.spread, b.entries, turn); work <= frame.SafeFrameWork && span+t.young < serial {
 			return turn, span + t.young
 		}
 	}
