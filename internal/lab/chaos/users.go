@@ -79,8 +79,10 @@ func (s *signer) offer(ctx context.Context, txs [][]byte, waitForPosted bool) in
 	receipts := s.submit(ctx, s.anySequencer(s.random), txs, waitForPosted)
 	count := settled(receipts)
 	if count < len(receipts) && receipts[count].GetRefusal().GetCode() == api.Refusal_TOO_SOON { // as the clients do
-		refused, _ := frame.ParseTx(txs[count])
-		txs[count] = frame.Sign(s.private, s.chain, frame.DomainSequenced, refused.Key, refused.Sequence, []frame.Op{client.Nothing()})
+		// Any other has no deadline, so it stays, and a node that goes on refusing it shows.
+		if refused, _ := frame.ParseTx(txs[count]); refused.LastBlock != 0 || refused.Orders+refused.Replacements > 0 {
+			txs[count] = frame.Sign(s.private, s.chain, frame.DomainSequenced, refused.Key, refused.Sequence, []frame.Op{client.Nothing()})
+		}
 	}
 	s.revoked = s.revoked || slices.ContainsFunc(receipts[:count], saysRevoked)
 	return count

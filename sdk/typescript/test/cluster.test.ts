@@ -356,6 +356,11 @@ test("under load, with nodes killed and paused, all is posted once and no feed h
   const balances = [await dollars(carrier.signer.account), await dollars(shipper.signer.account)];
   const end = await client.book("LAX-USD", { depth: 1000 });
   await eventually(() => seen.posted.length >= sent.length && book?.next === end.position?.transactions);
+  for (const tx of sent.filter(({ id }) => refused.has(id))) {
+    const mostAhead = 6n; // two blocks, and the four of a full backlog
+    const empty = seen.posted.find(({ key, sequence }) => key === tx.key && sequence === tx.sequence);
+    assert.ok(empty && empty.height + mostAhead >= (livesUntil.get(tx.id) ?? 0n), `${tx.id} was refused too early`);
+  }
   const done = { payments: 0n, buys: 0n, sells: 0n };
   let expired = 0;
   const taken = seen.posted.filter(({ id }) => livesUntil.has(id));
