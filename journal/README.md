@@ -32,6 +32,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [floor](floor.md) | How did the floor get from 300,000 to 425,000, and what do the drills show? |
 | | [drill](drill.md) | How can liars with no engine cost a verifier the most, and which caps bear that? |
 | | [million](million.md) | What kept one challenger from passing the drill at higher caps? |
+| | [snipes](snipes.md) | Why did an honest challenger lose at the default caps, and which caps pass now? |
 | | [slower-blocks](slower-blocks.md) | Can someone who did not write the engine build a slower block than the drill's? |
 | | [against-the-new-scout](against-the-new-scout.md) | Do the merged rules, the lean thread and the exact witness keep every root, and what is slowest now? |
 | exchange | [exchange-cells](exchange-cells.md) | How are accounts and books laid out in 64-byte cells? |

@@ -150,3 +150,43 @@ The verifier's stages add up to twice its cores, so they spent half of their bus
 
 These were chosen by argument, and the losers were not built. `busy` is by the wall clock, so it includes waiting for a core: compare it with
 the process's cores. The printed limit counts the work as it is, so it is nearer than the million above, which assumes a lean thread.
+
+## The whole table, with the staged leader
+
+The same command at 144088f, three times in turn with 459b7f2, on a quiet AMD EPYC of 32 cores with no AVX-512 IFMA. The host withheld 1.1 cores in the
+first run of 144088f, and under 0.1 in the other two. Each cell gives those two, and then the first in brackets.
+
+**It accepted 12.0 million in 30 s each time, and the limit is 20.5 to 20.8 s (21.2):** the nodes' processor time over 32 cores. That has not
+changed. The serial thread was busy for 14.2 to 14.7 s (18.3), against 18.6 to 19.6 before. Nothing was given up, and no answer was wrong.
+
+| single requests, in ms | typical | slowest 1% | 459b7f2, typical | its slowest 1% |
+| --- | --- | --- | --- | --- |
+| accepted | 23 to 24 (62) | 158 to 184 (235) | 37 to 62 | 182 to 225 |
+| posted | 1,196 (1,598) | 2,184 to 2,186 (2,916) | 1,178 to 1,192 | 2,162 to 2,175 |
+| replayed | 3,047 to 3,108 (5,226) | 4,275 to 4,548 (6,665) | 2,971 to 3,354 | 4,123 to 5,007 |
+
+The third run of 459b7f2 had 1.4 cores withheld. It served 331,616 a second, and gave up the rest. So the stages' clearest gain is on a busy host, in one run each.
+
+| phase, in ms, for the median block | half | 90%, and the last | the worst block | why it was last |
+| --- | --- | --- | --- | --- |
+| 7 validators stored it | 2 | 4 to 5 (11) | 18 | none was, in over 5 blocks of 15 |
+| 3 sequencers fetched it | 4 (7) | 8 to 9 (10) | 20 | none was, in over 8 |
+| they ran it | 1,026 to 1,031 (1,295) | 1,488 to 1,581 (2,352) | 2,644 | more work: the leader, in all 15 |
+| the verifier fetched it | | 55 to 62 (77) | 329 | the only one |
+| it ran it | | 1,445 to 1,470 (3,076) | 3,508 | computing |
+| it recorded it | | 1,660 to 1,682 (3,472) | 3,907 | computing |
+
+Of the 32 cores, 19.9 to 20.9 computed, 3.5 to 3.9 were in the kernel, 0.4 waited for the disk, and 6.1 to 7.1 were idle. Loopback carried 334 to 345 MB a second, and the disk took 261 to 284.
+These are the goroutines in the last run:
+
+| node, and its cores | busy | sending | on the disk | waiting |
+| --- | --- | --- | --- | --- |
+| gateway, 1.9 | `signatures` 1.30 | 0.05 | | for earlier batches 0.36 |
+| leader, 6.2 | `recheck` 4.01, `rules` 0.49, `posted` 0.48, `order` 0.28, `decode` 0.22, `aggregate` 0.19, `sketch` 0.13, `frame` 0.09 | 0.50 | 0.32 | `order` for earlier batches 0.43 and the posted state 0.19; `rules` for input 0.43; `recheck` for keys 0.63; `posted` for readers 0.26; `answer` for Raft 0.53 |
+| follower, 1.5 | `preview` 0.51, `posted` 0.48, `decode` 0.10 | 0.59 | 0.30 | |
+| validator, 0.2 | | | 0.12 | for uploads 0.03 |
+| verifier, 4.1 | `signatures` 5.76, `execution` 0.48, `packing` 0.19, `history` 0.11, `survey` 0.10 | | 0.08 | `execution` for signatures 0.17 |
+
+- **The wait for gas is gone,** from 0.25 to 0.42 of the ordering stage to 0.06 at most. The p99 to `accepted` barely moved, and is eight times the aim of 20 ms.
+- **What stands in the way** is the second check of signatures, which is 4 of the leader's 6 cores, and the posted state's lock. That stage holds it for
+  a second of each block, and both `order` and `recheck` queue behind it.

@@ -10,7 +10,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
-| [GM900](GM900-a-legal-frame-runs-out-of-steps.md) | a legal frame runs out of steps, so the machine voids what verifiers apply | open |
+| [GM900](GM900-a-legal-frame-runs-out-of-steps.md) | a legal frame runs out of steps, so the machine voids what verifiers apply | partly fixed |
 | [CL200](CL200-a-cancel-ran-in-a-strangers-account.md) | a cancel ran in an account that a stranger had opened for the key | partly fixed |
 | [CL301](CL301-earlier-clients-on-a-restored-chain.md) | on a restored chain, clients of 0.3.0 cannot follow a deposit or a withdrawal | partly fixed |
 | [CL112](CL112-a-liar-under-two-names.md) | a lying ledger node that is listed under two names can be believed | partly fixed |
@@ -81,6 +81,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
+| [GM800](GM800-a-witness-held-the-prefetchers-guesses.md) | a witness held the prefetcher's guesses, and the challenger lost | fixed |
 | [CL82](CL82-json-clients-could-not-name-0.md) | generated JSON clients could not ask about account 0 or market 0 | fixed |
 | [RU800](RU800-a-missing-key-number-is-not-refused.md) | a cancel with a key number that does not exist is not refused | fixed |
 | [MK63](MK63-a-cancel-waited-for-a-verifier.md) | a cancel was not sent while the verifiers were down | fixed |

@@ -8,10 +8,11 @@ import (
 	"time"
 )
 
-// Size is a named set of caps, with a floor as high, and the verifier that the drill of docs/watchers/drill.md gives them.
+// Size is a named set of caps, with their floor, and the verifier that the drill of docs/watchers/drill.md gives them.
 type Size struct {
 	Name     string // the transactions a second that it serves, in 2 s blocks
 	Floor    Floor
+	Work     uint64 // in a block, if that is above the floor's
 	Width    uint32
 	Cores    int // of AMD Zen 5
 	MemoryGB int // for the largest state of 3 million accounts, 13 assets and the default room
@@ -23,7 +24,7 @@ type Size struct {
 func Sizes() []Size {
 	return []Size{
 		{Name: "110k", Floor: Floor{Frames: 9216, Signatures: 220_000, Work: 1_700_000, Bytes: 12 << 20}, Cores: 8, MemoryGB: 36, Drilled: true},
-		{Name: "400k", Floor: DefaultLimits().Floor, Cores: 12, MemoryGB: 36, Drilled: true},
+		{Name: "400k", Floor: DefaultLimits().Floor, Work: DefaultLimits().BlockWork, Cores: 12, MemoryGB: 36, Drilled: true},
 		{Name: "1m", Floor: Floor{Frames: 11_520, Signatures: 2_100_000, Work: 4_100_000, Bytes: 96 << 20}, Width: 4, Cores: 24, MemoryGB: 64},
 	}
 }
@@ -69,8 +70,9 @@ func LargestDrilledSize() Size {
 // cannot fall, so if l's is greater it gets less work, and its worst block is no heavier.
 func (l *Limits) UseSize(s Size) {
 	l.Width = max(l.Width, s.Width)
-	s.Floor.Work = s.allWork() / uint64(max(l.Width, 1))
-	l.BlockSignatures, l.BlockWork, l.Floor = s.Floor.Signatures, s.Floor.Work, s.Floor
+	narrowed := func(work uint64) uint64 { return work * uint64(max(s.Width, 1)) / uint64(max(l.Width, 1)) }
+	l.BlockSignatures, l.BlockWork, l.Floor = s.Floor.Signatures, narrowed(max(s.Work, s.Floor.Work)), s.Floor
+	l.Floor.Work = narrowed(s.Floor.Work)
 	l.ChunkBytes, l.DataLane.Bytes = max(l.ChunkBytes, DefaultLimits().ChunkBytes), s.Floor.Bytes
 	l.BlockBytes = l.GameLane.Bytes + l.DataLane.Bytes + l.OrdinaryLane.Bytes
 }

@@ -78,7 +78,7 @@ func (s Speed) Shortfall(t genesis.Terms, blockTime time.Duration) string {
 	}
 	switch {
 	case !t.Limits.Size().Drilled:
-		return fmt.Sprintf("%s: no machine has passed the drill at them, so a hostile operator may outrun any challenger. "+
+		return fmt.Sprintf("%s: no machine has passed the drill at their safe limit, so a hostile operator may outrun any challenger. "+
 			"Lower them with `quayside decree caps caps.json --caps %s`", TooSlow, genesis.LargestDrilledSize().Name)
 	case worth < need*slowMargin:
 		return fmt.Sprintf("%s: its %d cores do the work of %.1f Zen 5 cores, and it needs %.1f. A hostile operator could outrun it, so give it more, or lower the caps",

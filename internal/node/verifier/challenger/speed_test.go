@@ -26,7 +26,7 @@ func TestAMachineIsTooSlowByItsCoresTheirSpeedTheCapsAndTheBlockTime(t *testing.
 func TestNoMachineIsEnoughForCapsThatHaveNotPassedTheDrill(t *testing.T) {
 	l, largest := genesis.DefaultLimits(), genesis.LargestDrilledSize()
 	l.UseSize(largest)
-	l.BlockWork, l.Floor.Work = l.BlockWork+1, l.BlockWork+1
+	l.Floor.Work++
 	require.Contains(t, Speed{1000, 1}.Shortfall(genesis.Terms{Limits: l}, 2*time.Second), "decree caps caps.json --caps "+largest.Name)
 }
 
