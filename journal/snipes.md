@@ -58,8 +58,10 @@ The clock is without censors, so it may reach 54.
 | `400k`, with a safe limit of 4.85 million; 12; `snipes` | 23ab8da, with the lean thread | 26; 14; 34 | 46 | **passed;** seed 276043139 |
 | `110k`; 8, without AVX-512; `snipes` | d929b0d | 31; 14; 36 | 33 | **passed;** seed 3955166833 |
 | `400k`, with a safe limit of 4.85 million; 12; `depths` | 1577adc | 35; 20; none | 69 | **failed:** with no liar and an idle machine it gained 2 blocks in 75, so we stopped it; seed 4073321601 |
+| `400k`; 12; `depths` | 1b57e61, with the safe limit at 3.8 million | 32; 19; 30 | 56 | **passed,** on an otherwise idle machine; seed 482578959 |
 
 A stray test run shared the verifier's cores for the last 5 minutes of the fourth run, and the first 2 of the fifth.
+In the last, the challenger throttled 238 blocks of 390, and took 0.63 of a block time for each at the end. So the safe limit has slack, and could rise a little.
 
 ## What stands in the way of higher caps
 

@@ -55,3 +55,9 @@ two, seven nodes formed no quorum in 90 s. They are unchanged.
 
 The first table has no race rows for the three kinds of node, whose times were those of starved processes. The queue guesses them from the plain
 rows: 1.7 times as long, and 4.7 times the processor. For the sequencer's two heaviest that gives 167 s of processor, against 175 and 178 measured.
+
+## A whole run
+
+On an idle Xeon of 32 cores, with Go's cache warm for the libraries, 1b57e61 passed in **1,579 s,** against 2,566 s for 324df42 in CI. The host withheld under 0.1%.
+Its 2,047 jobs took 26,400 s of processor, so 32 cores need 825 s. Jobs that race a clock are held to 19 of them, and that is what sets the time: from
+the sixth minute on, nothing that only computes was left to fill the rest. The table was then learnt from that run.
