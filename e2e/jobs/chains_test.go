@@ -41,7 +41,7 @@ func chainWith(t *testing.T, edition, size int, adjust func(*devnet.Options)) *w
 		}
 	}
 	g := devnet.Sample(devnettest.BlockTime)
-	g.Image = machine.Editions()[edition].Hash()
+	g.Image = machine.OfEdition(uint32(edition)).Hash()
 	g.Game = g.Game.Shortened(shortWindow, game.Ledger{Slots: g.Limits.GameLane.Slots, Validators: 1, BatchBlocks: g.Limits.BatchBlocks})
 	options := devnet.Options{
 		Dir: filepath.Join(w.dir, ".quayside"), Binary: filepath.Join(programs, "quayside"),

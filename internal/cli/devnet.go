@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/ops/devnet"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 	"github.com/tidewell/quayside/internal/user/network"
@@ -25,6 +26,8 @@ type devnetCmd struct {
 	// Off by default: see initCmd.Relays for what they gain and when, and journal/relays.md.
 	Relays    int           `help:"Relays, which serve feeds over WebSocket."`
 	BlockTime time.Duration `default:"200ms" help:"Time between ledger blocks. A withdrawal takes about 320 blocks, unless --window is given."`
+	// It tries the next edition's rules. It is off because the draft changes with the source. See journal/switches.md.
+	Draft bool `hidden:"" help:"Run the draft of the next edition of the rules. Only this build can open the chain."`
 	foundingFlags
 }
 
@@ -38,6 +41,9 @@ func (c devnetCmd) Run(ctx context.Context, out *Output) error {
 	if _, err := os.Stat(file); err != nil {
 		if err := c.use(options.Genesis, c.Ledger); err != nil {
 			return err
+		}
+		if c.Draft {
+			options.Genesis.Image = machine.Draft().Hash()
 		}
 		if options.Accounts, err = c.read(out, options.Genesis); err != nil {
 			return err

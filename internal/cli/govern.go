@@ -3,9 +3,11 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
@@ -172,6 +174,8 @@ func (c decreeOperatorCmd) Run(ctx context.Context, out *Output) error {
 type decreeUpgradeCmd struct {
 	draftFlags
 	At uint64 `placeholder:"BLOCK" help:"The block in which it takes effect. By default, three windows from now."`
+	// It lets a devnet rehearse the next upgrade. It is off because the draft changes with the source. See journal/switches.md.
+	Draft bool `hidden:"" help:"On a devnet, go on to the draft of the next edition."`
 }
 
 func (decreeUpgradeCmd) Help() string {
@@ -181,6 +185,11 @@ func (decreeUpgradeCmd) Help() string {
 func (c decreeUpgradeCmd) Run(ctx context.Context, out *Output) error {
 	return c.draft(ctx, out, govern.Order{Action: govern.Upgrade, Height: c.At}, func(state *ledger.State, order *govern.Order) error {
 		images := machine.Editions()
+		if c.Draft && !state.Genesis().Devnet {
+			return usage(errors.New("only a devnet can run the draft of the rules"))
+		} else if c.Draft {
+			images = append(slices.Clip(images), machine.Draft())
+		}
 		next, last := int(state.Edition())+1, len(images)-1
 		if next < last {
 			out.Progress("Editions come one at a time. This decree starts edition %d; once that is in force, run this again for edition %d.", next, next+1)

@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
 
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
@@ -19,11 +21,25 @@ type Machines map[merkle.Hash]Machine
 func BuiltIn() Machines {
 	machines := make(Machines)
 	for _, image := range machine.Editions() {
-		machines[image.Hash()] = func(chain frame.ChainID, b Batch, position uint64, pre merkle.Hash, proof []byte) (merkle.Hash, error) {
-			return image.Check(machine.Batch{Chain: chain, Frames: b.Frames, Count: b.Count}, position, pre, proof)
-		}
+		machines[image.Hash()] = machineOf(image)
 	}
 	return machines
+}
+
+func machineOf(image *machine.Image) Machine {
+	return func(chain frame.ChainID, b Batch, position uint64, pre merkle.Hash, proof []byte) (merkle.Hash, error) {
+		return image.Check(machine.Batch{Chain: chain, Frames: b.Frames, Count: b.Count}, position, pre, proof)
+	}
+}
+
+// On returns the machines that a chain may have. A devnet may also have the draft, whose hash changes with the source.
+func (m Machines) On(g *genesis.Genesis) Machines {
+	if !g.Devnet {
+		return m
+	}
+	all := Machines{machine.Draft().Hash(): machineOf(machine.Draft())}
+	maps.Copy(all, m)
+	return all
 }
 
 // CheckImage returns [ErrUnknownImage] if this build cannot go on. The state may then differ

@@ -111,7 +111,7 @@ func (m Machines) New(g *genesis.Genesis) (*State, error) {
 }
 
 func (m Machines) blank(g *genesis.Genesis) *State {
-	s := &State{genesis: g, id: g.ID(), machines: m, bank: newBank(), sold: newDeeds()}
+	s := &State{genesis: g, id: g.ID(), machines: m.On(g), bank: newBank(), sold: newDeeds()}
 	s.inForce.Store(new(g.Terms()))
 	s.era.Store(new(era.First(g)))
 	s.foundCatalog()

@@ -33,7 +33,7 @@ func dealOn(t *testing.T, first, last uint32, seed uint64, frames int) *exchange
 		p := frame.Placed{First: true, Height: uint64(n + 1)}
 		switch roll := random.IntN(10); {
 		case n == frames/4 || n == 3*frames/4 && view.Edition() < last:
-			item := frame.UpgradeItem{Image: ofEdition(min(view.Edition()+1, last)).Hash(), TradesFrom: p.Height + 5, DayBlocks: 2, ReferenceRoom: 24}
+			item := frame.UpgradeItem{Image: OfEdition(min(view.Edition()+1, last)).Hash(), TradesFrom: p.Height + 5, DayBlocks: 2, ReferenceRoom: 24}
 			p.Kind, p.Bytes = frame.Upgrade, item.Append(nil)
 		case n > frames/4 && n%40 == 0:
 			fees := frame.ListingItem{Action: frame.SetFees, Number: uint16(random.IntN(3)), FeeAccount: random.Uint64N(4)}

@@ -141,7 +141,7 @@ func threeWaysOn(t *testing.T, first, last uint32, seed uint64, frames int) *exc
 		}
 		if n == frames/3 || n == 2*frames/3 || n == 5*frames/6 && setup.Edition == 0 {
 			next := min(exchange.NewView(g.host.State).Edition()+1, last)
-			item := frame.UpgradeItem{Image: ofEdition(next).Hash(), TradesFrom: height + 20, DayBlocks: setup.DayBlocks, ReferenceRoom: setup.ReferenceRoom}
+			item := frame.UpgradeItem{Image: OfEdition(next).Hash(), TradesFrom: height + 20, DayBlocks: setup.DayBlocks, ReferenceRoom: setup.ReferenceRoom}
 			p.Kind, p.First, p.Bytes = frame.Upgrade, true, item.Append(nil)
 		}
 		if p.First || n == 0 {

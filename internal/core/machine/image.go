@@ -37,16 +37,17 @@ var Editions = sync.OnceValue(func() (images []*Image) {
 	return images
 })
 
-// Draft returns the image that is built from the source. It is the edition after [Editions], and no ledger judges by it.
+// Draft returns the image that is built from the source. It is the edition after [Editions], and only a devnet can have it.
 var Draft = sync.OnceValue(func() *Image { return builtIn(guestFile, guestSymbols) })
 
 // Guest returns the newest of [Editions].
 func Guest() *Image { return Editions()[len(Editions())-1] }
 
 // Named returns the one of [Editions] that has this hash, or else [Draft].
-func Named(hash merkle.Hash) *Image { return ofEdition(retired.Edition(hash)) }
+func Named(hash merkle.Hash) *Image { return OfEdition(retired.Edition(hash)) }
 
-func ofEdition(edition uint32) *Image {
+// OfEdition returns one of [Editions], or [Draft] for the edition after them.
+func OfEdition(edition uint32) *Image {
 	if int(edition) == len(Editions()) {
 		return Draft()
 	}

@@ -30,7 +30,7 @@ func NewRun(f Frame) (*Run, error) {
 	if edition > exchange.Draft {
 		return nil, fmt.Errorf("frame %d is under edition %d of the rules, which this release lacks", f.Index, edition)
 	}
-	return ofEdition(edition).NewRun(f)
+	return OfEdition(edition).NewRun(f)
 }
 
 // NewRun is [NewRun] for any program.

@@ -42,7 +42,7 @@ func (s script) force(index uint64, ops ...frame.Op) {
 }
 
 func (s script) upgrade(edition uint32, changes frame.Changes) {
-	item := frame.UpgradeItem{Image: ofEdition(edition).Hash(), DayBlocks: 1, ReferenceRoom: 10, Changes: changes}
+	item := frame.UpgradeItem{Image: OfEdition(edition).Hash(), DayBlocks: 1, ReferenceRoom: 10, Changes: changes}
 	s.post(frame.Upgrade, item.Append(nil))
 }
 

@@ -275,7 +275,7 @@ func (m *Motion) Vote(g *genesis.Genesis, validator ed25519.PrivateKey) error {
 	if own := genesis.Address(keyfile.Public(validator)); !m.era.Validators.Has(own) && !m.Admits(own) {
 		return fmt.Errorf("%s is not a validator's key; vote in a ledger node's home", own)
 	}
-	if m.Action == Upgrade && ledger.BuiltIn()[m.Image] == nil {
+	if m.Action == Upgrade && ledger.BuiltIn().On(g)[m.Image] == nil {
 		return fmt.Errorf("this release lacks image %s; install the one that has it, and then vote", m.Image)
 	}
 	vote := decree.Vote(validator, m.era.SigningID)
