@@ -618,6 +618,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [Flake m](flake-m-the-wrong-file-took-the-fault.md) | the wrong file took a test's failed sync | fixed |
 | [Flake n](flake-n-a-slow-round-passed-for-the-stall.md) | a slow round passed for the stall that a test had arranged | fixed |
 | [Flake o](flake-o-elections-in-tests-that-assumed-none.md) | a pause cost a leader in tests that assumed one throughout | fixed |
+| [Flake p](flake-p-a-test-dropped-a-restarted-validators-vote.md) | a test dropped a restarted validator's last vote | fixed |
 | [PA500](PA500-a-subtotal-with-an-account-was-paid.md) | a subtotal that repeated its account was paid | fixed |
 | [PA540](PA540-a-groups-total-was-paid.md) | a group's total was paid if its label had the group's name | fixed |
 | [RU540](RU540-an-old-number-revoked-a-new-one-in-silence.md) | revoking an old number ended the key's new one, and said that nothing had changed | fixed |

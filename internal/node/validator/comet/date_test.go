@@ -88,10 +88,8 @@ func TestDatesRunOnThoughTwoClocksAreBehindAndAValidatorIsDown(t *testing.T) { /
 	}
 	require.Greater(t, advance(), 5*time.Millisecond)
 	right[0].stop()
-	right[0].start(func(e *Engine) { // past the guard, which would wait for the fifth
-		e.signer.fence.Store(0)
-		must(e.signer.allow(1, noRound))
-	})
+	w.grace.Store(0) // it may have proposed in the open round, and will not again
+	right[0].start(nil)
 	require.Greater(t, advance(), 5*time.Millisecond, "after a restart")
 }
 

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 )
 
@@ -36,4 +37,42 @@ func TestValidatorsThatLostABlockAndTheirLogsLearnThatALaterRoundDecidedIt(t *te
 		require.NoError(t, m.engine.allow(1, noRound, 0))
 	}
 	w.awaitEach(w.honest, "word that the block was decided", func(m *member) bool { return m.engine.Tip() == 1 })
+}
+
+// A vote is on record before it is in the consensus log. The key will not sign that step again, and the others need it.
+func TestAVoteThatAStopKeptFromTheLogIsCastAfterTheRestart(t *testing.T) {
+	for name, step := range map[string]cmtproto.SignedMsgType{"a prevote": cmtproto.PrevoteType, "a precommit": cmtproto.PrecommitType} {
+		t.Run(name, func(t *testing.T) {
+			w := newCluster(t, 1)
+			m := w.honest[0]
+			m.engine.signer.mu.Lock()
+			m.engine.signer.observer = func(_ int64, _ int32, signed int) {
+				if signed == int(step)-1 {
+					m.engine.signer.hold()
+				}
+			}
+			m.engine.signer.mu.Unlock()
+			if step == cmtproto.PrevoteType {
+				m.engine.signer.hold()
+			}
+			w.liarAway.Store(true)
+			var asked cmtproto.Vote
+			w.await("consensus to ask for the vote", func() bool {
+				m.engine.signer.mu.Lock()
+				defer m.engine.signer.mu.Unlock()
+				for _, asked = range m.engine.signer.withheld {
+					if asked.Type == step {
+						return true
+					}
+				}
+				return false
+			})
+			m.stop()
+			stopped := must(openSigner(m.engine.signer.path, m.key, w.validators.ChainName))
+			require.NoError(t, stopped.signVote(&asked))
+
+			m.start(nil)
+			w.decided(1)
+		})
+	}
 }
