@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/keytable"
 	"github.com/tidewell/quayside/internal/core/parallel"
 	"github.com/tidewell/quayside/internal/sys/stage"
 )
@@ -19,7 +20,7 @@ type authenticator struct {
 
 	mu        sync.Mutex
 	signingID frame.ChainID // of the next block to start
-	keys      keyTable
+	keys      keytable.Table
 	turns     uint64
 	waiting   []*Block // started, and not yet finished
 }
@@ -67,7 +68,7 @@ func (a *authenticator) finish(b *Block, before exchange.View) (ended <-chan str
 	signal(a.begun)
 	a.pass(b, young)
 	for _, later := range a.waiting {
-		if later.keys < a.keys.count {
+		if later.keys < a.keys.Len() {
 			a.pass(later, math.MaxUint64)
 		}
 	}
@@ -77,7 +78,7 @@ func (a *authenticator) finish(b *Block, before exchange.View) (ended <-chan str
 // pass checks the frames that the block's earlier passes have left, with the keys known now. It needs mu.
 func (a *authenticator) pass(b *Block, young uint64) {
 	keys, earlier, checked := a.keys, b.checked, make(chan struct{})
-	b.keys, b.checked = keys.count, checked
+	b.keys, b.checked = keys.Len(), checked
 	// A block shares the cores with those that wait before it, and longer runs cost less.
 	cores := parallel.Cores() / (1 + max(0, slices.Index(a.waiting, b)))
 	go func() {
@@ -92,7 +93,7 @@ func (a *authenticator) pass(b *Block, young uint64) {
 				defer a.cores.release()
 				timer := stage.Start("signatures")
 				defer timer.Stop()
-				b.check(run, checking{b.signingID, keys.count, young, keys.read, func() { a.cores.offer(b.turn, timer) }})
+				b.check(run, checking{b.signingID, keys.Len(), young, keys.Read, func() { a.cores.offer(b.turn, timer) }})
 			})
 		}
 		running.Wait()

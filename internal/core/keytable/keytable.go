@@ -1,4 +1,5 @@
-package replay
+// Package keytable keeps every public key ready for checking signatures, outside the state and its locks.
+package keytable
 
 import (
 	"github.com/tidewell/quayside/internal/core/parallel"
@@ -6,9 +7,9 @@ import (
 	"github.com/tidewell/quayside/internal/core/state"
 )
 
-// keyTable holds the keys by index, expanded, in pages so that growing copies none. It only
-// grows, so a run can keep a copy of this struct.
-type keyTable struct {
+// Table holds the keys by index, expanded, in pages so that growing copies none. It only
+// grows, so a reader can keep a copy of this struct.
+type Table struct {
 	pages [][]sig.Key
 	count uint64
 }
@@ -21,15 +22,18 @@ const (
 	keysPerTask = 1 << 11
 )
 
-// read copies out some keys. In a loop of their own, the cache misses overlap.
-func (t keyTable) read(indexes []uint64, to []sig.Key) {
+// Len returns how many keys it has.
+func (t Table) Len() uint64 { return t.count }
+
+// Read copies out some keys. In a loop of their own, the cache misses overlap.
+func (t Table) Read(indexes []uint64, to []sig.Key) {
 	for n, index := range indexes {
 		to[n] = t.pages[index/keysPerPage][index%keysPerPage]
 	}
 }
 
-// grown returns the table with that many keys. It calls read on all cores.
-func (t keyTable) grown(count uint64, read func(index uint64) *[32]byte) keyTable {
+// Grown returns the table with that many keys. It calls read on all cores.
+func (t Table) Grown(count uint64, read func(index uint64) *[32]byte) Table {
 	for uint64(len(t.pages))*keysPerPage < count {
 		page := make([]sig.Key, keysPerPage)
 		if t.pages = append(t.pages, page); count >= largeKeyCount {
