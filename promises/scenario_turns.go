@@ -27,7 +27,7 @@ func playTurns(r *Run) {
 		r.amidFaults()
 	}
 	r.drain()
-	r.check("TURN-1", "some frames have turns", r.hasTurns(), "none has")
+	r.check("TURN-1", "no frame has a turn", !r.hasTurns(), "one has")
 	r.audit()
 }
 
@@ -49,7 +49,7 @@ func (r *Run) hasTurns() bool {
 	return false
 }
 
-// playEarlyTurn has a stranger name a market whose listing waits behind forced cancels, beside payments and enough gas to need turns.
+// playEarlyTurn has a stranger name a market whose listing waits behind forced cancels, beside payments and much gas.
 func playEarlyTurn(r *Run) {
 	const crowd, stranger, busy, payer, inboxItems = 100, 101, 102, 103, 64
 	r.begin(Founding{Validators: 5, Verifiers: 1, BlockTime: time.Second, Flags: []string{"--set", "limits.width=4"}})

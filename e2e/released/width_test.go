@@ -1,23 +1,18 @@
 package released
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/core/ledger"
-	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
-	"github.com/tidewell/quayside/internal/ops/govern"
 )
 
 // Archives from 324df42 on have a challenger apart from their verifier, and a width. Their blocks are so small that one account,
-// the crowd, can make the leader give turns. It has revoked its other keys, which takes edition 3.
+// the crowd, made the leader of 324df42 give turns. It has revoked its other keys, which takes edition 3.
 const wideChain = " --set limits.width=4 --set limits.inbox_work=16384 --set limits.block_work=100000 --set limits.floor.work=100000"
 
 func TestAWideChainOfEdition3OpensWholeAndReplaysItsTurns(t *testing.T) {
@@ -57,37 +52,17 @@ func (c *cluster) openTheCrowd() {
 	c.do(crowd, client.RevokeOtherKeys())
 }
 
-var errPosted = errors.New("the payments are posted")
-
-// payInTurns needs no verifier. It pays cents until a block has a frame with a turn, and returns how many.
-func (c *cluster) payInTurns(crowd *client.Signer, up *ledgerclient.Client) (paid uint64) {
+// payCents needs no verifier. It returns how many it has paid.
+func (c *cluster) payCents(crowd *client.Signer) (paid uint64) {
 	defer crowd.Close()
-	state, err := govern.Ledger{Genesis: c.Genesis, Client: up}.State(c.ctx)
-	c.check(err)
 	payments := slices.Repeat([]client.Op{client.Transfer(0, usd, 1)}, 200)
-	for turns := false; !turns; {
-		var last *client.Sent
-		for range 100 {
-			last, err = crowd.Send(c.ctx, payments...)
-			c.check(err)
-			paid += uint64(len(payments))
-		}
-		c.check(last.Posted(c.ctx))
-		tip := c.height()
-		require.ErrorIs(c.t, up.FollowState(c.ctx, state, func(_ ledgerclient.Block, e *ledger.Effects) error {
-			if turns = turns || slices.ContainsFunc(e.Frames, hasTurn); e.Height >= tip {
-				return errPosted
-			}
-			return nil
-		}), errPosted)
+	var last *client.Sent
+	for range 100 {
+		var err error
+		last, err = crowd.Send(c.ctx, payments...)
+		c.check(err)
+		paid += uint64(len(payments))
 	}
+	c.check(last.Posted(c.ctx))
 	return paid
-}
-
-func hasTurn(p frame.Placed) bool {
-	reader := frame.NewReader(p.Kind, p.Bytes)
-	for tx, more := new(frame.Entry), true; more; {
-		more = reader.Next(tx)
-	}
-	return reader.Done() && reader.Turn().Txs > 0
 }

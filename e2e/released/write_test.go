@@ -280,7 +280,7 @@ func (c *cluster) cutThePower(was *memory) {
 	up, err := ledgerclient.New(c.Genesis, c.Ledger)
 	c.check(err)
 	defer up.Close()
-	was.CrowdKeeps -= c.payInTurns(crowd, up)
+	was.CrowdKeeps -= c.payCents(crowd)
 	last := asked
 	err = up.Follow(c.ctx, asked+1, func(b ledgerclient.Block) error {
 		if last = b.Height; slices.ContainsFunc(ledger.Unbundle(b.Txs), ledger.IsMove) {

@@ -73,18 +73,6 @@ func (h *Host) TryDecoded(f *decoded.Frame, txs []frame.Tx, height, paid uint64)
 	h.runner(h.Edition()).Try(f, txs, height, paid)
 }
 
-// TryTurn is [rules.Host.TryTurn]. If the chain allows no turns, it keeps the order and finds none.
-func (h *Host) TryTurn(f *decoded.Frame, txs []frame.Tx, height, paid uint64, unposted *rules.Unposted, order []int) (_ []int, turn int) {
-	if h.Width() > 1 {
-		return h.runner(h.Edition()).(*rules.Host).TryTurn(f, txs, height, paid, unposted, order)
-	}
-	h.TryDecoded(f, txs, height, paid)
-	for i := range txs {
-		order = append(order, i)
-	}
-	return order, 0
-}
-
 // Width is [View.Width].
 func (h *Host) Width() uint32 { return rules.NewView(h.State).Width() }
 

@@ -19,7 +19,6 @@ import (
 
 var (
 	benchAccounts = flag.Int("accounts", 100_000, "how many accounts the benchmarks have")
-	benchWidth    = flag.Uint("width", 1, "of the turns that BenchmarkRun makes; with 1 it makes none")
 	coreList      = flag.String("cores", "1,2,3", "the numbers of cores that BenchmarkRun compares")
 )
 
@@ -42,16 +41,13 @@ func BenchmarkRun(b *testing.B) {
 			generator, err := population.NewGenerator(traffic.config)
 			require.NoError(b, err)
 			store := state.New()
-			setup := workload.Setup()
-			setup.Width = uint32(*benchWidth)
-			_, err = exchange.Open(store, setup, population.Opening())
+			_, err = exchange.Open(store, workload.Setup(), population.Opening())
 			require.NoError(b, err)
 			executors := executorsOn(store, benchCores)
-			preview := NewUnrecorded(store)
 			var recorder exchange.Recorder
 			times, spent := make([][]float64, len(benchCores)), make([][]float64, len(benchCores))
 			round := func() {
-				frames := nextBlock(b, generator, preview)
+				frames := nextBlock(generator)
 				for i, x := range executors {
 					wall, cpu := timeFrames(x, frames, &recorder)
 					times[i], spent[i] = append(times[i], wall), append(spent[i], cpu)
@@ -84,19 +80,10 @@ func executorsOn(store *state.Store, cores []int) []*Executor {
 	return executors
 }
 
-func nextBlock(b *testing.B, generator *workload.Generator, preview *Executor) []frame.Placed {
+func nextBlock(generator *workload.Generator) []frame.Placed {
 	frames := make([]frame.Placed, 10*stageFrames)
-	var record exchange.Recorder
 	for i := range frames {
-		if *benchWidth == 1 {
-			frames[i] = frame.Placed{Height: 2, Bytes: generator.Frame(frame.MaxSignatures)}
-			continue
-		}
-		txs := make([][]byte, frame.MaxSignatures)
-		for n := range txs {
-			txs[n] = generator.Next(nil).Bytes
-		}
-		frames[i], _, _ = planFrame(b, preview, txs, 2, &record)
+		frames[i] = frame.Placed{Height: 2, Bytes: generator.Frame(frame.MaxSignatures)}
 	}
 	frames[0].First = true
 	return frames

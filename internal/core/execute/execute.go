@@ -149,15 +149,6 @@ func (x *Executor) Try(txs []frame.Tx, height, paid uint64, recorder *exchange.R
 	return appendPiece(nil, x.writer.Cut())
 }
 
-// TryTurn is [Executor.Try] for the transactions of one frame, and an executor that records no waves. It puts first those that
-// get the same outcomes in a turn, and keeps the order of each account's. It returns their places in the order in which it ran and
-// recorded them, and how many a turn may have. So may a shorter turn, but not one that starts later.
-func (x *Executor) TryTurn(txs []frame.Tx, height, paid uint64, recorder *exchange.Recorder) (order []int, turn int) {
-	tried := func(_ int, places []int, count int) { order, turn = slices.Clone(places), count }
-	x.TryTurns(Plan{Frames: [][]frame.Tx{txs}, Tried: tried}, height, paid, recorder)
-	return order, turn
-}
-
 // perform decodes and runs up to stageFrames frames. Only the caller's goroutine runs them.
 func (x *Executor) perform(frames, weight int, decode, run func(frame int)) {
 	d := &decoding{frames: frames, decode: decode}

@@ -24,8 +24,6 @@ type turns[H ruler] struct {
 
 	splits  [stageFrames]split[H]
 	planned [stageFrames]bool
-	trials  []trial[H]
-	resting int // frames that it leaves to one core to try
 	splices [stageFrames]events.Splice
 	servers [rules.Groups]int // the worker that each group prefers
 	tasks   [MaxCores][]int
@@ -87,7 +85,7 @@ func (t *turns[H]) recordAs(recorder *events.Recorder) {
 		h.Recorder = nil
 		if recorder != nil {
 			h.Recorder = &t.records[worker].Recorder
-			h.Recorder.NoEvents, h.Recorder.KeepsCredits = recorder.NoEvents, recorder.KeepsCredits
+			h.Recorder.NoEvents = recorder.NoEvents
 			h.Recorder.Reset()
 		}
 	}
@@ -150,9 +148,6 @@ func (t *turns[H]) splice(splices []events.Splice, recorder *events.Recorder) {
 		splices[i].Reserve(recorder)
 	}
 	t.each(len(splices), func(_ H, i int) { splices[i].Fill(recorder) })
-	for i := range t.records {
-		recorder.Credits = append(recorder.Credits, t.records[i].Credits...)
-	}
 	alone := &t.records[0]
 	recorder.Withdrawals, recorder.Keys = append(recorder.Withdrawals, alone.Withdrawals...), append(recorder.Keys, alone.Keys...)
 }

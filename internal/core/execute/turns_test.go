@@ -1,8 +1,6 @@
 package execute
 
 import (
-	"slices"
-	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,59 +80,4 @@ func (g *traffic) setFees() frame.Placed {
 		MakerFee: uint16(g.random.IntN(frame.MaxFeeRate)), TakerFee: uint16(g.random.IntN(frame.MaxFeeRate)),
 	}
 	return frame.Placed{Kind: frame.Listing, Bytes: item.Append(nil)}
-}
-
-// planFrame is what a sequencer does with a frame's transactions. The record is of their new order.
-func planFrame(tb testing.TB, preview *Executor, txs [][]byte, height uint64, record *exchange.Recorder) (frame.Placed, [][]byte, int) {
-	record.Reset()
-	parsed := parseAll(tb, txs)
-	order, turn := preview.TryTurn(parsed, height, 0, record)
-	ordered, extras := make([][]byte, len(txs)), make([]uint32, len(txs))
-	for n, i := range order {
-		ordered[n], extras[n] = txs[i], exchange.WorkToDeclare(record, &parsed[i].Entry, &record.Txs[n])-exchange.FixedWork(&parsed[i].Entry)
-	}
-	p := withTurn(tb, exchange.NewView(preview.host.State).Spread(), ordered, frame.Turn{Txs: turn}, extras, len(txs)*exchange.YoungKeyWork)
-	p.Height = height
-	return p, ordered, turn
-}
-
-func TestATurnThatASequencerPlansGivesTheSerialStatements(t *testing.T) {
-	var inTurns, putOff int
-	for seed := range uint64(24) {
-		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
-			g := newTraffic(t, 2*seed)
-			x, preview := newTwin(g.venue), New(g.opening.Copy())
-			var foreseen exchange.Recorder
-			for range 40 {
-				fees := g.setFees()
-				fees.First = true
-				g.add(fees, true)
-				preview.Run(g.frames, g.authentic, nil)
-				x.catchUp(t, g.venue)
-
-				txs := make([][]byte, 1+g.random.IntN(40))
-				for i := range txs {
-					if g.random.IntN(20) == 0 {
-						txs[i] = g.randomTx()
-					} else {
-						txs[i] = g.deskTx()
-					}
-				}
-				wide, ordered, turn := planFrame(t, preview, txs, g.height, &foreseen)
-				inTurns, putOff = inTurns+turn, putOff+len(txs)-turn
-				byAccount := func(a, b frame.Tx) int {
-					keyA, _ := g.Key(a.Key)
-					keyB, _ := g.Key(b.Key)
-					return int(keyA.Account) - int(keyB.Account)
-				}
-				require.Equal(t, slices.SortedStableFunc(slices.Values(parseAll(t, txs)), byAccount), slices.SortedStableFunc(slices.Values(parseAll(t, ordered)), byAccount))
-
-				g.add(sequenced(frame.MaxFrameWork, ordered...), true)
-				g.frames[0] = wide
-				x.catchUp(t, g.venue)
-			}
-		})
-	}
-	require.Greater(t, inTurns, 2*putOff)
-	require.Greater(t, putOff, inTurns/20)
 }

@@ -169,8 +169,8 @@ func (x *venue) requireTurnFits(t testing.TB, serial replayed, did *exchange.Rec
 		tx := must(frame.ParseBody(p.Bytes[result.Start:result.End]))
 		txs, extras = append(txs, tx), append(extras, result.Work-min(result.Work, exchange.FixedWork(&tx.Entry)))
 	}
-	order, count := execute.New(wide.opening.Clone()).TryTurn(txs, p.Height, p.Paid, nil)
-	if count == 0 || !slices.IsSorted(order) {
+	count := wide.firstOutsideTurns(txs)
+	if count == 0 {
 		return
 	}
 	var ops [][]frame.Op
@@ -189,6 +189,20 @@ func (x *venue) requireTurnFits(t testing.TB, serial replayed, did *exchange.Rec
 		serial = wide.runAlone(t, p)
 	}
 	wide.requireTurnAddsLittle(t, p, ops, extras, min(count, len(ops)), serial)
+}
+
+// firstOutsideTurns returns the place of the first transaction that the rules allow in no turn.
+func (x *venue) firstOutsideTurns(txs []frame.Tx) int {
+	probe := exchange.NewHost(x.opening.Clone())
+	probe.Recorder = new(exchange.Recorder)
+	for i := range txs {
+		alone := oneKeyFrame(0, [][]frame.Op{txs[i].AppendOps(nil)})
+		probe.Apply(frame.Placed{Bytes: frame.AppendTurn(nil, alone, frame.MaxFrameWork, frame.Turn{Txs: 1}, []uint32{0})}, true)
+		if probe.Recorder.Frames[i].Verdict != exchange.Applied {
+			return i
+		}
+	}
+	return len(txs)
 }
 
 func (x *venue) runAlone(t testing.TB, p frame.Placed) replayed {

@@ -52,9 +52,6 @@ func newPostedData(ctx context.Context, cfg ReplayConfig) (*postedData, error) {
 	if err != nil {
 		return nil, err
 	}
-	if cfg.Width > 1 {
-		return d, d.addTurns(ctx, generator, cfg)
-	}
 	for d.txs < cfg.Txs && ctx.Err() == nil {
 		if len(d.blocks) == 0 || d.blockTxs >= postedBlockTxs {
 			d.startBlock()

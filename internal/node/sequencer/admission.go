@@ -84,14 +84,7 @@ func (a admission) Pressure() float64 {
 	return a.replica.Pressure(a.backlogUnit(), a.genesis.BlockTime())
 }
 
-// Block has all the work that turns could do. By its span, what waits through an election would look like a full backlog.
-func (a admission) Block() backlog.Size {
-	block := a.view.Room().Block
-	if head := a.view.Head(); head != nil {
-		block.Work *= uint64(max(1, head.Limits.Width))
-	}
-	return block
-}
+func (a admission) Block() backlog.Size { return a.view.Room().Block }
 
 func (a admission) Route(j *job.Job) { a.router.Route(j) }
 

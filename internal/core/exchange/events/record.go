@@ -10,8 +10,6 @@ import "github.com/tidewell/quayside/internal/core/frame"
 type Recorder struct {
 	// NoEvents leaves Events, Withdrawals and Keys empty.
 	NoEvents bool
-	// KeepsCredits fills Credits, which costs far less than Events.
-	KeepsCredits bool
 
 	Frames      []FrameResult
 	Txs         []TxResult // a deposit is one, with one outcome; a skipped frame has none
@@ -19,19 +17,10 @@ type Recorder struct {
 	Events      []Event
 	Withdrawals []Withdrawal // one for each Withdrew event
 	Keys        []Key        // one for each AccountOpened or KeyAdded event
-	Credits     []Credit     // in no order
 
 	// Where the frame and the transaction in progress begin.
 	frameTx, txOutcome, txEvent int
 	lapsed                      uint32
-	freed                       []Credit
-}
-
-// Credit is money that an account got from elsewhere, or back from an order by a transaction that may expire.
-type Credit struct {
-	Account uint32
-	Asset   uint16
-	Amount  uint64
 }
 
 // FrameResult is what became of a frame.
@@ -68,8 +57,7 @@ type Event struct {
 // Reset empties the recorder and keeps its memory.
 func (r *Recorder) Reset() {
 	*r = Recorder{
-		NoEvents: r.NoEvents, KeepsCredits: r.KeepsCredits, Credits: r.Credits[:0], freed: r.freed[:0],
-		Frames: r.Frames[:0], Txs: r.Txs[:0], Outcomes: r.Outcomes[:0],
+		NoEvents: r.NoEvents, Frames: r.Frames[:0], Txs: r.Txs[:0], Outcomes: r.Outcomes[:0],
 		Events: r.Events[:0], Withdrawals: r.Withdrawals[:0], Keys: r.Keys[:0],
 	}
 }

@@ -28,15 +28,8 @@ func (r *Recorder) EndTx(tx *frame.Entry, account uint32, status Status, work ui
 		t.FirstOutcome, t.Ops = r.txOutcome, len(r.Outcomes)-r.txOutcome
 		t.FirstEvent, t.Events = r.txEvent, len(r.Events)-r.txEvent
 		r.txOutcome, r.txEvent = len(r.Outcomes), len(r.Events)
-		if tx.LastBlock != 0 {
-			r.Credits = append(r.Credits, r.freed...)
-		}
-		r.freed = r.freed[:0]
 	}
 }
-
-// Free reports what a cancel has made available. It is a credit if the transaction has a last block, since it may then never come.
-func (r *Recorder) Free(c Credit) { r.freed = append(r.freed, c) }
 
 // EndOp closes an operation.
 func (r *Recorder) EndOp(outcome Outcome) {
@@ -78,9 +71,6 @@ func (r *Recorder) Add(kind EventKind, account uint32, amount, after uint64) *Ev
 
 // AddBalance reports a credit or a debit.
 func (r *Recorder) AddBalance(kind EventKind, account, other uint32, asset uint16, amount, after uint64, why Reason) {
-	if kind == Credited && r != nil && r.KeepsCredits {
-		r.Credits = append(r.Credits, Credit{account, asset, amount})
-	}
 	if e := r.Add(kind, account, amount, after); e != nil {
 		e.Other, e.Asset, e.Reason = uint64(other), asset, why
 	}

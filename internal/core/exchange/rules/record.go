@@ -32,10 +32,6 @@ func (h *Host) recordKey(index uint64, key *keyCell) { h.Recorder.AddKey(key.vie
 func (h *Host) recordLapse(order *restingCell) { h.Recorder.Lapse(order.account(), order.id) }
 
 func (h *Host) recordChange(m *market, c *change) {
-	if (c.kind == Cancelled || c.kind == Reduced) && h.Recorder != nil && h.Recorder.KeepsCredits {
-		asset, amount := m.hold(c.side, c.price, c.lots, c.rate)
-		h.Recorder.Free(Credit{Account: c.account, Asset: asset, Amount: amount})
-	}
 	e := h.Recorder.Add(c.kind, c.account, c.lots, c.queueLots)
 	if e == nil {
 		return

@@ -18,7 +18,6 @@ type tried struct {
 	txs    []*job.Tx
 	parsed []frame.Tx
 	each   []uint32 // the work of txs
-	turn   int      // how many of them may be in one
 	young  uint32   // the work for naming a young key
 	work   uint32   // in all, with that
 	wanted uint32   // its margin, if there is room
@@ -74,9 +73,6 @@ func (b *builder) writeDraft(d *drafts, f *draft) {
 	if cap(b.entry)-len(b.entry) <= f.size { // grown once, so that no frame is copied twice
 		b.entry = slices.Grow(b.entry, min(d.size-f.at+len(d.txs)*frame.MaxExtraSize, entryBytes+frame.MaxFrameSize)+len(d.frames)+otherRecordBytes)
 	}
-	if f.order != nil {
-		b.moves = append(b.moves, newMove(b.tickets+1, f.order))
-	}
 	for first := f.first; first < f.end; {
 		part := b.nextOf(d, f, first)
 		b.write(&part)
@@ -100,9 +96,6 @@ func (b *builder) nextOf(d *drafts, f *draft, first int) tried {
 		traded = traded || !d.keepsWork && trades(&d.Txs[end].Entry)
 	}
 	t.txs, t.parsed, t.each = d.txs[first:end], d.Txs[first:end], b.work[first:end]
-	if first == f.first { // the draws of the rest were foreseen from the wrong place
-		t.turn = min(f.turn, len(t.txs))
-	}
 	if len(t.txs) < f.end-f.first {
 		t.data = appendFrame(nil, t.txs)
 	}
@@ -113,17 +106,14 @@ func (b *builder) nextOf(d *drafts, f *draft, first int) tried {
 func (b *builder) write(t *tried) {
 	now := time.Now()
 	room := b.margins.room(t.work, t.wanted, b.room.Block.Work, now)
-	b.pace.ran(t.work, now)
 	b.extras = appendExtras(b.extras[:0], t.parsed, t.each, room)
 	work, extras := t.work+granted(t.wanted, room), b.extras
 	if len(t.txs) == 1 || !t.drafts.keepsWork {
 		extras = nil
 	}
-	turn, span := b.turnOf(t, work, room)
-	b.margins.recent.add(-float64(work-span), now)
-	b.frame = frame.AppendTurn(b.frame[:0], t.data, span, turn, extras)
+	b.frame = frame.AppendDeclared(b.frame[:0], t.data, work, extras)
 
-	joins := turn.Txs == 0 && t.young == 0 && t.drafts.keepsWork
+	joins := t.young == 0 && t.drafts.keepsWork
 	if !joins || !b.parts.take(t, work) {
 		b.join(now)
 	}

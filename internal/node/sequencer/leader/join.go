@@ -12,7 +12,7 @@ import (
 // parts are the open chunk's last frames, which would fit in one. Only this leader
 // can join them, since the log has no transaction's own signature. See [backlog.Join].
 //
-// A frame with a turn is never a part, since its draws were foreseen from where it starts. Nor is one that pays for a young key.
+// A frame that pays for a young key is never a part.
 type parts struct {
 	txs    []*job.Tx
 	extras []uint32

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -10,14 +9,11 @@ import (
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 )
 
-// A batch starts as soon as the log can take it, and keeps the order in which transactions
-// came. The leader gives up either only when the block's room calls for it.
+// A batch starts as soon as the log can take it. The leader gives that up only when the block's room calls for it.
 const (
 	// longestGather is the most that a batch waits after the last.
 	longestGather = 4 * time.Millisecond
-	// From wideShare of a block's work, frames have turns if the chain allows them. A turn is made of one batch, so those are gathered.
-	wideShare = 1.0 / 3
-	// So are they while short frames, which could not be joined, waste from leastWaste to mostWaste of a block.
+	// Batches are gathered while short frames, which could not be joined, waste from leastWaste to mostWaste of a block.
 	leastWaste, mostWaste = 1.0 / 16, 3.0 / 16
 )
 
@@ -39,19 +35,11 @@ func (f *fading) add(amount float64, now time.Time) float64 {
 
 // pace is what the builder has seen of the load, and what it therefore asks of the session.
 type pace struct {
-	work   fading // as if no frame had a turn
-	excess fading // frames, beyond what full ones would need
-
-	wide   atomic.Bool
+	excess fading       // frames, beyond what full ones would need
 	gather atomic.Int64 // the time from one batch to the next
 }
 
-func newPace(o *Options) *pace {
-	blockTime := o.Genesis.BlockTime()
-	return &pace{work: fading{span: cmp.Or(o.loadSpan, blockTime)}, excess: fading{span: blockTime}}
-}
-
-func (p *pace) ran(work uint32, now time.Time) { p.work.add(float64(work), now) }
+func newPace(o *Options) *pace { return &pace{excess: fading{span: o.Genesis.BlockTime()}} }
 
 func (p *pace) wrote(size backlog.Size, now time.Time) {
 	p.excess.add(1-float64(size.Signatures)/frame.MaxSignatures, now)
@@ -59,14 +47,9 @@ func (p *pace) wrote(size backlog.Size, now time.Time) {
 
 func (p *pace) joined(frames int, now time.Time) { p.excess.add(float64(1-frames), now) }
 
-func (p *pace) set(block backlog.Size, width uint32, now time.Time) {
-	wide := width > 1 && p.work.add(0, now) >= wideShare*float64(block.Work)
+func (p *pace) set(block backlog.Size, now time.Time) {
 	waste := p.excess.add(0, now) * emptyFrame.Per(block)
 	share := min(1, max(0, (waste-leastWaste)/(mostWaste-leastWaste)))
-	if wide {
-		share = 1
-	}
-	p.wide.Store(wide)
 	p.gather.Store(int64(share * float64(longestGather)))
 }
 

@@ -45,9 +45,6 @@ func (r *runner) run(drafted <-chan batch, ran chan<- batch) {
 	r.timer = stage.Start("rules").Wait(stage.Input)
 	defer r.timer.Stop()
 	for next := range drafted {
-		// Only one run of the rules hurries at a time, or their helpers would leave no core for the other stages.
-		// The posted state's goes first, since a leader that falls behind the ledger is replaced.
-		next.hurry = (next.hurry || len(drafted) > 0) && !r.view.Hurries()
 		r.runBatch(&next)
 		r.timer.Wait("framing")
 		ran <- next
@@ -81,27 +78,20 @@ func (r *runner) runBatch(next *batch) {
 		r.sweep()
 	}
 	for _, part := range next.drafts {
-		r.try(part, next.hurry)
+		r.try(part)
 		if tends {
 			r.sweep()
 		}
 	}
-	next.width, next.writes, r.writes = r.pen.View().Width(), r.writes, nil
+	next.writes, r.writes = r.writes, nil
 }
 
 // then leaves the rest of a step to the builder.
 func (r *runner) then(write func(*builder)) { r.writes = append(r.writes, write) }
 
-func (r *runner) try(d *drafts, hurry bool) {
-	d.spread, d.keepsWork = r.pen.View().Spread(), r.pen.ReadsExtras()
-	if d.wide {
-		r.tryTurns(d, hurry)
-	} else {
-		r.pen.Try(&d.Trial)
-	}
-	if d.ending && d.wide {
-		d.aggregating.Wait() // which also puts the transactions in the order of their results
-	}
+func (r *runner) try(d *drafts) {
+	d.keepsWork = r.pen.ReadsExtras()
+	r.pen.Try(&d.Trial)
 	r.sweeper.due = r.sweeper.due || d.trips || d.ending && d.LeftEnded()
 	r.then(func(b *builder) { b.writeDrafts(d) })
 }

@@ -10,11 +10,11 @@ import (
 type sketch struct {
 	hash      uint64 // see [tickets.hash]
 	lastBlock uint64
-	// The work that its bytes show, that with a fill for each order, and the most that it can take.
-	fixed, usual, worst uint16
-	places              bool // it has an order or a replacement
-	trades              bool
-	ends                bool // it has a revocation or a grant, which can end orders
+	// The work that its bytes show, and the most that it can take.
+	fixed, worst uint16
+	places       bool // it has an order or a replacement
+	trades       bool
+	ends         bool // it has a revocation or a grant, which can end orders
 	// It may set a switch, or give an order a last block. Few others are dated.
 	dated bool
 }
@@ -30,10 +30,9 @@ func sketchAll(j *job.Job, tickets *tickets) sketched {
 	for i := range j.Txs {
 		if tx := &j.Txs[i]; len(tx.Bytes) > 0 {
 			parsed := parse(tx)
-			fixed := exchange.FixedWork(&parsed.Entry)
 			sketches[i] = sketch{
 				hash: tickets.hash(tx.Posted()), lastBlock: parsed.LastBlock,
-				fixed: uint16(fixed), usual: uint16(fixed + marginOf(&parsed.Entry, fixed)), worst: uint16(worstWork(&parsed)),
+				fixed: uint16(exchange.FixedWork(&parsed.Entry)), worst: uint16(worstWork(&parsed)),
 				places: parsed.Orders+parsed.Replacements > 0, trades: trades(&parsed.Entry), ends: parsed.Revocations+parsed.Grants > 0,
 				dated: parsed.Expiring > 0 || parsed.Desk == frame.NoDesk,
 			}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/exchange/decoded"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/hint"
@@ -77,14 +76,9 @@ func (v *View) execute(effects *ledger.Effects, doubted bool, timer *stage.Timer
 				group = <-groups
 				timer.Busy()
 			}
-			first, end := len(prints), len(prints)+len(group)
-			if hurry && exchange.NewView(v.runner.Store).Width() > 1 { // several cores share its turns
-				prints = v.runner.Run(prints, frames[first:end], authentic[first:end], true)
-			} else {
-				prints = append(prints, v.runner.RunDecoded(&group[0], &frames[first], authentic[first]))
-			}
-			group = group[len(prints)-first:]
-			v.noteVoid(effects.Height, made[first:len(prints)])
+			at := len(prints)
+			prints, group = append(prints, v.runner.RunDecoded(&group[0], &frames[at], authentic[at])), group[1:]
+			v.noteVoid(effects.Height, made[at:at+1])
 		}
 		v.cells.Unlock()
 		// Linux takes this thread's core for a quiet one at first, and wakes others onto it, where each would wait for

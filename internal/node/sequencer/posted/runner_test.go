@@ -26,7 +26,7 @@ func TestARunnerThatTakesLanesMidwayGetsTheSameResults(t *testing.T) {
 		if round == 4 {
 			switching.txs = lanedTxs
 		}
-		require.Equal(t, plain.Run(nil, frames, authentic, false), switching.Run(nil, frames, authentic, round%2 == 0))
+		require.Equal(t, plain.Run(nil, frames, authentic), switching.Run(nil, frames, authentic))
 		require.Contains(t, plain.Record.Outcomes, exchange.OK)
 	}
 	require.True(t, switching.laned && !plain.laned)

@@ -6,8 +6,6 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/exchange/decoded"
-	"github.com/tidewell/quayside/internal/core/exchange/unposted"
-	"github.com/tidewell/quayside/internal/core/execute"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/posted"
@@ -74,28 +72,13 @@ func (pen *Pen) Ended(height uint64) iter.Seq[exchange.EndedOrder] {
 // Try runs a trial's transactions.
 func (pen *Pen) Try(t *Trial) {
 	r, head := pen.p.run, pen.p.view.Head()
-	unposted := pen.ready(t)
-	r.Try(t.Decoded, t.Txs, head.Height+1, head.Paid, &t.Record)
-	unposted.Add(t.Record.Credits)
-}
-
-// TryTurns runs them in the frames of a plan, which must then put each in the order that it is given. Hurry asks for more than one core.
-func (pen *Pen) TryTurns(t *Trial, plan execute.Plan, hurry bool) {
-	r, head := pen.p.run, pen.p.view.Head()
-	plan.Unposted = pen.ready(t)
-	r.TryTurns(plan, head.Height+1, head.Paid, hurry, &t.Record)
-}
-
-func (pen *Pen) ready(t *Trial) *unposted.Credits {
-	r := pen.p.run
-	credits := r.unposted()
 	t.Record.Reset()
-	t.Record.NoEvents, t.Record.KeepsCredits = false, credits != nil
+	t.Record.NoEvents = false
 	if t.Txs[0].Key != frame.OperatorKey {
 		pen.ticket += uint64(len(t.Txs))
 		t.Record.NoEvents = !r.feed.wants(pen.ticket)
 	}
-	return credits
+	r.Try(t.Decoded, t.Txs, head.Height+1, head.Paid, &t.Record)
 }
 
 // LeftEnded reports whether a transaction that has been run may have ended more orders than it removed.

@@ -67,17 +67,10 @@ func (p *Preview) Rebuilds() uint64 { return p.rebuilds.Load() }
 
 // Run keeps the preview in step with the log and the ledger until ctx ends.
 func (p *Preview) Run(ctx context.Context) {
-	var aged [2]uint64
 	for tick := time.Tick(syncPoll); ctx.Err() == nil; {
 		committed, executed := p.replica.Changed.Next(), p.view.Executed.Next()
-		if ran := p.view.Ran(); ran != nil {
-			if !p.advance(ran.Height) {
-				p.rebuild()
-			}
-			if now := [2]uint64{p.Feed.Checked(), p.replica.Log().Start()}; now != aged && ran.Limits.Width > 1 {
-				aged = now
-				p.ageCredits()
-			}
+		if ran := p.view.Ran(); ran != nil && !p.advance(ran.Height) {
+			p.rebuild()
 		}
 		p.Moved.Notify()
 		select {
@@ -97,13 +90,6 @@ func (p *Preview) still() (unlock func()) {
 	return func() {
 		p.mu.Unlock()
 		p.rules.Unlock()
-	}
-}
-
-func (p *Preview) ageCredits() {
-	defer p.still()()
-	if p.run != nil {
-		p.run.ageCredits(p.replica.Log())
 	}
 }
 

@@ -18,7 +18,6 @@ import (
 	"github.com/tidewell/quayside/internal/follow/replay"
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
-	"github.com/tidewell/quayside/internal/node/sequencer/leader"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
@@ -47,7 +46,7 @@ func startVenue(t *testing.T) *venue {
 	g.Limits.InboxWork, g.Limits.BlockWork = frame.TxWork, frame.TxWork+4*frame.MaxFrameWork
 	g.Admin = keyfile.Public(validatortest.Key("rich"))
 	v := &venue{t: t, population: workload.NewPopulation(1, venueAccounts), sequences: map[uint64]uint64{}, owners: map[uint64]uint64{}}
-	v.rig = startRig(t, g, v.population, true, leader.RememberLoad)
+	v.rig = startRig(t, g, v.population, true)
 	v.opening, _ = v.leader.view.Fork()
 	v.making.Lock()
 	defer v.making.Unlock()
@@ -98,14 +97,6 @@ func (v *venue) crowd(count, ops int) (txs [][]byte) {
 	return txs
 }
 
-// acceptWhenBusy first loads the leader with a block's work.
-func (v *venue) acceptWhenBusy(txs ...[]byte) []uint64 {
-	load := v.crowd(32, frame.MaxOps)
-	txs = append(txs, v.crowd(100, 4)...) // which make a turn worth its while
-	v.accept(load...)
-	return v.accept(txs...)[:len(txs)-100]
-}
-
 func (v *venue) cash(account uint64) (b exchange.Balance) {
 	v.leader.view.Read(func(posted exchange.View) { b = posted.Balance(account, 0) })
 	return b
@@ -114,12 +105,10 @@ func (v *venue) cash(account uint64) (b exchange.Balance) {
 // postedTx is a transaction as a verifier finds it.
 type postedTx struct {
 	bytes    []byte
-	inTurn   bool
-	putOff   bool // its frame has a turn, and it follows that
 	outcomes []exchange.Outcome
 }
 
-// replay returns what is posted, by ticket. It checks the signatures, and that outcomes and events are those of the same order with no turns.
+// replay returns what is posted, by ticket. It checks the signatures, and that outcomes and events are those of one transaction at a time.
 func (v *venue) replay() []postedTx {
 	v.awaitPosted(v.leader.replica.Log().Tickets)
 	v.making.Lock()
@@ -135,13 +124,13 @@ func (v *venue) replay() []postedTx {
 		for entry := (frame.Entry{}); reader.Next(&entry); {
 			parsed = append(parsed, must(frame.ParseBody(entry.Body(placed.Bytes))))
 		}
-		reader.Done()
+		require.True(v.t, reader.Done())
+		require.Zero(v.t, reader.Turn().Txs)
 		oneByOne.Try(parsed, placed.Height, 0, &want)
 		require.Equal(v.t, want.Outcomes, got.Outcomes)
 		require.True(v.t, slices.Equal(want.Events, got.Events))
 		for i, tx := range parsed {
-			turn := reader.Turn().Txs
-			txs = append(txs, postedTx{tx.Body, i < turn, turn > 0 && i >= turn, got.OutcomesOf(&got.Txs[i])})
+			txs = append(txs, postedTx{tx.Body, got.OutcomesOf(&got.Txs[i])})
 		}
 	}
 	return txs
@@ -151,7 +140,7 @@ func bid(market uint16, id uint32, cents uint64) frame.Op {
 	return frame.Op{Kind: frame.PlaceOrder, Market: market, Side: frame.Buy, OrderID: id, Price: 1, Lots: cents}
 }
 
-func TestTicketsFollowTheOrderOfATurnAndEachAccountKeepsItsOwn(t *testing.T) { // POST-2, POST-7
+func TestAChainWithAWidthPostsARequestInItsOrder(t *testing.T) { // POST-2, POST-7
 	const trader, secondKey, other = 1, venueAccounts, 2
 	v := startVenue(t)
 	v.owners[secondKey] = trader
@@ -171,8 +160,8 @@ func TestTicketsFollowTheOrderOfATurnAndEachAccountKeepsItsOwn(t *testing.T) { /
 		v.sign(secondKey, 0, frame.Op{Kind: frame.CancelAll, Market: 1}),
 		v.sign(other, 0, bid(1, 1, 1)),
 	}
-	tickets := v.acceptWhenBusy(sent...)
-	require.True(t, slices.IsSorted(tickets[:3]) && tickets[3] < tickets[1], tickets)
+	tickets := v.accept(sent...)
+	require.True(t, slices.IsSorted(tickets), tickets)
 	require.Equal(t, tickets, v.accept(sent...), "a resend gets its ticket")
 	posted := v.replay()
 	require.Zero(t, v.cash(trader).Held, "the other key's cancel overtook the order")
@@ -227,16 +216,16 @@ func TestAGiftThatExpiresSpoilsNoMoveOfABid(t *testing.T) {
 				for i, lastBlock := 1, height+2; i < len(path); i, lastBlock = i+1, 0 {
 					v.accept(v.sign(path[i-1], lastBlock, frame.Op{Kind: frame.Transfer, Account: path[i], Amount: all}))
 				}
-				tickets = v.acceptWhenBusy(v.sign(trader, 0, frame.Op{Kind: frame.Cancel, OrderID: 1}), v.sign(trader, 0, bid(1, 2, all)))
+				tickets = v.accept(v.sign(trader, 0, frame.Op{Kind: frame.Cancel, OrderID: 1}), v.sign(trader, 0, bid(1, 2, all)))
 			})
 			posted := v.replay()
 			require.Equal(t, exchange.Balance{Held: all}, v.cash(trader))
-			require.True(t, posted[tickets[0]].inTurn && posted[tickets[1]].putOff)
+			require.Equal(t, []exchange.Outcome{exchange.OK}, posted[tickets[1]].outcomes)
 		})
 	}
 }
 
-func TestOrdersOfATurnRestThoughTheOneThatOpenedTheirPriceExpires(t *testing.T) {
+func TestOrdersRestThoughTheOneThatOpenedTheirPriceExpires(t *testing.T) {
 	v := startVenue(t)
 	var tickets []uint64
 	v.inOneBlock(t, 6, func(height uint64) {
@@ -244,12 +233,11 @@ func TestOrdersOfATurnRestThoughTheOneThatOpenedTheirPriceExpires(t *testing.T) 
 		for account := uint64(2); account < firstInCrowd; account++ {
 			txs = append(txs, v.sign(account, 0, bid(0, 1, 1)))
 		}
-		tickets = v.acceptWhenBusy(txs...)
+		tickets = v.accept(txs...)
 	})
 	posted := v.replay()
 	require.Equal(t, []exchange.Outcome{exchange.Expired}, posted[tickets[0]].outcomes)
 	for _, ticket := range tickets[1:] {
-		require.True(t, posted[ticket].inTurn)
 		require.Equal(t, []exchange.Outcome{exchange.OK}, posted[ticket].outcomes)
 	}
 }
@@ -275,7 +263,6 @@ func TestTradersWithNoSpareFundsGetTheSerialOutcomes(t *testing.T) {
 				require.Equal(t, body, posted[ticket].bytes)
 				require.NotContains(t, posted[ticket].outcomes, exchange.InsufficientFunds)
 			}
-			require.True(t, slices.ContainsFunc(posted, func(tx postedTx) bool { return tx.putOff }))
 		})
 	}
 }
@@ -317,7 +304,7 @@ func TestAnOrderInAMarketWhoseListingWaitsVoidsNoPayment(t *testing.T) { // SQ10
 
 	steer(math.MaxInt, queue)
 	require.Eventually(t, func() bool { return len(v.leader.view.Ran().Inbox) > ahead }, time.Minute, time.Millisecond)
-	tickets := v.acceptWhenBusy(v.sign(stranger, 0, bid(market, 1, 1)), v.sign(payer, 0, frame.Op{Kind: frame.Transfer, Account: stranger, Amount: 1}))
+	tickets := v.accept(v.sign(stranger, 0, bid(market, 1, 1)), v.sign(payer, 0, frame.Op{Kind: frame.Transfer, Account: stranger, Amount: 1}))
 	steer(0, nil)
 	v.awaitPosted(slices.Max(tickets))
 	require.Equal(t, before-1, v.cash(payer).Available)
