@@ -48,6 +48,7 @@ func Serve(ctx context.Context, conn net.Conn, leader job.Orderer) {
 		if j.Txs, err = decodeJob(body); err != nil {
 			return
 		}
+		markSpare(j.Txs, id)
 		j.Answers = make([]job.Answer, len(j.Txs))
 		j.Done = func(settled bool) {
 			if !settled {
@@ -89,7 +90,7 @@ func (l *link) Order(j *job.Job) bool {
 		l.heard = time.Now()
 	}
 	l.lastID++
-	id := l.lastID
+	id := l.lastID | spareBits(j.Txs)
 	if j.First {
 		id |= firstAttempt
 	}

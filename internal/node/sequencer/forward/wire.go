@@ -27,6 +27,8 @@ const (
 
 	// firstAttempt is the bit of an id that carries [job.Job.First].
 	firstAttempt = 1 << 63
+	// From spareShift on, an id counts the job's [job.Tx.Spare] transactions. A leader of an earlier release only echoes that.
+	spareShift, spareMask = 48, 2*job.MaxTxs - 1
 )
 
 var (
@@ -59,6 +61,19 @@ func decodeJob(data []byte) ([]job.Tx, error) {
 		data = data[end:]
 	}
 	return txs, nil
+}
+
+func spareBits(txs []job.Tx) (bits uint64) {
+	for i := len(txs) - 1; i >= 0 && txs[i].Spare; i-- {
+		bits += 1 << spareShift
+	}
+	return bits
+}
+
+func markSpare(txs []job.Tx, id uint64) {
+	for i := max(0, len(txs)-int(id>>spareShift&spareMask)); i < len(txs); i++ {
+		txs[i].Spare = true
+	}
 }
 
 func appendReply(dst []byte, j *job.Job) []byte {
