@@ -190,3 +190,17 @@ These are the goroutines in the last run:
 - **The wait for gas is gone,** from 0.25 to 0.42 of the ordering stage to 0.06 at most. The p99 to `accepted` barely moved, and is eight times the aim of 20 ms.
 - **What stands in the way** is the second check of signatures, which is 4 of the leader's 6 cores, and the posted state's lock. That stage holds it for
   a second of each block, and both `order` and `recheck` queue behind it.
+
+## Past the default caps, on one machine
+
+Commit e0ef1d0 was offered 800,000 a second for 20 s on that EPYC, with no gateways, 4 validators and 13 million gas in a block, three times in turn with 324df42.
+It served 745,000 to 774,000, and refused up to 2.6%. Its median to `accepted` was 0.6 to 0.9 s, and replay was about 12 s behind. 324df42 served 447,000, 504,000 and
+152,000. But the host withheld 1.4 to 4.8 cores from those runs, and 0.2 to 0.7 from the others, so that overstates the gain.
+
+## The staged leader, on 19 machines
+
+**The question.** One machine runs out of cores near 800,000 a second, so it cannot say what stops a million. With each role on a machine of at most 8 cores, does the
+staged leader serve the default caps, what does it serve of a million, and which stage is then the limit?
+
+The smallest cluster that can answer has 19 machines and 117 cores: 7 validators with 3 each, and 8 each for 3 sequencers, 4 gateways, a verifier, a challenger and 3 loads.
+Gateways and loads have more than in the first run, since they need 19 and 5 cores for a million without AVX-512 IFMA.
