@@ -204,3 +204,34 @@ staged leader serve the default caps, what does it serve of a million, and which
 
 The smallest cluster that can answer has 19 machines and 117 cores: 7 validators with 3 each, and 8 each for 3 sequencers, 4 gateways, a verifier, a challenger and 3 loads.
 Gateways and loads have more than in the first run, since they need 19 and 5 cores for a million without AVX-512 IFMA.
+
+They were AMD EPYC virtual machines with AVX-512 IFMA, with TLS and a round trip of 2 ms. Each column is one run of e0ef1d0, with `quayside load --shards 3`, 3 million
+accounts and the exchange mix. The second has 16 million gas and 2.6 million signatures in a block. No answer was wrong, and no request unaccounted.
+
+| | 400,000 offered for 60 s, by default | a million for 40 s |
+| --- | --- | --- |
+| served a second | **398,440**, and none given up | **566,270**, and 40% given up |
+| the least time for that work, and what sets it | 34 s: the leader's processor time, over 8 cores | 26 s: the serial thread |
+| `accepted`, in ms: typical; slowest 1% | 35 to 38; 386 to 391 | 1,768 to 2,665; never served |
+| `posted` | 1,407; 2,850 | 3,703 to 4,508; never served |
+
+| phase, in ms, for the median block: half; the last | 400,000 | a million | why it was last |
+| --- | --- | --- | --- |
+| 7 validators stored it | 3; 21 | 4; 48 | a host that withheld 25 to 32% |
+| 3 sequencers ran it | 825; 1,520 | 1,138; 3,647 | more work: the leader |
+| the challenger fetched it; ran it | 241; 997 | 464; 1,628 | computing |
+| the verifier fetched it; ran it | 306; 1,462 | 698; 3,887 | computing, beside three readers of every outcome |
+
+| cores at 400,000 (a million) | computing | kernel | withheld | idle | MB/s in, out |
+| --- | --- | --- | --- | --- | --- |
+| leader | 4.0 (3.9) | 1.3 (1.1) | 0.5 (0.2) | 2.0 (2.8) | 64, 73 (76, 97) |
+| a follower that never led | 1.0 (1.5) | 0.6 (0.6) | 0.1 (0.3) | 6.3 (5.6) | 18, 60 (25, 77) |
+| gateway | 1.4 (1.3) | 1.1 (0.8) | 1.2 (0.8) | 3.9 (5.0) | 10, 18 (22, 32) |
+| validator | 0.1 (0.2) | 0.4 (0.5) | 0.4 (0.8) | 2.1 (1.5) | 21, 22 (28, 29) |
+| verifier | 3.4 (3.9) | 0.7 (1.0) | 0.5 (1.0) | 3.4 (2.0) | 17, 46 (25, 58) |
+| challenger | 2.2 (3.2) | 0.3 (0.4) | 0 (0.1) | 5.5 (4.3) | 17, 17 (25, 25) |
+
+No machine waited for its disk for over 0.07 cores.
+
+**They mostly waited, and for the posted state's lock.** Offered a million, the leader's `order` stage waited for it for 45% of the time that it led, and the second run of the
+rules waited as long for its readers. So the leader ran blocks 3.6 s late, took itself for cut off from the ledger, and handed the lead on three times in 40 s.
