@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/lab/bench"
+	"github.com/tidewell/quayside/internal/lab/load"
 	"github.com/tidewell/quayside/internal/sys/gctune"
 )
 
@@ -20,6 +21,7 @@ type benchClusterCmd struct {
 	Verifiers  int               `default:"3" help:"Verifiers."`
 	Gateways   int               `help:"Gateways. If there are any, the load goes through them."`
 	BlockTime  time.Duration     `default:"2s" help:"Time between ledger blocks."`
+	Caps       string            `placeholder:"NAME" help:"Use the caps and safe limit of this name, such as 1m. By default, a new chain's."`
 	Set        map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Set a parameter of the genesis, such as limits.block_work=5000000."`
 	Keep       string            `type:"path" help:"Put the cluster's files and logs in this new folder, and keep them."`
 }
@@ -32,12 +34,19 @@ func (benchClusterCmd) Help() string {
 
 func (c *benchClusterCmd) Run(ctx context.Context, out *Output) error {
 	gctune.Keep(ctx)
+	g := load.Genesis(c.BlockTime)
+	if err := useCaps(g, c.Caps); err != nil {
+		return err
+	}
+	if err := setParameters(g, c.Set); err != nil {
+		return err
+	}
 	seed := seedOrDraw(c.Seed)
 	r, err := bench.Cluster(ctx, bench.ClusterConfig{
 		Accounts: c.Accounts, Rate: c.Rate, Duration: c.Duration, OpsPerTx: c.OpsPerTx, Mix: c.Mix, Connections: c.Connections, Single: c.Single,
 		Lifetime: c.Lifetime, Skew: c.Skew, SignAhead: c.SignAhead << 20, Series: c.Series,
 		Seed: seed, Faults: c.Faults, FalseRoots: c.FalseRoots, FastRate: c.FastRate,
-		Ledgers: c.Ledger, Verifiers: c.Verifiers, Gateways: c.Gateways, BlockTime: c.BlockTime, Set: c.Set, Keep: c.Keep, Progress: out.Progress,
+		Ledgers: c.Ledger, Verifiers: c.Verifiers, Gateways: c.Gateways, Genesis: g, Keep: c.Keep, Progress: out.Progress,
 	})
 	if r == nil {
 		return err

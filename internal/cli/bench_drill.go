@@ -62,10 +62,8 @@ func (c *benchDrillCmd) Run(ctx context.Context, out *Output) (err error) {
 		Genesis: load.Genesis(c.BlockTime), Accounts: c.Accounts, Ledgers: c.Ledger, Keep: c.Keep,
 		VerifierCPUs: c.VerifierCPUs, NoAVX512: !c.AVX512, Reads: c.Reads, Disk: c.Disk, DiskGB: c.DiskGB,
 	}
-	if c.Caps != "" {
-		if err := useCaps(config.Genesis, c.Caps); err != nil {
-			return err
-		}
+	if err := useCaps(config.Genesis, c.Caps); err != nil {
+		return err
 	}
 	if c.Network == "" {
 		err = setParameters(config.Genesis, c.Set)

@@ -55,8 +55,11 @@ func (f hostileFlags) config(attack hostile.Attack, swell int) hostile.Config {
 	return hostile.Config{Attack: attack, Tricks: hostile.Tricks(f), Swell: swell}
 }
 
-// useCaps gives a benchmark's chain the caps of that name.
+// useCaps gives a benchmark's chain the caps of that name, if there is one.
 func useCaps(g *genesis.Genesis, name string) error {
+	if name == "" {
+		return nil
+	}
 	size, err := genesis.SizeNamed(name)
 	if err != nil {
 		return usage(err)

@@ -31,3 +31,7 @@ func TestInitTakesCapsByName(t *testing.T) {
 		require.Equal(t, max(size.Width, 1), max(g.Limits.Width, 1))
 	}
 }
+
+func TestBenchClusterNamesTheCapsThatItKnows(t *testing.T) {
+	refuse(t, "choose from 110k, 400k", "bench", "cluster", "--caps", "fast")
+}

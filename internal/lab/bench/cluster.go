@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/lab/audit"
 	"github.com/tidewell/quayside/internal/lab/load"
 	"github.com/tidewell/quayside/internal/lab/timetable"
@@ -41,10 +42,9 @@ type ClusterConfig struct {
 
 	Ledgers, Verifiers int
 	Gateways           int
-	BlockTime          time.Duration
-	Set                map[string]uint64 // parameters of the genesis
-	Binary             string            // the quayside command; by default, this process's own
-	Keep               string            // a folder for the cluster, kept afterwards; by default, a temporary one
+	Genesis            *genesis.Genesis // from [load.Genesis]
+	Binary             string           // the quayside command; by default, this process's own
+	Keep               string           // a folder for the cluster, kept afterwards; by default, a temporary one
 
 	Record   func(load.Event)
 	Progress func(format string, args ...any)
@@ -94,12 +94,7 @@ func Cluster(ctx context.Context, c ClusterConfig) (*ClusterResult, error) {
 	}
 
 	options := devnet.Options{Dir: dir, Binary: c.Binary, Ledgers: c.Ledgers, Verifiers: c.Verifiers, Gateways: c.Gateways, Provider: c.FastRate > 0}
-	options.Genesis, options.Command = load.Genesis(c.BlockTime), lowerVerifiers
-	for name, value := range c.Set {
-		if err := deploy.SetParameter(options.Genesis, name, value); err != nil {
-			return nil, err
-		}
-	}
+	options.Genesis, options.Command = c.Genesis, lowerVerifiers
 	attack, err := c.planAttack(&options)
 	if err != nil {
 		return nil, err
@@ -136,7 +131,7 @@ func (c *ClusterConfig) planAttack(o *devnet.Options) (*Attack, error) {
 		return nil, nil
 	}
 	attack := NewAttack(c.FalseRoots, c.Seed, c.Progress)
-	if least := time.Duration((attack.Batch+1)*o.Genesis.Limits.BatchBlocks) * c.BlockTime; c.Duration < least {
+	if least := time.Duration((attack.Batch+1)*o.Genesis.Limits.BatchBlocks) * o.Genesis.BlockTime(); c.Duration < least {
 		return nil, fmt.Errorf("false roots need a duration of at least %v, to fill the batch that they attack", least)
 	}
 	attack.Genesis = o.Genesis

@@ -14,7 +14,7 @@ func TestAClusterUnderFaultsAccountsForEveryRequest(t *testing.T) {
 	var sendersMoved, feedMoved bool
 	r, err := Cluster(t.Context(), ClusterConfig{
 		Accounts: 5000, Rate: 1000, Duration: 12 * time.Second, OpsPerTx: 2, Mix: workload.Exchange, Seed: 1, Faults: true,
-		Ledgers: 5, Verifiers: 2, BlockTime: 2 * devnettest.BlockTime, Binary: devnettest.Binary(t), Progress: t.Logf,
+		Ledgers: 5, Verifiers: 2, Genesis: load.Genesis(2 * devnettest.BlockTime), Binary: devnettest.Binary(t), Progress: t.Logf,
 		Record: func(e load.Event) {
 			switch e := e.(type) {
 			case load.Sent:
@@ -48,7 +48,7 @@ func TestShortLivedConnectionsLoseNoRequest(t *testing.T) {
 	r, err := Cluster(t.Context(), ClusterConfig{
 		Accounts: 5000, Rate: 200, Duration: 4 * time.Second, OpsPerTx: 1, Mix: workload.Exchange, Seed: 1,
 		Connections: connections, Single: true, Lifetime: 500 * time.Millisecond,
-		Ledgers: 1, Verifiers: 1, BlockTime: 2 * devnettest.BlockTime, Binary: devnettest.Binary(t), Progress: t.Logf,
+		Ledgers: 1, Verifiers: 1, Genesis: load.Genesis(2 * devnettest.BlockTime), Binary: devnettest.Binary(t), Progress: t.Logf,
 	})
 	if err != nil {
 		t.Fatal(err)
