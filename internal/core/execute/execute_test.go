@@ -23,7 +23,7 @@ type twin struct {
 func newTwin(v *venue) *twin {
 	store := v.opening.Copy()
 	x := &twin{Executor: NewLaned(store), store: store, patched: v.opening.Clone()}
-	x.Cores, x.leastShared = testCores, 0
+	x.Cores = testCores
 	return x
 }
 
@@ -82,21 +82,7 @@ func againstOneThread(t *testing.T, seed uint64, waves int) *traffic {
 	return g
 }
 
-func TestTurnsThatAreKeptInOrderNeedNoTeamAndGiveTheSameResult(t *testing.T) {
-	g := newTraffic(t, 0)
-	x := newTwin(g.venue)
-	for wave := range 12 {
-		for range 40 {
-			g.addFrame()
-		}
-		x.InOrder = wave < 4 || wave%2 == 1
-		x.catchUp(t, g.venue)
-		require.Equal(t, wave < 4, x.turns == nil)
-	}
-	require.Greater(t, g.turns, 50)
-}
-
-func TestTurnsOfEdition2AreSharedBeforeAndAfterItsUpgrade(t *testing.T) {
+func TestTurnsOfEdition2RunBeforeAndAfterItsUpgrade(t *testing.T) {
 	before := 0
 	for seed := range uint64(4) {
 		g := newTrafficOn(t, 2, 2*seed)
@@ -107,10 +93,9 @@ func TestTurnsOfEdition2AreSharedBeforeAndAfterItsUpgrade(t *testing.T) {
 			}
 			if x.catchUp(t, g.venue); g.Edition() == 2 {
 				turns = g.turns
-				require.EqualValues(t, 2, x.teamKind.edition)
 			}
 		}
-		require.EqualValues(t, 3, x.teamKind.edition)
+		require.EqualValues(t, 3, x.host.Edition())
 		before += turns
 	}
 	require.Greater(t, before, 50)

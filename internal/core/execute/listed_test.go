@@ -12,15 +12,14 @@ import (
 )
 
 // Each account has a unit or two of many listed assets, and both sides of every trade are listed. So one turn makes and frees
-// holdings in every shard, at all depths of their indexes, and a cell that one shard frees is another's a moment later.
-func TestShardsMakeAndFreeHoldingsInTheCellsThatTheRulesWouldTake(t *testing.T) {
+// holdings at all depths of their indexes, and a cell that one account frees is another's a moment later.
+func TestATurnMakesAndFreesHoldingsInTheCellsThatSingleFramesDo(t *testing.T) {
 	const accounts, lanes, founding = 40, 24, 2
 	for seed := range uint64(6) {
 		n := rand.New(rand.NewPCG(seed, 2)).Uint64N
 		setup := exchange.Setup{Edition: exchange.Edition, Assets: founding, Width: 4, Room: exchange.Room{Orders: 1 << 14, CrowdFee: 1, Outbox: 1}}
 		v := newVenue(t, setup, slices.Repeat([]uint64{1 << 20}, accounts))
 		x := newTwin(v)
-		x.Cores = []int{2, 5, MaxCores}[seed%3]
 		list := func(item frame.ListingItem) {
 			v.add(frame.Placed{Kind: frame.Listing, First: true, Bytes: item.Append(nil)}, true)
 		}

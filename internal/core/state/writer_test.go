@@ -109,16 +109,3 @@ func TestALongWaveAfterShortOnesUsesItsBufferAgain(t *testing.T) {
 	lane.ExpectLong()
 	require.Same(t, long, lane.edits)
 }
-
-func TestLanesThatAreJoinedDoNotFold(t *testing.T) {
-	store, follower := New(), New()
-	lanes := []*Writer{store.Lane(), store.Lane()}
-	for step := range uint64(6) {
-		lane := lanes[step%2]
-		lane.Step(step)
-		lane.Edit(At(1, 0))[step] = 1
-		lane.Fold()
-	}
-	require.NoError(t, follower.Patch(Join([]*Wave{lanes[0].Cut(), lanes[1].Cut()}).AppendTo(nil)))
-	require.Equal(t, Cell{1, 1, 1, 1, 1, 1}, *follower.Get(At(1, 0)))
-}

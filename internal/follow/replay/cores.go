@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tidewell/quayside/internal/core/execute"
 	"github.com/tidewell/quayside/internal/core/parallel"
 	"github.com/tidewell/quayside/internal/sys/stage"
 )
@@ -76,9 +75,12 @@ func (c *cores) grant() {
 // confine lets that many checks run at once, beside execution.
 func (c *cores) confine(checks int) { c.change(func() { c.kept = max(0, c.all-checks-1) }) }
 
-// begin says that the block of a turn is running, and returns how many cores execution should take: 3 of 8.
+// executionCores are the rules' thread and its decoder.
+const executionCores = 2
+
+// begin says that the block of a turn is running, and returns how many cores execution should take: at most 3 of 8.
 func (c *cores) begin(turn uint64) (count int) {
-	c.change(func() { c.running, count = turn, max(1, min(3*(c.all-c.kept)/8, execute.MaxCores)) })
+	c.change(func() { c.running, count = turn, max(1, min(3*(c.all-c.kept)/8, executionCores)) })
 	return count
 }
 

@@ -62,7 +62,7 @@ func (a arena) draftBlock() { a.Draft(ledger.FloorLimit(a.limits), a.limits.Floo
 func BenchmarkAttack(b *testing.B) {
 	eachAttack(b, func(b *testing.B, o arena) {
 		x := execute.NewLaned(o.store)
-		x.Cores = x.Useful(execute.MaxCores)
+		x.Cores = 2
 		var recorder exchange.Recorder
 		height, journal := uint64(2), 0
 		block := func() float64 {

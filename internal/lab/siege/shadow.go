@@ -9,7 +9,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/execute"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/merkle"
-	"github.com/tidewell/quayside/internal/core/parallel"
 	"github.com/tidewell/quayside/internal/core/state"
 )
 
@@ -34,8 +33,7 @@ func NewShadow(opening *state.Store, forged func([]byte) bool, seed uint64) *Sha
 		store: opening, executor: execute.NewMarking(opening), recorder: exchange.Recorder{NoEvents: true},
 		forged: forged, rng: rand.New(rand.NewPCG(seed, 1)),
 	}
-	width := int(exchange.NewView(opening).Width())
-	s.executor.Cores, s.last.Root = min(width, parallel.Cores()/3), opening.Root()
+	s.last.Root = opening.Root()
 	return s
 }
 

@@ -83,13 +83,8 @@ func (x *exchange) available(account uint32, asset uint16) uint64 {
 // adjust adds to a balance's two parts, and returns their new sum. Adding -n
 // subtracts n; the caller has checked that n is there.
 func (x *exchange) adjust(account uint32, asset uint16, available, held uint64) uint64 {
-	if x.draw != nil {
-		if account == x.account {
-			*x.draw.of(asset) += available
-		}
-		if x.host.postsAdjustment(account, asset, available, held) {
-			return 0
-		}
+	if x.draw != nil && account == x.account {
+		*x.draw.of(asset) += available
 	}
 	p := x.findPurse(account, asset)
 	if p.index == 0 {

@@ -33,16 +33,7 @@ func (x *exchange) presence(bit uint16) (word uint32) {
 
 // mayBePresent reports whether the signer has an order in a market's part.
 func (x *exchange) mayBePresent(market uint16) bool {
-	if !x.host.isAtDesk() {
-		return x.presence(x.host.bitOf(market))&1 != 0
-	}
-	// The account's bits wait for its letters.
-	if market >= x.host.founded {
-		_, found := x.listedFrom(market % Groups)
-		return found
-	}
-	var name path
-	return x.toSearch(market, x.host.founded).findLowest(&name, x.account)
+	return x.presence(x.host.bitOf(market))&1 != 0
 }
 
 // presentFrom returns the first market in which the signer has orders, from one on, or with a skip of 1 after it.
@@ -120,9 +111,6 @@ func (x *exchange) countOrder(account uint32, market uint16) {
 	if x.draw != nil && account == x.account {
 		x.draw.orders--
 	}
-	if x.host.postsOpening(account, market) {
-		return
-	}
 	owner := edit[accountCell](x.host, accountRegion|uint64(account))
 	owner.openOrders++
 	bit := x.host.bitOf(market)
@@ -134,9 +122,6 @@ func (x *exchange) countOrder(account uint32, market uint16) {
 func (x *exchange) discountOrder(account uint32, market uint16, last bool) {
 	if x.draw != nil && account == x.account {
 		x.draw.orders++
-	}
-	if x.host.postsClosing(account, market, last) {
-		return
 	}
 	owner := edit[accountCell](x.host, accountRegion|uint64(account))
 	owner.openOrders--

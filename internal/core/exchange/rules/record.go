@@ -17,9 +17,6 @@ func (h *Host) recordTx(tx *frame.Entry, account uint32, status Status, work uin
 }
 
 func (h *Host) recordBalance(kind EventKind, account, other uint32, asset uint16, amount, after uint64, why Reason) {
-	if h.isAtDesk() {
-		h.awaitBalance()
-	}
 	h.Recorder.AddBalance(kind, account, other, asset, amount, after, why)
 }
 

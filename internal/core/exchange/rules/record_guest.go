@@ -7,7 +7,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 )
 
-// The guest keeps no record, has no cache to warm, and posts no letters.
+// The guest keeps no record, and has no cache to warm.
 
 func (*Host) prefetch(*Scratch)                                                       {}
 func (*Host) prefetchSpares(*market)                                                  {}
@@ -26,9 +26,4 @@ func (*Host) recordLapse(*restingCell)                                          
 func (*Host) foundHolding(uint32, uint16) uint64 { return 0 }
 func (*exchange) expectRemovals(uint16)          {}
 func (*exchange) prefetchRemovals(bool)          {}
-
-func (*Host) isAtDesk() bool                                      { return false }
-func (*Host) postsAdjustment(uint32, uint16, uint64, uint64) bool { return false }
-func (*Host) postsOpening(uint32, uint16) bool                    { return false }
-func (*Host) postsClosing(uint32, uint16, bool) bool              { return false }
-func (*Host) prefetchDraws([]draw)                                {}
+func (*Host) prefetchDraws([]draw)               {}

@@ -23,9 +23,8 @@ type scout struct {
 	next, now [goals][]search
 	pending   uint32 // a bit for each list of next that has any
 
-	height   uint64 // of the frame
-	assets   uint16 // the founding ones
-	unwanted ref    // what most searches for holdings find
+	height uint64 // of the frame
+	assets uint16 // the founding ones
 
 	// These bound what a frame's cancel-alls and takers spread into, by the work that could follow them.
 	branches, fills int

@@ -21,7 +21,7 @@ func (h *Host) scoutStakes(market uint16, account uint32) {
 }
 
 func (h *Host) fetchPresence(market uint16, account uint32) {
-	if h.bitOf(market) >= marketsPerWord && !h.isAtDesk() {
+	if h.bitOf(market) >= marketsPerWord {
 		h.fetch(presenceIndex(account))
 	}
 }
@@ -30,15 +30,12 @@ func (h *Host) fetchPresence(market uint16, account uint32) {
 func (h *Host) scoutBalance(account uint64, asset uint16) { h.scoutBalances(account, asset, 0) }
 
 func (h *Host) scoutBalances(account uint64, one, other uint16) {
-	if h.isAtDesk() {
-		return
-	}
 	if one >= h.scout.assets {
-		h.searchHolding(uint32(account), one, &h.scout.unwanted)
+		h.searchHolding(uint32(account), one)
 		one = 0
 	}
 	if other >= h.scout.assets {
-		h.searchHolding(uint32(account), other, &h.scout.unwanted)
+		h.searchHolding(uint32(account), other)
 		other = 0
 	}
 	if owner := h.fetch(accountIndex(account)); one|other != 0 {
@@ -53,18 +50,16 @@ func (a *accountCell) keepsInWallet(asset uint16) bool {
 // holdingSearch is at a cell that has been asked for: first an account's annex, and then one of its index.
 type holdingSearch struct {
 	cell          *state.Cell
-	found         *ref
 	account       uint32
 	at            ref // 0 at the annex
 	asset, digits uint16
 }
 
-// searchHolding sets found by the end of the scouting, if the account has that holding.
-func (h *Host) searchHolding(account uint32, asset uint16, found *ref) {
+func (h *Host) searchHolding(account uint32, asset uint16) {
 	s := &h.scout
 	s.holdings = append(s.holdings, holdingSearch{})
 	at := &s.holdings[len(s.holdings)-1]
-	at.cell, at.found, at.account, at.asset, at.digits = h.fetch(annexIndex(account)), found, account, asset, asset
+	at.cell, at.account, at.asset, at.digits = h.fetch(annexIndex(account)), account, asset, asset
 }
 
 // stepHoldings takes each of those searches to its next cell.
@@ -77,7 +72,7 @@ func (h *Host) stepHoldings() {
 		if holding := as[holdingCell](at.cell); at.at == 0 {
 			next = *holdingsOf(as[annexCell](at.cell), at.account)
 		} else if holding.name.low == uint64(at.asset) {
-			*at.found, *s.holdingFound(at.account, at.asset) = at.at, at.at
+			*s.holdingFound(at.account, at.asset) = at.at
 		} else {
 			next, digits = holding.children[digits&3], digits>>2
 		}
@@ -89,7 +84,7 @@ func (h *Host) stepHoldings() {
 			c = h.Peek(next.in(holdingRegion))
 		}
 		to := &holdings[left]
-		to.cell, to.found, to.account, to.at, to.asset, to.digits = c, at.found, at.account, next, at.asset, digits
+		to.cell, to.account, to.at, to.asset, to.digits = c, at.account, next, at.asset, digits
 		left++
 		if s.want(c) {
 			s.flush()
@@ -103,10 +98,10 @@ func (s *scout) holdingFound(account uint32, asset uint16) *ref {
 }
 
 // foundHolding returns the index of a holding that the scout has lately come to, or 0. A cell that names the account and the asset
-// is that holding, since one that is freed is cleared. A witness needs the whole path, and in a team another host may be writing the cell.
+// is that holding, since one that is freed is cleared. A witness needs the whole path.
 func (h *Host) foundHolding(account uint32, asset uint16) uint64 {
 	index := h.scout.holdingFound(account, asset).in(holdingRegion)
-	if c := as[holdingCell](h.Find(index)); c != nil && h.post.team == nil && c.account == account && c.name.low == uint64(asset) {
+	if c := as[holdingCell](h.Find(index)); c != nil && c.account == account && c.name.low == uint64(asset) {
 		return index
 	}
 	return 0
@@ -114,7 +109,7 @@ func (h *Host) foundHolding(account uint32, asset uint16) uint64 {
 
 // scoutReference starts the search for the place of the nth operation's reference, if the decoder has named it.
 func (h *Host) scoutReference(s *Scratch, n, account uint32, r *frame.Reference) {
-	if low, _, found := s.Name(n, r); found && !h.isAtDesk() {
+	if low, _, found := s.Name(n, r); found {
 		to := h.search(toAnnex, annexIndex(account), 0)
 		to.account, to.key = account, low
 	}
@@ -139,6 +134,15 @@ func (h *Host) prefetchOwners(m *market) {
 func (h *Host) scoutOwners(m *market) {
 	for i := range m.count {
 		h.scoutBalances(uint64(m.changes[i].account), m.base(), m.quote())
+	}
+	h.finishScouting()
+}
+
+func (h *Host) scoutDraw(d *draw) { h.scoutBalances(uint64(d.account), d.assets[1], d.assets[2]) }
+
+func (h *Host) prefetchDraws(draws []draw) {
+	for i := range draws {
+		h.scoutDraw(&draws[i])
 	}
 	h.finishScouting()
 }

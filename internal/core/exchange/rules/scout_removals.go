@@ -24,11 +24,7 @@ type removalScout struct {
 
 // scoutCancelAll starts the searches for an account's orders in a market, or in all.
 func (h *Host) scoutCancelAll(market uint16, account uint32) {
-	if h.isAtDesk() { // which may not read the account
-		h.scoutOwned(market, account, idBits, math.MaxUint16)
-	} else {
-		h.search(toOwner, accountRegion|uint64(account), market).account = account
-	}
+	h.search(toOwner, accountRegion|uint64(account), market).account = account
 }
 
 func (h *Host) advanceAtOwner(s *search) {
@@ -150,7 +146,7 @@ func (x *exchange) expectRemovals(market uint16) {
 	r := &h.scout.removals
 	r.market, r.left = market, math.MaxInt
 	switch {
-	case h.isAtDesk() || as[accountCell](h.look(accountRegion|uint64(x.account))).openOrders <= fewOrders && h.scout.branches > 0:
+	case as[accountCell](h.look(accountRegion|uint64(x.account))).openOrders <= fewOrders && h.scout.branches > 0:
 	case market == frame.AllMarkets:
 		x.scoutRemovals()
 	default:

@@ -31,6 +31,3 @@ func (s *Scratch) transactions(kind frame.Kind, data []byte) (entries []frame.En
 
 func (s *Scratch) operations(tx int, data []byte) opReader { return s.entries[tx].OpReader(data) }
 func (s *Scratch) unscouted(tx int, data []byte) opReader  { return s.operations(tx, data) }
-
-// aside is of use only to a turn that runs on several cores.
-type aside struct{}

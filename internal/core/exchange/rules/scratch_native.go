@@ -9,7 +9,7 @@ import (
 
 // Scratch is a decoded frame, and how far it has been fetched for.
 type Scratch struct {
-	turnScratch // first, so that each draw has a line of the cache to itself
+	turnScratch
 	*decoded.Frame
 	scout   *Host // it fetches for the operations from scouted on, when they are reached
 	scouted uint32
