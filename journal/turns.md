@@ -29,7 +29,7 @@ Only the last was built here. The first had a prototype of its executor alone, o
 
 ## Figures
 
-[The manual](../docs/contributors/turns.md#speed) has the runs, on 32 cores without IFMA. In the whole engine, a unit of `combs` went from about 250 ns to 135, and ordinary traffic from 730,000 a second to 1,180,000.
+[The manual](#the-speed-of-that) has the runs, on 32 cores without IFMA. In the whole engine, a unit of `combs` went from about 250 ns to 135, and ordinary traffic from 730,000 a second to 1,180,000.
 That costs a third more processor time. In the first profile, workers spun for about half of their time.
 The executor alone ran the same turns in 1,100 to 1,490 ns an operation on one core, 610 to 690 on four, and 490 to 580 on eight. Twelve gave no more. The first of those is from before draws were prefetched.
 
@@ -50,3 +50,36 @@ Ordinary traffic on 12 markets has a span of 27%, so at two million it would nee
 - Transfers of listed assets, and transfers with references, are serial.
 - The span does not count one busy account, and [an attack uses that](slower-blocks.md). That entry also has the roofline for two million.
 - The span charges an ordinary unit as much as the coldest. Only prices that follow a trie's depth could give one market more.
+
+## How a verifier ran one, until one thread took over
+
+The guest runs a turn in order, within its frame, so a bisection game treats it as any other. The executor gets the same state and events on
+two cores for each unit of width, or on 3 of every 8 that it has if that is fewer.
+
+| step | a task for each | does |
+| --- | --- | --- |
+| plan | frame, for 64 at once | decodes, checks the span, and works out what each transaction wants to draw |
+| draw | shard of accounts | uses up nonces, and draws |
+| serve | group, and each shard's transfers | runs the operations, and posts each change to an account as a *letter* |
+| close | shard | delivers its letters in order, and makes new listed balances in spare cells |
+| name | frame, if a listed balance was made or freed | works out which cells the rules would have taken |
+| lodge | shard, likewise | moves its new listed balances there |
+| finish | frame | makes new balances of genesis assets, and runs the tail |
+
+No cell is read in a step that another core writes it in. Accounts are sharded by a secret hash. A core that has done its own tasks takes
+any that has not begun, so a helper that is late delays nothing.
+
+## The speed of that
+
+`quayside bench replay`, with 3 million accounts on 32 cores of an AMD EPYC virtual machine without IFMA. Each figure is one run, and the
+widths ran in turn.
+
+| traffic | width | gas in a block; span, in millions | figure | runs | processor µs a transaction |
+| --- | --- | --- | --- | --- | --- |
+| `--mix exchange` | 1 | | thousands a second | 679; 783; 728 | 10.4 to 11.7 |
+| the same | 4 | the span is 27% of the gas | the same | 1,178; 1,182; 1,084 | 14.5 to 15.4 |
+| `--caps 1m --attack combs`, with the gas set | 1 | 11.4; 11.4 | seconds for the slower of blocks 3 and 4 | 3.07; 2.79; 2.86 | 15.6 to 18.5 |
+| `--caps 1m --attack combs --turns 512` | 4 | 13.5; 3.4 | the same | 1.96; 1.66; 1.85 | 21.7 to 24.0 |
+| `--attack combs --turns 256`, with 4.1 million signatures, 16,384 frames and 192 MiB | 8 | 22.4; 2.85 | seconds for the slower of blocks 3 and 4 | 2.55; 2.47; 2.81 | 26.8 to 28.7 |
+
+The first two blocks fill the books, and took up to 5.7 s at a width of 1, and 2.9 s in turns.

@@ -76,7 +76,7 @@ func TestARunningChainTakesTheLargestCapsByDecreeAndStillBeatsALiar(t *testing.T
 	s.until("the caps are in force", func() bool {
 		state, err := chain.State(s.ctx)
 		require.NoError(t, err)
-		return state.Limits().Width == largest.Width && state.Limits().AtFloor() == largest.Floor
+		return state.Limits().AtFloor() == largest.Floor
 	})
 	traffic.flows()
 	s.beatLiar(s.client)

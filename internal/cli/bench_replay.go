@@ -27,7 +27,7 @@ type benchReplayCmd struct {
 	Markets  int            `placeholder:"N" help:"Trade in N markets that were listed after genesis, each with its own asset. By default, in the 12 founding ones."`
 	OpsPerTx int            `default:"1" help:"Operations under each signature."`
 	Edition  *uint32        `placeholder:"N" help:"The edition of the rules. By default, this release's."`
-	Width    uint32         `placeholder:"N" help:"The chain's width. Above 1, an attack may be posted in turns. By default, that of the caps."`
+	Width    uint32         `placeholder:"N" help:"The chain's width. Above 1, an attack may be posted in turns."`
 	Attack   hostile.Attack `group:"A hostile operator" help:"Replay its full blocks instead, such as queues. docs/watchers/drill.md lists the attacks."`
 	hostileFlags
 	Swell   int               `group:"A hostile operator" placeholder:"PERCENT" help:"First use up this much of the state's room."`

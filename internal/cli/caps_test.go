@@ -28,10 +28,16 @@ func TestInitTakesCapsByName(t *testing.T) {
 		g, err := home.LoadGenesis(filepath.Join(dir, genesis.FileName))
 		require.NoError(t, err)
 		require.Equal(t, size.Floor, g.Limits.AtFloor())
-		require.Equal(t, max(size.Width, 1), max(g.Limits.Width, 1))
+		require.Zero(t, g.Limits.Width)
 	}
 }
 
 func TestBenchClusterNamesTheCapsThatItKnows(t *testing.T) {
 	refuse(t, "choose from 110k, 400k", "bench", "cluster", "--caps", "fast")
+}
+
+func TestOnlyADevnetIsFoundedWithAWidth(t *testing.T) {
+	args := found(filepath.Join(t.TempDir(), "c"), "--set", "limits.width=4")
+	refuse(t, "limits.width cannot be raised", args...)
+	succeed(t, append(args, "--devnet")...)
 }

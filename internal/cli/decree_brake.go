@@ -39,6 +39,10 @@ func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
 				return usage(err)
 			}
 			t.UseSize(size)
+			if near := ledger.Towards(state.Limits(), t.Limits); near != t.Limits {
+				out.Log().Warn("one decree can at most halve the safe limit, so this goes part of the way; draft it again once it is in force", "caps", size.Name)
+				t.Limits = near
+			}
 		}
 		for name, value := range c.Set {
 			if !strings.HasPrefix(name, "limits.") {
@@ -57,7 +61,7 @@ func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
 func coveredSize(l genesis.Limits) genesis.Size {
 	covered, floor := genesis.Sizes()[0], l.AtFloor()
 	for _, size := range genesis.DrilledSizes() {
-		if size.Floor.Signatures <= floor.Signatures && size.Floor.Work <= floor.Work && size.Width <= l.Width {
+		if size.Floor.Signatures <= floor.Signatures && size.Floor.Work <= l.AllWork() {
 			covered = size
 		}
 	}

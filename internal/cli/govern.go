@@ -123,7 +123,7 @@ func (f draftFlags) draft(ctx context.Context, out *Output, order govern.Order, 
 			err = fill(state, &order)
 		}
 		if err == nil && order.Action == govern.Amend {
-			err = challenger.CheckSweep(chain.Genesis, order.Terms)
+			err = cmp.Or(chain.Genesis.CheckNoWider(state.Limits(), order.Terms.Limits), challenger.CheckSweep(chain.Genesis, order.Terms))
 		}
 		if err != nil {
 			return err

@@ -149,6 +149,9 @@ func (c *initCmd) plan(out *Output) (plan deploy.Plan, err error) {
 			return plan, err
 		}
 	}
+	if err := g.CheckNoWider(genesis.Limits{}, g.Limits); err != nil {
+		return plan, usage(err)
+	}
 	// Found checks everything, but only after the long work on the opening.
 	if err := g.Game.Validate(game.Ledger{Slots: g.Limits.GameLane.Slots, Validators: len(c.Ledger), BatchBlocks: g.Limits.BatchBlocks}); err != nil {
 		return plan, err

@@ -28,8 +28,6 @@ const (
 type Executor struct {
 	// Cores is how many goroutines a call may keep busy, with its caller's. Below 2 it uses only the caller's.
 	Cores int
-	// InOrder has no effect.
-	InOrder bool
 
 	host   *exchange.Host
 	writer *state.Writer

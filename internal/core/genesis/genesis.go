@@ -111,8 +111,7 @@ type Limits struct {
 	BlockSignatures int    `json:"block_signatures"`
 	BlockWork       uint64 `json:"block_work"`
 	// Width is how many times its declared work a frame may use in a turn. Left out it is 1, and there are no turns.
-	// On 32 cores, turns took a replay from 730,000 a second to 1,180,000. They are off because they cost a third more
-	// processor time, and the default caps need none. The caps 1m turn them on. See journal/turns.md.
+	// Only chains of earlier releases have one. See journal/lean-thread.md.
 	Width uint32 `json:"width,omitempty"`
 	// Floor, if there is one, takes the place of the caps while the ledger is braked.
 	Floor Floor `json:"floor,omitzero"`

@@ -1,6 +1,7 @@
 package genesis
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -13,9 +14,8 @@ type Size struct {
 	Name     string // the transactions a second that it serves, in 2 s blocks
 	Floor    Floor
 	Work     uint64 // in a block, if that is above the floor's
-	Width    uint32
-	Cores    int // of AMD Zen 5
-	MemoryGB int // for the largest state of 3 million accounts, 13 assets and the default room
+	Cores    int    // of AMD Zen 5
+	MemoryGB int    // for the largest state of 3 million accounts, 13 assets and the default room
 	// Drilled says that such a verifier has passed with the slowest known attack. Otherwise the caps are only for measuring.
 	Drilled bool
 }
@@ -25,7 +25,7 @@ func Sizes() []Size {
 	return []Size{
 		{Name: "110k", Floor: Floor{Frames: 9216, Signatures: 220_000, Work: 1_700_000, Bytes: 12 << 20}, Cores: 8, MemoryGB: 36, Drilled: true},
 		{Name: "400k", Floor: DefaultLimits().Floor, Work: DefaultLimits().BlockWork, Cores: 12, MemoryGB: 36, Drilled: true},
-		{Name: "1m", Floor: Floor{Frames: 11_520, Signatures: 2_100_000, Work: 4_100_000, Bytes: 96 << 20}, Width: 4, Cores: 24, MemoryGB: 64},
+		{Name: "1m", Floor: Floor{Frames: 16_384, Signatures: 2_600_000, Work: 16_000_000, Bytes: 120 << 20}, Cores: 24, MemoryGB: 64},
 	}
 }
 
@@ -34,9 +34,8 @@ func DrilledSizes() []Size {
 	return slices.DeleteFunc(Sizes(), func(s Size) bool { return !s.Drilled })
 }
 
-func (s Size) allWork() uint64 { return s.Floor.Work * uint64(max(s.Width, 1)) }
-
-func (l Limits) allWork() uint64 { return Size{Floor: l.AtFloor(), Width: l.Width}.allWork() }
+// AllWork returns the most gas that a block at the floor can use, in turns.
+func (l Limits) AllWork() uint64 { return l.AtFloor().Work * uint64(max(l.Width, 1)) }
 
 // SizeNamed finds one.
 func SizeNamed(name string) (Size, error) {
@@ -67,14 +66,21 @@ func LargestDrilledSize() Size {
 }
 
 // UseSize gives l those caps and that floor, and the room for their bytes. A width
-// cannot fall, so if l's is greater it gets less work, and its worst block is no heavier.
+// cannot fall, so if l has one it gets less work, and its worst block is no heavier.
 func (l *Limits) UseSize(s Size) {
-	l.Width = max(l.Width, s.Width)
-	narrowed := func(work uint64) uint64 { return work * uint64(max(s.Width, 1)) / uint64(max(l.Width, 1)) }
+	narrowed := func(work uint64) uint64 { return work / uint64(max(l.Width, 1)) }
 	l.BlockSignatures, l.BlockWork, l.Floor = s.Floor.Signatures, narrowed(max(s.Work, s.Floor.Work)), s.Floor
 	l.Floor.Work = narrowed(s.Floor.Work)
+	l.fitInbox()
 	l.ChunkBytes, l.DataLane.Bytes = max(l.ChunkBytes, DefaultLimits().ChunkBytes), s.Floor.Bytes
 	l.BlockBytes = l.GameLane.Bytes + l.DataLane.Bytes + l.OrdinaryLane.Bytes
+}
+
+// fitInbox keeps the inbox within its quarter of a floor that a width has divided.
+func (l *Limits) fitInbox() {
+	if l.Width > 1 {
+		l.InboxWork = min(l.InboxWork, l.Floor.Work/4)
+	}
 }
 
 // UseSize is [Limits.UseSize], but a long window takes half.
@@ -83,6 +89,7 @@ func (t *Terms) UseSize(s Size) {
 	if intake := t.Limits.InboxWork; t.Game.IsLong() {
 		t.Limits = t.Limits.halved()
 		t.Limits.InboxWork = intake
+		t.Limits.fitInbox()
 	}
 }
 
@@ -90,7 +97,7 @@ func (t *Terms) UseSize(s Size) {
 func (l Limits) Size() (size Size) {
 	floor := l.AtFloor()
 	for _, size = range Sizes() {
-		if floor.Signatures <= size.Floor.Signatures && l.allWork() <= size.allWork() {
+		if floor.Signatures <= size.Floor.Signatures && l.AllWork() <= size.Floor.Work {
 			break
 		}
 	}
@@ -116,6 +123,14 @@ func (l Limits) CoresNeeded(blockTime time.Duration) float64 {
 	}
 	share := max(
 		float64(floor.Signatures-below.Floor.Signatures)/float64(above.Floor.Signatures-below.Floor.Signatures),
-		(float64(l.allWork())-float64(below.allWork()))/float64(above.allWork()-below.allWork()))
+		(float64(l.AllWork())-float64(below.Floor.Work))/float64(above.Floor.Work-below.Floor.Work))
 	return (float64(below.Cores) + share*float64(above.Cores-below.Cores)) * float64(statedBlockTime) / float64(blockTime)
+}
+
+// CheckNoWider refuses to give a chain a width, or a greater one. Only a devnet may have that, to try an older chain's terms.
+func (g *Genesis) CheckNoWider(from, to Limits) error {
+	if g.Devnet || to.Width <= max(from.Width, 1) {
+		return nil
+	}
+	return errors.New("limits.width cannot be raised: sequencers make no turns, so only a hostile operator would gain; raise limits.block_work instead")
 }

@@ -102,7 +102,6 @@ func (s *stopwatch) report(b *testing.B) {
 func fillWindow(b *testing.B, cfg Config) {
 	population, store := workload.NewPopulation(1, *fullAccounts), state.New()
 	setup := workload.Setup()
-	setup.Width = must(genesis.SizeNamed(*fullCaps)).Width
 	must(exchange.Open(store, setup, population.Opening()))
 	next := traffic(population, setup, store)
 	store = store.CopyCells() // preparing may have given it lanes, and then every root would hash all of it

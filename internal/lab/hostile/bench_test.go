@@ -23,6 +23,7 @@ var (
 	benchAccounts = flag.Int("accounts", 100_000, "how many accounts the benchmark has")
 	benchCaps     = flag.String("caps", "400k", "the named caps that its blocks fill")
 	benchSwell    = flag.Int("swell", 0, "the percentage of the state's room that it first uses up")
+	benchWidth    = flag.Uint("width", 0, "the chain's, for the trick turns")
 	benchTricks   = flag.String("tricks", "{}", `in JSON, such as {"turns": 512}`)
 )
 
@@ -39,7 +40,7 @@ func eachAttack(b *testing.B, run func(*testing.B, arena)) {
 	limits := genesis.DefaultLimits()
 	limits.UseSize(size)
 	cfg := Config{Population: workload.NewPopulation(1, *benchAccounts), Setup: workload.Setup(), Resting: math.MaxInt, Swell: *benchSwell, Seed: 1}
-	cfg.Setup.Width, cfg.ForgedEvery = size.Width, 16
+	cfg.Setup.Width, cfg.ForgedEvery = uint32(*benchWidth), 16
 	require.NoError(b, json.Unmarshal([]byte(*benchTricks), &cfg.Tricks))
 	for _, cfg.Attack = range Attacks() {
 		b.Run(string(cfg.Attack), func(b *testing.B) {

@@ -138,11 +138,9 @@ func (h *Host) scoutOwners(m *market) {
 	h.finishScouting()
 }
 
-func (h *Host) scoutDraw(d *draw) { h.scoutBalances(uint64(d.account), d.assets[1], d.assets[2]) }
-
 func (h *Host) prefetchDraws(draws []draw) {
 	for i := range draws {
-		h.scoutDraw(&draws[i])
+		h.scoutBalances(uint64(draws[i].account), draws[i].assets[1], draws[i].assets[2])
 	}
 	h.finishScouting()
 }
