@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/era"
-	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/intake"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
@@ -96,22 +95,21 @@ func (a admission) Signers(txs []job.Tx, signers []intake.Signer) {
 	if !a.view.Synced() || a.ledgerSilent() || a.ledgerLags() {
 		missing, tooNew = job.CatchingUp, job.CatchingUp
 	}
-	a.view.Read(func(posted exchange.View) {
-		edition := posted.Edition()
-		posted.WarmKeys(len(txs), func(i int) uint64 { return txs[i].Key })
-		for i := range txs {
-			switch key, ok := posted.Key(txs[i].Key); {
-			case !ok:
-				signers[i].Refusal = missing
-			case txs[i].Edition > edition:
-				signers[i].Refusal = tooNew
-			case barred(&key, &txs[i]):
-				signers[i].Refusal = job.RevokedKey
-			default:
-				signers[i].Key = key.PublicKey
-			}
+	keys := a.view.Signers()
+	edition := keys.Edition()
+	keys.WarmKeys(len(txs), func(i int) uint64 { return txs[i].Key })
+	for i := range txs {
+		switch key, ok := keys.Key(txs[i].Key); {
+		case !ok:
+			signers[i].Refusal = missing
+		case txs[i].Edition > edition:
+			signers[i].Refusal = tooNew
+		case barred(&key, &txs[i]):
+			signers[i].Refusal = job.RevokedKey
+		default:
+			signers[i].Key = *key.PublicKey
 		}
-	})
+	}
 }
 
 // Log is not sure while the node replays it, since the id may be one that has been replaced.
@@ -130,8 +128,7 @@ func (a admission) Head() (height uint64, edition uint32, current bool) {
 	if a.view.Ran() == nil {
 		return 0, 0, false
 	}
-	a.view.Read(func(posted exchange.View) { edition = posted.Edition() })
-	return a.view.Head().Height, edition, a.view.Synced() && !a.ledgerLags()
+	return a.view.Head().Height, a.view.Signers().Edition(), a.view.Synced() && !a.ledgerLags()
 }
 
 func (a admission) Slowed() string {

@@ -5,10 +5,10 @@ import (
 	"net"
 	"time"
 
-	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/node/sequencer/forward"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 	"github.com/tidewell/quayside/internal/node/sequencer/news"
+	"github.com/tidewell/quayside/internal/node/sequencer/posted"
 )
 
 // admitGateways opens two protocols to the gateways' keys, and no other.
@@ -53,22 +53,21 @@ func (n *node) serveGateway(_ context.Context, conn net.Conn) {
 }
 
 func (n *node) refuseRevoked(jobs []*job.Job) {
-	n.view.Read(func(posted exchange.View) {
-		for _, j := range jobs {
-			posted.WarmKeys(len(j.Txs), func(i int) uint64 { return j.Txs[i].Key })
-			for i := range j.Txs {
-				tx := &j.Txs[i]
-				if key, _ := posted.Key(tx.Key); len(tx.Bytes) > 0 && barred(&key, tx) {
-					j.Answers[i].Verdict = job.RevokedKey
-				}
+	keys := n.view.Signers()
+	for _, j := range jobs {
+		keys.WarmKeys(len(j.Txs), func(i int) uint64 { return j.Txs[i].Key })
+		for i := range j.Txs {
+			tx := &j.Txs[i]
+			if key, _ := keys.Key(tx.Key); len(tx.Bytes) > 0 && barred(&key, tx) {
+				j.Answers[i].Verdict = job.RevokedKey
 			}
 		}
-	})
+	}
 }
 
 // barred reports whether a revocation keeps tx from having any effect. A spent number still goes to
 // the leader, so this refusal always means that the transaction has had none, and settles an unknown.
-func barred(key *exchange.Key, tx *job.Tx) bool {
+func barred(key *posted.Signer, tx *job.Tx) bool {
 	return key.Revoked && tx.Sequence >= key.NextSequence
 }
 
@@ -107,11 +106,11 @@ func (n *node) reportNow(ask news.Ask) *news.Report {
 		return r
 	}
 	r.Current, r.Height = n.view.Synced() && !n.ledgerSilent(), n.view.Head().Height
-	n.view.Read(func(posted exchange.View) {
-		r.Edition, r.KeyCount = posted.Edition(), posted.KeyCount()
-		for index := ask.Keys; sameLog && index < r.KeyCount && index-ask.Keys < news.MaxKeys; index++ {
-			r.Keys = append(r.Keys, posted.PublicKey(index)[:]...)
-		}
-	})
+	keys := n.view.Signers()
+	r.Edition, r.KeyCount = keys.Edition(), keys.KeyCount()
+	for index := ask.Keys; sameLog && index < r.KeyCount && index-ask.Keys < news.MaxKeys; index++ {
+		key, _ := keys.Key(index)
+		r.Keys = append(r.Keys, key.PublicKey[:]...)
+	}
 	return r
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/api"
-	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/sequencer/front"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
@@ -128,7 +127,7 @@ func (s service) Status(context.Context, *api.SequencerStatusRequest) (*api.Sequ
 	}
 	if ran := cmp.Or(s.view.Ran(), s.view.Head()); ran != nil { // a checkpoint shows before it is proved
 		status.LedgerHeight = ran.Height
-		s.view.Read(func(posted exchange.View) { status.Keys, status.RulesEdition = posted.KeyCount(), posted.Edition() })
+		status.Keys, status.RulesEdition = s.view.Signers().KeyCount(), s.view.Signers().Edition()
 	}
 	return status, nil
 }

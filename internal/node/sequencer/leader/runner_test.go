@@ -62,3 +62,14 @@ func TestAPreviewThatIsRebuiltUnderLoadMissesNothingBetweenTheStages(t *testing.
 	}
 	require.Equal(t, 1+misled, r.leader.preview.Rebuilds())
 }
+
+func TestALeaderAcceptsNewKeysWhileThePostedStatesRunIsStuck(t *testing.T) {
+	v := startVenue(t)
+	view := v.leader.view
+	view.Read(func(exchange.View) {
+		first := v.accept(v.crowd(1, 1)...)[0]
+		require.Eventually(t, func() bool { return v.leader.replica.Log().Posted().Ticket == first && view.Hurries() }, time.Minute, time.Millisecond)
+		require.Len(t, v.accept(v.crowd(20, 1)...), 20)
+	})
+	require.Len(t, v.replay(), 1+21)
+}

@@ -1,10 +1,10 @@
 package leader
 
 import (
-	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/node/sequencer/posted"
 )
 
 // keysPerPage keeps the table of a session that sees few of many keys small.
@@ -118,10 +118,10 @@ func (s *sequences) lacks(keys []uint64, batch []sketched) []uint64 {
 }
 
 // learn looks up keys. The posted state must hold every chunk that the log had dropped when the session began.
-func (s *sequences) learn(keys []uint64, posted exchange.View) {
-	posted.WarmKeys(len(keys), func(i int) uint64 { return keys[i] })
+func (s *sequences) learn(keys []uint64, signers *posted.Signers) {
+	signers.WarmKeys(len(keys), func(i int) uint64 { return keys[i] })
 	for _, index := range keys {
-		if key, ok := posted.Key(index); ok {
+		if key, ok := signers.Key(index); ok {
 			k := s.state(index)
 			if !k.known() && k.lastTicket() <= s.dropped && k.next > key.NextSequence {
 				*k = keyState{} // what a standby read was posted, and had no effect

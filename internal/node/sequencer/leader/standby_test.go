@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/node/sequencer/posted"
 )
 
 // The standby reads the log now and then, or not for hundreds of frames, while the log is posted and renamed, and sessions come and go.
@@ -56,8 +57,8 @@ func TestAStandbyKnowsEveryUnpostedTicket(t *testing.T) {
 
 // A forgery from a stolen gateway's key is posted, and spends no number.
 func TestAStandbyYieldsToThePostedStateOnWhatIsPosted(t *testing.T) {
-	population, posted := workload.NewPopulation(1, 200), state.New()
-	_, err := exchange.Open(posted, workload.Setup(), population.Opening())
+	population, cells := workload.NewPopulation(1, 200), state.New()
+	_, err := exchange.Open(cells, workload.Setup(), population.Opening())
 	require.NoError(t, err)
 	const forged, waiting = 5, 6
 	var standby Standby
@@ -75,7 +76,7 @@ func TestAStandbyYieldsToThePostedStateOnWhatIsPosted(t *testing.T) {
 		standby.read(&log)
 	}
 	known, _ := standby.lend(&log)
-	known.learn([]uint64{forged, waiting}, exchange.NewView(posted))
+	known.learn([]uint64{forged, waiting}, posted.NewSigners(exchange.NewView(cells)))
 	for key, want := range map[uint64]uint64{forged: 0, waiting: 1} {
 		next, _ := known.next(key)
 		require.Equal(t, want, next, "key %d", key)

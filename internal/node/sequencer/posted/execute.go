@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/exchange/decoded"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/hint"
@@ -13,13 +14,8 @@ import (
 	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
-const (
-	// maxTurn is the longest that running frames keeps readers out, give or take a round.
-	maxTurn = 10 * time.Millisecond
-	// A round is one frame, since a stream's requests each wait for one. Another core decodes them in groups,
-	// which are worth waking it for, and keeps so many ahead. A view that is a block behind takes a group as a round.
-	groupFrames, groupsAhead = 16, 2
-)
+// Another core decodes frames in groups, which are worth waking it for, and keeps so many ahead.
+const groupFrames, groupsAhead = 16, 2
 
 // made returns whether each of a block's frames is known to have come from this node's log.
 func (v *View) made(effects *ledger.Effects) []bool {
@@ -60,33 +56,30 @@ func (v *View) execute(effects *ledger.Effects, doubted bool, timer *stage.Timer
 	began, frames, made := time.Now(), effects.Frames, v.made(effects)
 	authentic := v.authenticate(effects, made, doubted)
 	prints, spare := make([]Fingerprint, 0, len(frames)), v.Genesis.BlockTime()/16
-	groups := v.decoder.start(frames, authentic)
+	groups, signers := v.decoder.start(frames, authentic), v.Signers()
 	var group []decoded.Frame // what is left of it
-	for len(prints) < len(frames) {
-		asked, hurry := time.Now(), v.Hurries()
+	for at := range frames {
+		if len(group) == 0 {
+			timer.Wait("decoding")
+			group = <-groups
+			timer.Busy()
+		}
+		txs := group[0].Entries
+		signers.WarmKeys(len(txs), func(i int) uint64 { return txs[i].Key })
 		timer.Wait("readers")
 		v.cells.Lock()
 		timer.Busy()
-		// On a busy machine readers are slow to leave. Keeping the lock for as long
-		// as it took to get gives this side its half, and on an idle one is one round.
-		until := time.Now().Add(min(time.Since(asked), maxTurn))
-		for more := true; more; more = len(prints) < len(frames) && (hurry && len(group) > 0 || time.Now().Before(until)) {
-			if len(group) == 0 {
-				timer.Wait("decoding")
-				group = <-groups
-				timer.Busy()
-			}
-			at := len(prints)
-			prints, group = append(prints, v.runner.RunDecoded(&group[0], &frames[at], authentic[at])), group[1:]
-			v.noteVoid(effects.Height, made[at:at+1])
-		}
+		prints, group = append(prints, v.runner.RunDecoded(&group[0], &frames[at], authentic[at])), group[1:]
 		v.cells.Unlock()
+		v.noteVoid(effects.Height, made[at:at+1])
+		signers.follow(exchange.NewView(v.runner.Store), &frames[at], txs, v.runner.Record.Txs)
 		// Linux takes this thread's core for a quiet one at first, and wakes others onto it, where each would wait for
 		// milliseconds. Giving way is free on an idle machine, and a busy one loses only the spare time. See journal/the-wait.md.
-		if !hurry && time.Since(began) < spare {
+		if !v.Hurries() && time.Since(began) < spare {
 			hint.GiveWay()
 		}
 	}
+	signers.endBlock(exchange.NewView(v.runner.Store))
 	return prints
 }
 
@@ -104,9 +97,8 @@ func (d *decoder) start(frames []frame.Placed, authentic []bool) <-chan []decode
 		timer.Stop()
 		groups <- group
 	}
-	decode(0) // so that no reader waits for it
 	go func() {
-		for first := groupFrames; first < len(frames); first += groupFrames {
+		for first := 0; first < len(frames); first += groupFrames {
 			decode(first)
 		}
 	}()
