@@ -30,7 +30,24 @@ The rest of the guard stands. Only ledgers of a size at which the rule bites, su
 | A mark lasts 10 minutes, and a running node renews it | It cannot see the key run on another machine. To fork, the key must also return to the old disk in that time, beside two liars and two absent validators. |
 | A marked node still tells its peers that it is in doubt | Otherwise five could go on after a stop of all seven. That is safe by the same argument, but changes what every restore and start waits for. It was not built. |
 
-**What is left.** A reboot, an absence of over 10 minutes, or two restarts at once. The owner's one-time word after a reboot was not built.
+**Second fix, for a reboot: forbid step 1, for a while.** That is the rule which was weighed above, with a bound on its halt. When the same five have made 30 blocks, each of the other two
+signs again once four of the five have sent it a report, or the ledger has stood for 5 minutes. A starting node with no mark goes on if each of its four peers has sent them none, and has not seen the ledger stand so long.
+It adds no message and no wait to a block. Votes are counted from the blocks, since a node's own commit can hold a vote that no honest peer has seen.
 
-**Tests.** `validator.TestARestartWhileTwoOfSevenAreDownHaltsNothing` failed before, and `comet.TestOnlyARecordThatIsNotBehindAFreshMarkIsWhole` has the cases. `TestARebootWhileTwoOfSevenAreDownHaltsNothing` is expected to fail.
+Its cost is a halt of up to 5 minutes, where there was none, if two that were cut off return just as two others fail. Two that have restarted could not have gone on then anyway.
+Validators of 0.4.0 do not keep the rule. While both absent ones run that release, two liars and an old disk that is not found out can fork the ledger.
+
+| weighed on paper | why not |
+| --- | --- |
+| The owner's one-time word | It needs an owner who is awake, and is as easily given for an old disk. |
+| A farewell that peers keep in memory, left at a clean stop | It costs nothing and never runs out, but covers no crash or loss of power. It could be added for long stops. |
+| Peers' receipts for each vote, while two are away | Two more round trips in each round, and the same halt when the pairs change places. |
+| Receipts for the height alone | An old disk could still fork the open block. |
+| The disk's inode numbers, or the time of its last write | An image of the disk has both. |
+
+**What is left.** A reboot within 30 blocks of another validator's stop or start, a reboot of over 4 minutes, a stop of over 10, or two restarts at once.
+
+**Tests.** `validator.TestARestartWhileTwoOfSevenAreDownHaltsNothing` failed before, and `comet.TestOnlyARecordThatIsNotBehindAFreshMarkIsWhole` has the cases.
+`TestARebootWhileTwoOfSevenAreDownHaltsNothing` failed before the second fix, and now waits for 30 blocks first. `TestARebootJustAsTwoOfSevenGoDownHaltsNothing` is expected to fail.
+`TestTwoThatWereAbsentSignNothingUnknownToTheTwoThatTheyReplace` stages step 1 on real nodes, and `comet.TestNoAbsentValidatorHasSignedPastThePeersThatAttest` tries random orders with two liars.
 DK11's tests of a recent copy let a node's own disk stand for one, so they now remove its mark. Its tests of a true copy are unchanged.
