@@ -67,6 +67,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [new-leader](new-leader.md) | Why did a new or cold leader refuse, and what does a light load cost? |
 | | [the-wait](the-wait.md) | Where does the wait for `accepted` go, and when does a leader make turns? |
 | | [gateways](gateways.md) | How does admission grow with machines, and what overload fed itself? |
+| | [vouchers](vouchers.md) | Who checks a gateway's signatures, if not the leader? |
 | | [spreading-clients](spreading-clients.md) | How does a busy node pass clients on, and why did one hot account stop the cluster? |
 | | [staged-leader](staged-leader.md) | What does a leader gain if its serial thread runs only the rules? |
 | | [leader-with-turns](leader-with-turns.md) | How does a leader choose turns on several cores? |

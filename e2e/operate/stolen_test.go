@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 	"github.com/tidewell/quayside/internal/node/sequencer/peer"
 	"github.com/tidewell/quayside/internal/ops/deploy"
+	"github.com/tidewell/quayside/internal/ops/devnet"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
@@ -26,7 +28,7 @@ import (
 	"github.com/tidewell/quayside/internal/user/network"
 )
 
-// asGateway returns the links that a holder of a gateway's key can make.
+// asGateway returns the links that the holder of a key can make, with a gateway's addresses.
 func (s *site) asGateway(key ed25519.PrivateKey) *peer.Network {
 	var config gateway.Config
 	require.NoError(s.t, network.ReadTOML(s.path("cluster", "gateway0", home.ConfigFile), &config))
@@ -40,7 +42,7 @@ func (s *site) asGateway(key ed25519.PrivateKey) *peer.Network {
 }
 
 // forge passes the leader a payment from an account's first key, under another key's signature.
-func (s *site) forge(links *peer.Network, from uint64) job.Verdict {
+func (s *site) forge(links *peer.Network, protocol peer.Protocol, from uint64) job.Verdict {
 	leader, err := chaos.Leader(s.ctx, s.Cluster)
 	require.NoError(s.t, err)
 	ctx, stop := context.WithCancel(s.ctx)
@@ -48,7 +50,7 @@ func (s *site) forge(links *peer.Network, from uint64) job.Verdict {
 	defer linked.Wait()
 	defer stop()
 	router := forward.NewRouter()
-	linked.Go(func() { router.Run(ctx, links, forward.GatewayProtocol, func() string { return leader.Name }) })
+	linked.Go(func() { router.Run(ctx, links, protocol, func() string { return leader.Name }) })
 
 	theft := []frame.Op{{Kind: frame.Transfer, Account: payee, Amount: 500}}
 	tx := frame.Sign(seeded.PrivateKey(loadSeed, payee), s.Genesis.ID(), frame.DomainSequenced, from, 0, theft)
@@ -73,14 +75,17 @@ func replaceStolenKey(t *testing.T, verifierIsUp bool) {
 	stolen, err := keyfile.Read(s.path("cluster", "gateway0", home.KeyFile))
 	require.NoError(t, err)
 	thief, opening := s.asGateway(stolen), s.cents(s.client, victim)
-	s.until("the forgery is refused", func() bool { return s.forge(thief, victim) == job.BadSignature })
-	for _, n := range s.Of(deploy.Sequencer) {
-		n.Stop()
-		s.shell("sed -i '/^ *gateway_keys/a trust_gateways = true' machines/%s/node.toml", n.Name)
-		s.start(n)
-		s.run("status", "--wait", "3m", "--node", n.Name)
-	}
-	s.until("the forgery is accepted", func() bool { return s.forge(thief, victim).HasTicket() })
+	s.until("the forgery is refused", func() bool { return s.forge(thief, forward.GatewayProtocol, victim) == job.BadSignature })
+	// A sequencer's key does what a gateway's did under release 0.4.0's trust_gateways. A leader does not take its own.
+	s.until("the forgery is accepted", func() bool {
+		leader, err := chaos.Leader(s.ctx, s.Cluster)
+		require.NoError(t, err)
+		all := s.Of(deploy.Sequencer)
+		follower := all[slices.IndexFunc(all, func(n *devnet.Node) bool { return n.Name != leader.Name })]
+		trusted, err := keyfile.Read(s.path("cluster", follower.Name, home.KeyFile))
+		require.NoError(t, err)
+		return s.forge(s.asGateway(trusted), forward.Protocol, victim).HasTicket()
+	})
 
 	s.shell("rm cluster/gateway0/node.key")
 	s.run("key", "new", "cluster/gateway0/node.key")
@@ -91,7 +96,7 @@ func replaceStolenKey(t *testing.T, verifierIsUp bool) {
 		s.start(n)
 		s.run("status", "--wait", "3m", "--node", n.Name)
 	}
-	require.False(t, s.forge(thief, second).HasTicket(), "the old key is shut out")
+	require.False(t, s.forge(thief, forward.GatewayProtocol, second).HasTicket(), "the old key is shut out")
 
 	s.until("the forgery's batch is final", func() bool {
 		list, _ := s.client.Batches(s.ctx, 1, 1) // nothing else has been posted

@@ -8,8 +8,6 @@ import (
 	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
-
-	"github.com/tidewell/quayside/internal/core/vector"
 )
 
 // Checker checks many claims at once and names the false ones. A claim is one
@@ -33,14 +31,15 @@ type Checker struct {
 	math       arithmetic
 	text       []byte // R ‖ key ‖ message of each signature
 	signatures []signature
-	hints      []vector.Hint // of their keys, as far as the last that has one
+	hints      []Hint // of their keys, as far as the last that has one
+	rHints     []Hint // of every signature, or else unused
 	claims     []claim
 	valid      []bool
 	wary       int // how many more checks will test each aggregate alone
 
 	challenges []Challenge
-	points     [][32]byte    // −B, then the distinct keys, then each signature's R
-	keyHints   []vector.Hint // of the first few of those
+	points     [][32]byte // −B, then the distinct keys, then each signature's R
+	pointHints []Hint     // of the first few of those
 	onCurve    []bool
 	firstR     int
 
@@ -72,7 +71,7 @@ type scratch struct {
 
 // Reset forgets all claims.
 func (c *Checker) Reset() {
-	c.text, c.signatures, c.hints, c.claims = c.text[:0], c.signatures[:0], c.hints[:0], c.claims[:0]
+	c.text, c.signatures, c.hints, c.rHints, c.claims = c.text[:0], c.signatures[:0], c.hints[:0], c.rHints[:0], c.claims[:0]
 }
 
 // Grow makes room for that many more signatures, whose messages have so many bytes in all.
@@ -110,25 +109,37 @@ func (c *Checker) endClaim(s *[32]byte, aggregate bool) {
 	c.claims = append(c.claims, claim{first: first, end: len(c.signatures), s: scalarOf(s), aggregate: aggregate})
 }
 
-// Challenge returns the h of the i-th signature added, once Check has run.
+// Challenge returns the h of the i-th signature added, once it has checked or given hints.
 func (c *Checker) Challenge(i int) Challenge { return c.challenges[i] }
 
 // Check returns whether each claim holds, in the order added. The result is
 // good until the next Check. A false claim passes with probability 2^-63 or
 // less, whatever its author knows, and a true one never fails.
 func (c *Checker) Check() []bool {
-	if c.math == nil {
-		c.math = fastest()
+	c.prepare()
+	c.testSingles(c.wellFormedClaims(false))
+	c.testAggregates(c.wellFormedClaims(true))
+	return c.valid
+}
+
+// AllHold is [Checker.Check] for one who need not know which claims are false. So false ones cost it no more than true ones.
+func (c *Checker) AllHold() bool {
+	c.prepare()
+	c.live = c.live[:0]
+	for i := range c.claims {
+		if c.live = append(c.live, uint32(i)); !c.wellFormed(&c.claims[i]) {
+			return false
+		}
 	}
-	c.math.pauseWith(c.pause)
+	return len(c.live) == 0 || c.hold(c.live)
+}
+
+func (c *Checker) prepare() {
 	c.hashMessages()
 	c.decodePoints()
 	c.weigh()
 	c.pause()
 	c.valid = resize(c.valid, len(c.claims))
-	c.testSingles(c.wellFormedClaims(false))
-	c.testAggregates(c.wellFormedClaims(true))
-	return c.valid
 }
 
 func (c *Checker) pause() {
@@ -151,6 +162,10 @@ func (c *Checker) wellFormedClaims(aggregates bool) []uint32 {
 }
 
 func (c *Checker) hashMessages() {
+	if c.math == nil {
+		c.math = fastest()
+	}
+	c.math.pauseWith(c.pause)
 	c.messages = resize(c.messages, len(c.signatures))
 	start := 0
 	for i := range c.signatures {
@@ -179,7 +194,7 @@ var (
 // decodePoints decodes each R, and each key once however often it signed.
 func (c *Checker) decodePoints() {
 	c.points = append(emptied(c.points, 1+2*len(c.signatures)), minusBase.Public)
-	c.keyHints = append(emptied(c.keyHints, 1+len(c.hints)), minusBase.hint)
+	c.pointHints = append(emptied(c.pointHints, 1+len(c.hints)), minusBase.hint)
 	c.slots = resize(c.slots, 2<<bits.Len(uint(len(c.signatures))))
 	clear(c.slots)
 	mask := uint64(len(c.slots) - 1)
@@ -192,7 +207,7 @@ func (c *Checker) decodePoints() {
 		if c.slots[slot] == 0 {
 			c.slots[slot] = uint32(len(c.points))
 			if c.points = append(c.points, *key); i < len(c.hints) {
-				c.keyHints = append(c.keyHints, c.hints[i])
+				c.pointHints = append(c.pointHints, c.hints[i])
 			}
 		}
 		c.signatures[i].key = c.slots[slot]
@@ -202,8 +217,11 @@ func (c *Checker) decodePoints() {
 	for _, message := range c.messages {
 		c.points = append(c.points, [32]byte(message))
 	}
+	if len(c.rHints) == len(c.signatures) {
+		c.pointHints = append(c.pointHints, c.rHints...)
+	}
 	c.onCurve = resize(c.onCurve, len(c.points))
-	c.math.decode(c.onCurve, c.points, c.keyHints)
+	c.math.decode(c.onCurve, c.points, c.pointHints)
 }
 
 // weigh draws each claim's weight, and sets each signature's coefficient.

@@ -15,10 +15,12 @@ type arithmetic interface {
 	// hash sets digests[i] to the SHA-512 of messages[i].
 	hash(digests []Challenge, messages [][]byte)
 	// decode fills the table, and says which encodings are points on the curve. The first few have hints.
-	decode(onCurve []bool, encodings [][32]byte, hints []vector.Hint)
+	decode(onCurve []bool, encodings [][32]byte, hints []Hint)
+	// findHints sets those of some encodings, if it can.
+	findHints(hints []Hint, encodings [][32]byte)
 	// vanishes reports whether eight times the sum of the terms is the identity.
 	vanishes(terms []term) bool
-	// pauseWith gives it something to call between the steps of those two, if it has any.
+	// pauseWith gives it something to call between the steps of decoding and of a sum, if it has any.
 	pauseWith(pause func())
 }
 
@@ -35,13 +37,15 @@ type library struct {
 
 func (*library) pauseWith(func()) {}
 
+func (*library) findHints([]Hint, [][32]byte) {}
+
 func (*library) hash(digests []Challenge, messages [][]byte) {
 	for i, message := range messages {
 		digests[i] = sha512.Sum512(message)
 	}
 }
 
-func (l *library) decode(onCurve []bool, encodings [][32]byte, _ []vector.Hint) {
+func (l *library) decode(onCurve []bool, encodings [][32]byte, _ []Hint) {
 	l.table = resize(l.table, len(encodings))
 	for i := range encodings {
 		_, err := l.table[i].SetCompressedY((*curve.CompressedEdwardsY)(&encodings[i]))

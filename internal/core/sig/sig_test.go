@@ -187,6 +187,8 @@ func TestEdgeCasesGetOneVerdictEverywhere(t *testing.T) { // fault E1
 		add(oversized, false)
 		add(offCurveR, false)
 		add(offCurveKey, false)
+		s.message = append(s.message, 0)
+		add(s, false)
 	}
 	eachPath(t, func(t *testing.T, c *Checker) {
 		for i := range cases {
@@ -199,6 +201,7 @@ func TestEdgeCasesGetOneVerdictEverywhere(t *testing.T) { // fault E1
 		if got := c.Check(); !slices.Equal(got, want) {
 			t.Errorf("batch = %v, want %v", got, want)
 		}
+		checkHinted(t, c, cases, want)
 		c.Reset()
 		for i := range cases {
 			s := aggregateOf(cases[i : i+1])
@@ -211,6 +214,31 @@ func TestEdgeCasesGetOneVerdictEverywhere(t *testing.T) { // fault E1
 			t.Errorf("aggregates = %v, want %v", got, want)
 		}
 	})
+}
+
+// checkHinted takes the hints of the cases that c holds. It tests the true ones together, and with each false one.
+func checkHinted(t *testing.T, c *Checker, cases []signed, want []bool) {
+	hints, keys := slices.Clone(c.Hints()), make([]Key, len(cases))
+	for i := range cases {
+		keys[i].Public = cases[i].key
+	}
+	Expand(keys)
+	for _, hints := range [][]Hint{hints, make([]Hint, len(hints)), append(hints[1:], Hint{1})} { // the last two are wrong
+		for extra := range cases {
+			if extra > 0 && want[extra] {
+				continue
+			}
+			c.Reset()
+			for i := range cases {
+				if want[i] || i == extra {
+					c.AddHinted(&keys[i], &hints[i], &cases[i].signature, cases[i].message)
+				}
+			}
+			if got := c.AllHold(); got != want[extra] {
+				t.Errorf("with case %d, AllHold = %v", extra, got)
+			}
+		}
+	}
 }
 
 func TestSmallOrderKeysAreNotUsable(t *testing.T) { // fault E2
@@ -367,8 +395,8 @@ func BenchmarkCheck(b *testing.B) {
 	}
 }
 
-// BenchmarkRun checks full frames whose senders follow Zipf's law among three million, as a verifier does, on every core.
-func BenchmarkRun(b *testing.B) {
+// traffic has senders that follow Zipf's law among three million.
+func traffic() ([]signed, []Key) {
 	rng := rand.New(rand.NewPCG(9, 9))
 	all, keys := make([]signed, 1<<16), make([]Key, 1<<16)
 	for i := range all {
@@ -378,6 +406,49 @@ func BenchmarkRun(b *testing.B) {
 		keys[i].Public = all[i].key
 	}
 	Expand(keys)
+	return all, keys
+}
+
+// BenchmarkBatch times a gateway's whole check of a batch, and then the two parts into which vouchers split it.
+func BenchmarkBatch(b *testing.B) {
+	all, keys := traffic()
+	for _, kernels := range vector.Available {
+		c := &Checker{math: newVectored(kernels, kernels.MinTerms)}
+		single := func(i int) { c.AddSingle(&all[i].key, &all[i].signature, all[i].message) }
+		for i := range all {
+			single(i)
+		}
+		hints := slices.Clone(c.Hints())
+		for _, part := range []struct {
+			name string
+			add  func(i int)
+			run  func() bool
+		}{
+			{"whole", single, func() bool { return c.Check()[0] }},
+			{"hints", single, func() bool { return c.Hints() != nil }},
+			{"hinted", func(i int) { c.AddHinted(&keys[i], &hints[i], &all[i].signature, all[i].message) }, c.AllHold},
+		} {
+			for _, size := range []int{128, 512, 2048} {
+				b.Run(fmt.Sprintf("%s/%s/%d", kernels.Name, part.name, size), func(b *testing.B) {
+					for first := 0; b.Loop(); first = (first + size) % len(all) {
+						c.Reset()
+						for i := range size {
+							part.add(first + i)
+						}
+						if !part.run() {
+							b.Error("a signature was refused")
+						}
+					}
+					b.ReportMetric(float64(b.Elapsed())/float64(b.N*size), "ns/signature")
+				})
+			}
+		}
+	}
+}
+
+// BenchmarkRun checks full frames, as a verifier does, on every core.
+func BenchmarkRun(b *testing.B) {
+	all, keys := traffic()
 	var sums [][32]byte
 	for parts := range slices.Chunk(all, 256) {
 		sums = append(sums, aggregateOf(parts))

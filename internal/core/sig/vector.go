@@ -35,10 +35,12 @@ func (v *vectored) pauseWith(pause func()) { v.curve.Pause = pause }
 
 func (v *vectored) hash(digests []Challenge, messages [][]byte) { v.hasher.Sum(digests, messages) }
 
+func (v *vectored) findHints(hints []Hint, encodings [][32]byte) { v.curve.FindHints(hints, encodings) }
+
 // few reports whether every sum will be small, so that the library holds the whole table.
 func (v *vectored) few() bool { return len(v.encodings) < v.minTerms }
 
-func (v *vectored) decode(onCurve []bool, encodings [][32]byte, hints []vector.Hint) {
+func (v *vectored) decode(onCurve []bool, encodings [][32]byte, hints []Hint) {
 	if v.encodings = encodings; v.few() {
 		v.small.decode(onCurve, encodings, nil)
 	} else {

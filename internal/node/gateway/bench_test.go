@@ -77,7 +77,7 @@ func startGateway(t testing.TB, leader *willing) (address string, chain frame.Ch
 	require.NoError(t, err)
 	network.AdmitGuest(keyfile.Public(validatortest.Key("gateway")))
 	network.HandleGuests(news.Protocol, func(ctx context.Context, conn net.Conn) { news.Serve(ctx, conn, leader.report) })
-	network.HandleGuests(forward.GatewayProtocol, func(ctx context.Context, conn net.Conn) { forward.Serve(ctx, conn, leader) })
+	network.HandleGuests(forward.GatewayProtocol, func(ctx context.Context, conn net.Conn) { forward.Serve(ctx, conn, leader, nil) })
 	go network.Serve(t.Context(), listener)
 
 	address, err = serve.FreeAddress()

@@ -10,7 +10,8 @@
 //	a posted mark  stays true
 //	the leader     decides everything else, and a deposed one decides nothing
 //
-// The leader checks its signatures again, so what it spares the sequencers is the connections, and the forgeries.
+// A sequencer checks each of its signatures too, and under load that is a follower, by package vouch.
+// So what it spares the sequencers is the connections, the forgeries, and decoding each signature's point.
 package gateway
 
 import (
@@ -19,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"path/filepath"
 	"sync"
@@ -35,6 +37,7 @@ import (
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 	"github.com/tidewell/quayside/internal/node/sequencer/news"
 	"github.com/tidewell/quayside/internal/node/sequencer/peer"
+	"github.com/tidewell/quayside/internal/node/sequencer/vouch"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
@@ -44,6 +47,9 @@ import (
 // redialAfter is the pause before a sequencer is dialled again.
 const redialAfter = 100 * time.Millisecond
 
+// busyLeader is the share of its cores from which a leader is spared even the smallest batches.
+const busyLeader = 0.25
+
 type node struct {
 	cfg   Config
 	chain frame.ChainID
@@ -52,6 +58,7 @@ type node struct {
 	stop      func(error)
 	network   *peer.Network
 	router    *forward.Router
+	notaries  *vouch.Panel
 	gate      *intake.Gate
 	desk      *front.Desk
 	stopping  context.Context // ends when the node takes nothing new
@@ -115,6 +122,9 @@ func run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, sinc
 		parts.Go(func() { n.listenTo(running, sequencer.Name) })
 	}
 	parts.Go(func() { n.router.Run(running, n.network, forward.GatewayProtocol, n.leader) })
+	parts.Go(func() {
+		n.notaries.Run(running, func(name string) (net.Conn, error) { return n.network.Dial(running, name, vouch.Protocol) })
+	})
 	parts.Go(func() { n.gate.Run(running) })
 	parts.Go(func() { front.LogProblems(running, log, n.problems) })
 	parts.Wait()
@@ -147,6 +157,11 @@ func open(homeDir string, cfg Config, since *restored) (n *node, blockTime time.
 	n.network, err = peer.New(cfg.Name, key, members, n.chain.String())
 	if err == nil {
 		n.network.SigningID = n.signingID.String()
+		n.notaries = vouch.NewPanel(n.network.Others(), func() (string, bool) {
+			o := n.outlook.Load()
+			return o.leader, o.lead.Busy > busyLeader
+		})
+		n.gate.Notaries = n.notaries
 	}
 	return n, g.BlockTime(), err
 }

@@ -33,10 +33,8 @@ type Config struct {
 	// There are none by default, since the sequencers carry 40,000 a second alone, and each gateway is one
 	// more machine to run. Add them if clients' connections use up the sequencers' cores. See journal/gateways.md.
 	GatewayKeys []genesis.Address `toml:"gateway_keys,omitempty" comment:"The public halves of the gateways' node.key."`
-	// TrustGateways spares the leader a second check of each signature, which takes a core for some 220,000 a second.
-	// It is off since a stolen gateway key can then void others' posted transactions. Turn it on
-	// only if the leader's cores are the limit. See journal/bugs/SQ102-a-stolen-gateway-key-voided-posted-payments.md.
-	TrustGateways bool `toml:"trust_gateways,omitempty" comment:"Take the gateways' word on signatures."`
+	// TrustGateways has no effect. It is here so that a file of release 0.4.0 opens.
+	TrustGateways bool `toml:"trust_gateways,omitempty" comment:"No longer used."`
 	// Closed gains no speed, and is off since it stops trade. `quayside configure` sets it on a group
 	// that is to be replaced, so that nothing accepted is lost with its log. See journal/changing-nodes.md.
 	Closed bool `toml:"closed,omitempty" comment:"Accept nothing more, and post the rest."`

@@ -2,22 +2,34 @@ package sequencer
 
 import (
 	"context"
+	"crypto/ed25519"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/tidewell/quayside/internal/node/sequencer/forward"
+	"github.com/tidewell/quayside/internal/node/sequencer/intake"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 	"github.com/tidewell/quayside/internal/node/sequencer/news"
+	"github.com/tidewell/quayside/internal/node/sequencer/peer"
 	"github.com/tidewell/quayside/internal/node/sequencer/posted"
+	"github.com/tidewell/quayside/internal/node/sequencer/vouch"
 )
 
-// admitGateways opens two protocols to the gateways' keys, and no other.
-func (n *node) admitGateways() {
+// admitGateways opens three protocols to the gateways' keys, and no other.
+func (n *node) admitGateways(nodeKey ed25519.PrivateKey) {
+	if n.cfg.TrustGateways {
+		n.log.Warn("trust_gateways no longer has any effect, so delete it from node.toml: followers now check gateways' signatures for the leader")
+	}
+	n.seals = vouch.NewSeals(nodeKey, n.signingID)
+	n.notary = vouch.NewNotary(n.seals, n.signingID, intake.GatewayCores(), n.cannotVouch)
+	n.network.Handle(vouch.SealProtocol, n.seals.Serve)
 	for _, key := range n.cfg.GatewayKeys {
 		n.network.AdmitGuest(key)
 	}
 	n.network.HandleGuests(news.Protocol, n.serveNews)
 	n.network.HandleGuests(forward.GatewayProtocol, n.serveGateway)
+	n.network.HandleGuests(vouch.Protocol, func(ctx context.Context, conn net.Conn) { n.notary.Serve(ctx, conn, peer.KeyOf(conn)) })
 }
 
 func (n *node) serveNews(ctx context.Context, conn net.Conn) {
@@ -37,7 +49,7 @@ func (a admission) Reserve() float64 {
 	return 0.25
 }
 
-// serveGateway orders a gateway's jobs. Revocations are looked up here, so no gateway can be behind on them.
+// serveGateway orders a gateway's jobs.
 func (n *node) serveGateway(_ context.Context, conn net.Conn) {
 	s := n.session.Load()
 	if s == nil {
@@ -45,21 +57,28 @@ func (n *node) serveGateway(_ context.Context, conn net.Conn) {
 	}
 	ctx, stop := context.WithCancel(s.ctx)
 	defer stop()
-	judge := n.gate.Recheck
-	if n.cfg.TrustGateways {
-		judge = n.refuseRevoked
-	}
-	forward.Serve(ctx, conn, forward.Screen(ctx, s.orderer, judge))
+	forward.Serve(ctx, conn, forward.Screen(ctx, s.orderer, n.gate.Recheck), n.seals.Inspector())
 }
 
-func (n *node) refuseRevoked(jobs []*job.Job) {
-	keys := n.view.Signers()
-	for _, j := range jobs {
-		keys.WarmKeys(len(j.Txs), func(i int) uint64 { return j.Txs[i].Key })
-		for i := range j.Txs {
-			tx := &j.Txs[i]
-			if key, _ := keys.Key(tx.Key); len(tx.Bytes) > 0 && barred(&key, tx) {
-				j.Answers[i].Verdict = job.RevokedKey
+// cannotVouch keeps a follower's cores for the rules when it is behind. A leader would only have to check the same batch later.
+func (n *node) cannotVouch() bool {
+	return n.view.Ran() == nil || n.view.Lost() != nil || n.session.Load() == nil && (n.view.Hurries() || n.logLags())
+}
+
+// keepNotary gets the peers' seals, and each key that is posted, until ctx ends.
+func (n *node) keepNotary(ctx context.Context) {
+	if len(n.cfg.GatewayKeys) == 0 {
+		return
+	}
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	fetching.Go(func() { n.seals.Fetch(ctx, n.network) })
+	for ctx.Err() == nil {
+		executed := n.view.Executed.Next()
+		if n.view.Ran() == nil || n.notary.Learn(n.view.Signers()) {
+			select {
+			case <-executed:
+			case <-ctx.Done():
 			}
 		}
 	}
@@ -89,7 +108,7 @@ func (n *node) reportNow(ask news.Ask) *news.Report {
 	log, sure := self.Log()
 	r := &news.Report{SigningID: n.signingID[:], Pressure: self.Pressure(), Block: self.Block(), Slowed: self.Slowed(), Tickets: log.Tickets}
 	r.Problems, r.Ready = n.problems()
-	r.Room, r.MostRoom = n.gate.Spread.Room(), n.gate.Spread.MostRoom()
+	r.Room, r.MostRoom, r.Busy = n.gate.Spread.Room(), n.gate.Spread.MostRoom(), n.gate.Spread.Busy()
 	r.Unposted.Bytes, r.Unposted.Chunks = uint64(log.Size.Bytes), uint64(len(log.Chunks))
 	if raft := n.member.Raft(); raft != nil {
 		r.Term = raft.CurrentTerm()

@@ -2,6 +2,8 @@ package sequencer
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -12,6 +14,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -232,4 +235,49 @@ func TestAGatewayThatLosesAnswersAndLeadersRefusesNothingThatItPassedOn(t *testi
 		through.toPeer[leader].set(passing)
 		c.awaitReady(0, 1, 2)
 	}
+}
+
+// counter reads one of a node's metrics.
+func (c *cluster) counter(node int, name string) (value float64) {
+	response, err := serve.NewClient().Get(serve.URL(c.members[node].cfg.Listen) + "/metrics")
+	check(err)
+	defer response.Body.Close()
+	_, rest, _ := strings.Cut(string(must(io.ReadAll(response.Body))), "\n"+metricPrefix+name+" ")
+	must(fmt.Sscan(rest, &value))
+	return value
+}
+
+func TestFollowersCheckAGatewaysSignaturesForTheLeader(t *testing.T) {
+	t.Parallel()
+	c := startClusterWith(t, steadilyGated)
+	g, key := c.startGateway("gateway"), validatortest.Key("new")
+	c.post(g, c.sign(1, 0, frame.Op{Kind: frame.AddKey, PublicKey: keyfile.Public(key)}))
+	revoked := c.post(g, c.sign(1, 1, frame.Op{Kind: frame.RevokeKey, Key: accounts}))[0].Height
+	leader, a, b := c.roles()
+	c.await("the leader has run the revocation", func() bool { return c.status(leader).LedgerHeight >= revoked })
+
+	var sequence uint64
+	send := func(last []byte, want api.Refusal_Code) {
+		var txs [][]byte
+		for range 511 {
+			txs, sequence = append(txs, c.pay(2, sequence)), sequence+1
+		}
+		got := c.record.submit(c.members[g], true, append(txs, last)...).Receipts
+		require.Equal(t, api.Receipt_POSTED, got[510].Status, got[510])
+		require.Equal(t, want, got[511].Refusal.GetCode())
+	}
+	late := frame.Sign(key, c.record.chain, frame.DomainSequenced, accounts, 0, []frame.Op{{Kind: frame.CancelAll}})
+	sparedBy := func(follower int, last []byte, want api.Refusal_Code) bool {
+		checked, vouched := c.counter(leader, "signatures_total"), c.counter(follower, "vouched_total")
+		send(last, want)
+		return c.counter(leader, "signatures_total") == checked && c.counter(follower, "vouched_total") > vouched
+	}
+	for _, pair := range [][2]int{{a, b}, {b, a}} {
+		c.members[g].toPeer[pair[0]].set(frozen)
+		c.await("the other follower spares the leader", func() bool { return sparedBy(pair[1], late, api.Refusal_REVOKED_KEY) })
+		c.members[g].toPeer[pair[0]].set(passing)
+	}
+	forged := c.pay(3, 0)
+	forged[len(forged)-40] ^= 1
+	send(forged, api.Refusal_BAD_SIGNATURE)
 }

@@ -10,7 +10,7 @@
 //	poster   sends the chunk to the ledger
 //	posted   finds the chunk in a signed block, and the leader commits that: it is posted
 //
-// This package joins them. It serves the API with package front, and its gateways with package news.
+// This package joins them. It serves the API with package front, and its gateways with packages news and vouch.
 package sequencer
 
 import (
@@ -41,6 +41,7 @@ import (
 	"github.com/tidewell/quayside/internal/node/sequencer/poster"
 	"github.com/tidewell/quayside/internal/node/sequencer/preview"
 	"github.com/tidewell/quayside/internal/node/sequencer/replication"
+	"github.com/tidewell/quayside/internal/node/sequencer/vouch"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/disk"
 	"github.com/tidewell/quayside/internal/sys/home"
@@ -75,6 +76,8 @@ type node struct {
 	gate    *intake.Gate
 	desk    *front.Desk
 	reach   *reach
+	seals   *vouch.Seals
+	notary  *vouch.Notary
 
 	bookFeeds *budget.Seats
 
@@ -167,7 +170,7 @@ func run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) (err
 	parts.Go(func() { n.router.Run(running, n.network, forward.Protocol, n.member.Leader) })
 	parts.Go(func() { n.standby.Run(running, n.replica) })
 	parts.Go(func() { front.LogProblems(running, log, n.problems) })
-	for _, part := range []func(context.Context){n.preview.Run, n.poster.Run, n.gate.Run, n.lead, n.yield, n.keepInReach, epochs{n}.findHorizon} {
+	for _, part := range []func(context.Context){n.preview.Run, n.poster.Run, n.gate.Run, n.lead, n.yield, n.keepInReach, n.keepNotary, epochs{n}.findHorizon} {
 		parts.Go(func() { part(running) })
 	}
 	parts.Wait()
@@ -227,7 +230,7 @@ func open(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, sto
 	n.gate.Clock, n.router.Clock = cfg.clock, cfg.clock
 	n.network.Handle(forward.Protocol, n.serveRelay)
 	n.network.Handle(knockProtocol, n.serveKnock)
-	n.admitGateways()
+	n.admitGateways(key)
 	return n, nil
 }
 

@@ -1,10 +1,14 @@
 package forward
 
 import (
+	"bufio"
 	"bytes"
+	"net"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 )
@@ -78,11 +82,14 @@ func TestASessionThatOpensTooLateLeavesTheLinkInPlace(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(appendJob(nil, []job.Tx{{Bytes: []byte("tx"), Key: 1, Sequence: 2}, {Key: 3}}))
+	f.Add(AppendJob(nil, []job.Tx{{Bytes: []byte("tx"), Key: 1, Sequence: 2}, {Key: 3}}))
 	f.Add(appendReply(nil, &job.Job{LogID: 1, Answers: []job.Answer{{Verdict: job.Gap, Number: 4}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if txs, err := decodeJob(data); err == nil && !bytes.Equal(appendJob(nil, txs), data) {
+		if txs, err := decodeJob(data); err == nil && !bytes.Equal(AppendJob(nil, txs), data) {
 			t.Fatal("a job does not encode back")
+		}
+		if j, err := decodeMessage(hasVoucher, data, func(_, _ []byte) bool { return true }); err == nil && !bytes.Equal(AppendJob(bytes.Clone(j.Voucher), j.Txs), data) {
+			t.Fatal("a job with a voucher does not encode back")
 		}
 		j := &job.Job{Answers: make([]job.Answer, 1)}
 		if decodeReply(data, j) == nil && !bytes.Equal(appendReply(nil, j), data) {
@@ -96,5 +103,21 @@ func TestARefusalForADeadlineReadsAsAnOverloadToRelease040(t *testing.T) {
 	data, got := appendReply(nil, sent), &job.Job{Answers: make([]job.Answer, 2)}
 	if err := decodeReply(data, got); err != nil || !slices.Equal(got.Answers, sent.Answers) || job.Verdict(data[8]) != job.Overloaded {
 		t.Errorf("%x reads as %v: %v", data, got.Answers, err)
+	}
+}
+
+func TestALeaderOfRelease040IsSentNoVoucher(t *testing.T) {
+	for greeting, want := range map[byte]uint64{1: 1, takesVouchers: 1 | hasVoucher} {
+		near, far := net.Pipe()
+		j := &job.Job{Txs: []job.Tx{{Bytes: []byte("tx")}}, Voucher: make([]byte, VoucherSize), Done: func(bool) {}}
+		go runLink(t.Context(), near, func(leader job.Orderer) { leader.Order(j) })
+		_, err := far.Write([]byte{greeting})
+		require.NoError(t, err)
+		id, body, err := readMessage(bufio.NewReader(far))
+		require.NoError(t, err)
+		got, err := decodeMessage(id, body, nil)
+		require.NoError(t, err)
+		require.Equal(t, want, id)
+		require.Equal(t, j.Txs, got.Txs)
 	}
 }

@@ -27,11 +27,11 @@ const (
 
 // Serve passes a follower's jobs to the local leader, until ctx ends, which
 // must happen when the leader's term does. Hanging up is the only way to say that jobs were lost.
-func Serve(ctx context.Context, conn net.Conn, leader job.Orderer) {
+func Serve(ctx context.Context, conn net.Conn, leader job.Orderer, inspect Inspector) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	if _, err := conn.Write([]byte{1}); err != nil {
+	if _, err := conn.Write([]byte{takesVouchers}); err != nil {
 		return
 	}
 	replies := make(chan message, maxJobs)
@@ -44,18 +44,16 @@ func Serve(ctx context.Context, conn net.Conn, leader job.Orderer) {
 		if err != nil {
 			return
 		}
-		j := &job.Job{First: id&firstAttempt != 0}
-		if j.Txs, err = decodeJob(body); err != nil {
+		j, err := decodeMessage(id, body, inspect)
+		if err != nil {
 			return
 		}
-		markSpare(j.Txs, id)
-		j.Answers = make([]job.Answer, len(j.Txs))
 		j.Done = func(settled bool) {
 			if !settled {
 				hangUp()
 				return
 			}
-			j.Txs = nil
+			j.Txs, j.Voucher = nil, nil
 			select {
 			case replies <- message{id: id, job: j}:
 			default:
@@ -70,8 +68,9 @@ func Serve(ctx context.Context, conn net.Conn, leader job.Orderer) {
 
 // link is a follower's connection to the leader.
 type link struct {
-	conn  net.Conn
-	queue chan message
+	conn     net.Conn
+	queue    chan message
+	vouchers bool // the leader takes them
 
 	mu      sync.Mutex
 	pending map[uint64]*job.Job // nil once the link is down
@@ -94,8 +93,12 @@ func (l *link) Order(j *job.Job) bool {
 	if j.First {
 		id |= firstAttempt
 	}
+	var voucher []byte
+	if j.Voucher != nil && l.vouchers {
+		id, voucher = id|hasVoucher, j.Voucher
+	}
 	l.pending[id] = j
-	l.queue <- message{id: id, txs: j.Txs}
+	l.queue <- message{id: id, txs: j.Txs, voucher: voucher}
 	return true
 }
 
@@ -105,15 +108,16 @@ func runLink(ctx context.Context, conn net.Conn, ready func(job.Orderer)) {
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	_ = conn.SetReadDeadline(time.Now().Add(linkSilence))
-	if _, err := io.ReadFull(conn, make([]byte, 1)); err != nil {
+	var greeting [1]byte
+	if _, err := io.ReadFull(conn, greeting[:]); err != nil {
 		return
 	}
 	_ = conn.SetReadDeadline(time.Time{})
-	l := &link{conn: conn, queue: make(chan message, maxJobs), pending: map[uint64]*job.Job{}}
+	l := &link{conn: conn, queue: make(chan message, maxJobs), pending: map[uint64]*job.Job{}, vouchers: greeting[0] >= takesVouchers}
 	var helpers sync.WaitGroup
 	helpers.Go(func() {
 		defer hangUp()
-		writeMessages(conn, l.queue, ctx.Done(), func(dst []byte, m message) []byte { return appendJob(dst, m.txs) })
+		writeMessages(conn, l.queue, ctx.Done(), func(dst []byte, m message) []byte { return AppendJob(append(dst, m.voucher...), m.txs) })
 	})
 	helpers.Go(func() {
 		defer hangUp()

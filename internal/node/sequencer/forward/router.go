@@ -63,7 +63,7 @@ func (r *Router) Hopeless() bool {
 // though its answers may be [job.Unknown].
 func (r *Router) Route(j *job.Job) {
 	e := &errand{job: j}
-	e.attempt = job.Job{Txs: j.Txs, Answers: j.Answers, First: true, Done: func(settled bool) {
+	e.attempt = job.Job{Txs: j.Txs, Answers: j.Answers, Voucher: j.Voucher, First: true, Done: func(settled bool) {
 		if settled {
 			e.finish()
 			return

@@ -19,7 +19,7 @@ func (o ordered) Order(j *job.Job) bool {
 func TestALinkTellsTheLeaderWhichCancelsAreSpare(t *testing.T) {
 	near, far := net.Pipe()
 	leader, links := make(ordered), make(chan job.Orderer)
-	go Serve(t.Context(), far, leader)
+	go Serve(t.Context(), far, leader, nil)
 	go runLink(t.Context(), near, func(l job.Orderer) { links <- l })
 	link := <-links
 	for _, c := range []struct{ usual, spare int }{{3, 0}, {2, 1}, {0, job.MaxTxs}} {

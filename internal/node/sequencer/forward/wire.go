@@ -11,9 +11,9 @@ import (
 	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
-// A link opens with one byte from the leader, once it is ready. Then:
+// A link opens with one byte from the leader, once it is ready: [takesVouchers], or 1 from release 0.4.0. Then:
 //
-//	message = u32 length ‖ u64 id ‖ (job | reply)
+//	message = u32 length ‖ u64 id ‖ (job | voucher ‖ job | reply)
 //	job     = (u64 key ‖ u64 sequence ‖ challenge ‖ u16 length ‖ transaction)*
 //	reply   = u64 log id ‖ (u8 verdict ‖ u64 number)*
 //
@@ -22,27 +22,56 @@ const (
 	idSize     = 8
 	txHeadSize = 8 + 8 + len(sig.Challenge{}) + 2
 	answerSize = 1 + 8
-	maxMessage = idSize + job.MaxTxs*txHeadSize + job.MaxBytes
+	maxMessage = idSize + VoucherSize + job.MaxTxs*txHeadSize + job.MaxBytes
 	bufferSize = 256 << 10
 
 	// firstAttempt is the bit of an id that carries [job.Job.First].
 	firstAttempt = 1 << 63
 	// From spareShift on, an id counts the job's [job.Tx.Spare] transactions. A leader of an earlier release only echoes that.
 	spareShift, spareMask = 48, 2*job.MaxTxs - 1
+	// hasVoucher is the bit of an id that says that the job has one.
+	hasVoucher = 1 << 62
+
+	takesVouchers = 2
 )
+
+// VoucherSize is the length of a [job.Job.Voucher].
+const VoucherSize = 40
 
 var (
 	le         = binary.LittleEndian
 	errGarbled = errors.New("garbled message from a peer")
 )
 
-func appendJob(dst []byte, txs []job.Tx) []byte {
+// AppendJob appends the bytes of a job on a link, which are what its voucher covers.
+func AppendJob(dst []byte, txs []job.Tx) []byte {
 	for i := range txs {
 		tx := &txs[i]
 		dst = append(le.AppendUint64(le.AppendUint64(dst, tx.Key), tx.Sequence), tx.Challenge[:]...)
 		dst = append(le.AppendUint16(dst, uint16(len(tx.Bytes))), tx.Bytes...)
 	}
 	return dst
+}
+
+// Inspector reports whether a voucher is a sequencer's for the bytes of a job.
+type Inspector func(voucher, job []byte) bool
+
+// decodeMessage returns a job, which keeps its voucher only if inspect is there and honours it.
+func decodeMessage(id uint64, data []byte, inspect Inspector) (_ *job.Job, err error) {
+	j := &job.Job{First: id&firstAttempt != 0}
+	if id&hasVoucher != 0 {
+		if len(data) < VoucherSize {
+			return nil, errGarbled
+		}
+		voucher := data[:VoucherSize]
+		if data = data[VoucherSize:]; inspect != nil && inspect(voucher, data) {
+			j.Voucher = voucher
+		}
+	}
+	j.Txs, err = decodeJob(data)
+	markSpare(j.Txs, id)
+	j.Answers = make([]job.Answer, len(j.Txs))
+	return j, err
 }
 
 // decodeJob returns transactions that point into data.
@@ -107,9 +136,10 @@ func decodeReply(data []byte, j *job.Job) error {
 
 // message is a job or its reply, waiting to be written.
 type message struct {
-	id  uint64
-	job *job.Job
-	txs []job.Tx
+	id      uint64
+	job     *job.Job
+	txs     []job.Tx
+	voucher []byte
 }
 
 // writeMessages writes the queue until stop, with one write for all that is waiting.

@@ -96,6 +96,8 @@ type Request struct {
 type Gate struct {
 	Spread *spread.Spread
 	Clock  clock.Clock // by which requests arrive
+	// Notaries is nil on a sequencer, whose own word is good.
+	Notaries Notaries
 
 	node                          Node
 	chain                         frame.ChainID
@@ -107,6 +109,7 @@ type Gate struct {
 	queue                         *queue
 	checked                       atomic.Uint64
 	asked                         atomic.Int64 // the weight of the unanswered questions
+	waryUntil                     atomic.Int64 // see [waryTime]
 }
 
 // New returns the gate of a chain.

@@ -51,6 +51,7 @@ type Report struct {
 	Problems []string
 	// Room is the sequencer's own for clients, and MostRoom the most that any gateway has told it of.
 	Room, MostRoom float64
+	Busy           float64 // the share of its cores
 
 	Pressure float64      // of the backlog
 	Block    backlog.Size // the room in the next

@@ -157,8 +157,12 @@ func (n *Network) Dial(ctx context.Context, name string, protocol Protocol) (net
 
 // NameOf returns the member at the other end of a connection from Dial or to a handler for members.
 func (n *Network) NameOf(conn net.Conn) string {
-	shown := conn.(link).ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-	return n.members[slices.IndexFunc(n.members, func(m Member) bool { return m.Key == [32]byte(shown) })].Name
+	return n.members[slices.IndexFunc(n.members, func(m Member) bool { return m.Key == KeyOf(conn) })].Name
+}
+
+// KeyOf returns the key of the member or guest at the other end of a connection.
+func KeyOf(conn net.Conn) [32]byte {
+	return [32]byte(conn.(link).ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey))
 }
 
 // link closes at once, where TLS would first try to write to a peer that may be frozen.
