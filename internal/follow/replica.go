@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/execute"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
@@ -75,9 +76,10 @@ func (r *Replica) install(cells *state.Store, note []byte) {
 
 // Run checks a block's signatures and runs its frames. It appends what happened to recorder, which may be nil.
 func (r *Replica) Run(b *Block, recorder *exchange.Recorder) {
-	authentic := replay.AuthenticateOn(r.Cores, b.Effects.SigningID, r.cells, b.Effects.Frames)
 	r.rules.Cores = r.Cores
-	r.rules.Run(b.Effects.Frames, authentic, recorder)
+	for _, span := range frame.Spans(b.Effects.Frames) {
+		r.rules.Run(span, replay.AuthenticateOn(r.Cores, b.Effects.SigningID, r.cells, span), recorder)
+	}
 }
 
 // Root returns the root of the state after the last block that was run.

@@ -3,6 +3,7 @@ package frame
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/tidewell/quayside/internal/core/merkle"
@@ -38,11 +39,25 @@ const PageSize = 1 << 10
 // Placed is a frame with what the ledger says about it.
 type Placed struct {
 	Kind  Kind
-	First bool   // it is the first frame of its ledger block
+	First bool   // the accounts and keys of the frames before it may be named from it on; a block has one at most
 	Paid  uint64 // how many withdrawals the ledger had paid
-	// Height is its ledger block's. Under edition 0 of the rules it is 0.
+	// Height is its ledger block's, or from edition 4 the ledger's clock, which may be ahead of that. Under edition 0 it is 0.
 	Height uint64
 	Bytes  []byte
+}
+
+// Spans divides frames before each first one, and yields each part with its place. A part can name only keys that were made before it.
+func Spans(frames []Placed) iter.Seq2[int, []Placed] {
+	return func(yield func(int, []Placed) bool) {
+		for start, end := 0, 1; start < len(frames); start, end = end, end+1 {
+			for end < len(frames) && !frames[end].First {
+				end++
+			}
+			if !yield(start, frames[start:end:end]) {
+				return
+			}
+		}
+	}
 }
 
 // Leaf returns the frame's leaf in its batch's commitment.

@@ -21,6 +21,8 @@ type annex struct {
 	Hold       Hold          `json:"hold,omitzero"`
 	HeldBack   uint64        `json:"held_back,omitempty"`
 	Listed     merkle.Hash   `json:"listed,omitzero"`
+	Clock      Clock         `json:"clock,omitzero"`
+	Payouts    []payoutStep  `json:"payouts,omitempty"`
 
 	// Era 0 has none of these.
 	Era      *era.Era    `json:"era,omitempty"`
@@ -33,7 +35,7 @@ type annex struct {
 // encodeAnnex returns nil if the annex is empty.
 func (s *State) encodeAnnex() []byte {
 	a := annex{Amendment: s.amendment, Reserved: s.reserved, Weights: s.weights.sealed, OpenWeight: s.weights.open, Excess: s.excess, Sized: s.sized}
-	a.Listed = s.listed.hash
+	a.Listed, a.Clock, a.Payouts = s.listed.hash, s.clock, s.payouts
 	a.Periods, a.Hold, a.HeldBack = s.encodePeriods(), s.hold, s.heldBack
 	if s.Terms() != s.genesis.Terms() {
 		a.Terms = s.Terms()
@@ -57,7 +59,7 @@ func (s *State) readAnnex(r *reader) (a annex) {
 	s.amendment, s.reserved, s.weights = a.Amendment, a.Reserved, weights{a.Weights, a.OpenWeight}
 	s.excess, s.skip, s.moved, s.sized = a.Excess, a.Skip, a.Moved, a.Sized
 	s.listed.changed = a.Listed != merkle.Hash{}
-	s.hold, s.heldBack = a.Hold, a.HeldBack
+	s.hold, s.heldBack, s.clock, s.payouts = a.Hold, a.HeldBack, a.Clock, a.Payouts
 	if a.Era != nil {
 		s.era.Store(a.Era)
 	}

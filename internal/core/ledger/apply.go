@@ -111,14 +111,19 @@ func (s *State) placeFrames(p *plan, e *Effects) {
 	if s.Edition() >= 1 {
 		height = p.height
 	}
-	place := func(kind frame.Kind, data []byte, hashes []merkle.Hash) {
-		e.Frames = append(e.Frames, frame.Placed{Kind: kind, First: len(e.Frames) == 0, Paid: s.paid, Height: height, Bytes: data})
-		pages = append(pages, hashes)
+	place := func(kind frame.Kind, data []byte, hashes []merkle.Hash, stamp Stamp) {
+		placed := frame.Placed{Kind: kind, First: len(e.Frames) == 0, Paid: s.paid, Height: height}
+		if p.hasClock {
+			placed = s.tag(kind, stamp)
+		}
+		placed.Bytes = data
+		e.Frames, pages = append(e.Frames, placed), append(pages, hashes)
 	}
-	placeInbox := func(through uint64) {
+	placeInbox := func(through uint64, stamp Stamp) {
 		for s.inbox.placed < min(through, p.placeable) {
-			item := s.inbox.pop()
-			place(item.Kind, item.Bytes, nil)
+			item := s.inbox.waiting[0]
+			place(item.Kind, item.Bytes, nil, stamp)
+			s.inbox.pop()
 			s.posted++
 		}
 	}
@@ -128,17 +133,21 @@ func (s *State) placeFrames(p *plan, e *Effects) {
 		if !ok {
 			continue
 		}
-		s.inbox.marked = max(s.inbox.marked, min(c.Inbox, s.inbox.added()))
-		placeInbox(s.inbox.marked)
+		asked, stamp := c.Inbox, Stamp{}
+		if p.hasClock {
+			asked, stamp = readMarker(c.Inbox, p.height)
+		}
+		s.inbox.marked = max(s.inbox.marked, min(asked, s.inbox.added()))
+		placeInbox(s.inbox.marked, stamp)
 		start := len(e.Frames)
 		for i, data := range c.Frames {
-			place(frame.Sequenced, data, tx.chunk.pages[i])
+			place(frame.Sequenced, data, tx.chunk.pages[i], stamp)
 		}
 		s.posted += uint64(tx.chunk.load.Signatures)
 		e.Chunks = append(e.Chunks, TakenChunk{Number: c.Number, Hash: tx.chunk.hash, Start: start, End: len(e.Frames)})
 	}
 	// Overdue items go last, so that they change no outcome in this block's chunks.
-	placeInbox(max(s.inbox.marked, s.inbox.dueBy(p.height)))
+	placeInbox(max(s.inbox.marked, s.inbox.dueBy(p.height)), Stamp{})
 	s.chunks, s.lastChunk = p.chunks, p.lastChunk
 
 	e.Leaves = leavesOf(e.Frames, pages)
@@ -164,6 +173,9 @@ func leavesOf(frames []frame.Placed, pages [][]merkle.Hash) []merkle.Hash {
 
 func (s *State) endBlock(p *plan, e *Effects) {
 	s.height++
+	if p.hasClock {
+		s.notePayouts(p.paidBefore)
+	}
 	s.sealBatch(p, e)
 	if p.opens != nil {
 		s.beginEra(*p.opens)

@@ -17,6 +17,7 @@ type Chunk struct {
 	Prev   merkle.Hash // the hash of the chunk before; zero for the first
 	// Inbox asks the ledger to place inbox items through this number ahead of
 	// Frames. Any value is valid: it counts only for items of earlier blocks.
+	// From edition 4 it may also hold a [Stamp].
 	Inbox  uint64
 	Frames [][]byte // whole sequenced frames, headers included; there may be none
 }

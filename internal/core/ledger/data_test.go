@@ -83,7 +83,11 @@ func TestHeavyChunksAreSpreadOverBlocks(t *testing.T) {
 }
 
 func TestAMarkerPlacesEachItemOnce(t *testing.T) { // fault B4
-	w := newWorld(t)
+	placeEachItemOnce(t, newWorld(t, onEdition3), 1<<63)
+	placeEachItemOnce(t, newWorld(t), Stamp{Basis: 3, Lead: 1}.Marker(1<<63))
+}
+
+func placeEachItemOnce(t *testing.T, w *world, pastTheEnd uint64) {
 	e := w.block(w.sign(alice, deposits(0, 3)), w.chunk(3))
 	expect(t, "frames for items of the same block", len(e.Frames), 0)
 	expect(t, "escrow", w.Escrows()[teu], Escrow{Held: opening + 15, Deposited: opening + 15})
@@ -96,7 +100,7 @@ func TestAMarkerPlacesEachItemOnce(t *testing.T) { // fault B4
 	expect(t, "the deposit", item, frame.DepositItem{Account: 7, Refund: addressOf(alice), Asset: teu, Amount: 5})
 
 	expect(t, "frames for a stale marker", len(w.block(w.chunk(2), w.chunk(1)).Frames), 0)
-	expect(t, "frames for a marker past the end", len(w.block(w.chunk(1<<63)).Frames), 1)
+	expect(t, "frames for a marker past the end", len(w.block(w.chunk(pastTheEnd)).Frames), 1)
 	w.block(w.sign(alice, deposits(1, 1)))
 	expect(t, "frames for an item that no marker has seen", len(w.block().Frames), 0)
 }

@@ -32,7 +32,7 @@ var (
 	operator, alice, bob, carol, pauper = keyOf(100), keyOf(101), keyOf(102), keyOf(103), keyOf(104)
 
 	oldImage, newImage = merkle.Hash{1}, merkle.Hash{2}
-	toys               = Machines{oldImage: toyStep, newImage: toyStep, firstImage: toyStep, retired.Images()[1].Hash: toyStep, thirdImage: toyStep}
+	toys               = Machines{oldImage: toyStep, newImage: toyStep, firstImage: toyStep, retired.Images()[1].Hash: toyStep, thirdImage: toyStep, retired.Images()[3].Hash: toyStep}
 )
 
 // toyHash is the true hash of the toy machine inside a batch.
@@ -64,6 +64,8 @@ func testGenesis() *genesis.Genesis {
 	return g
 }
 
+func onEdition3(g *genesis.Genesis) { g.Image = retired.Images()[3].Hash }
+
 // rankedGame gives a chain the game and the limits of the first releases, whose blocks must still replay.
 func rankedGame(g *genesis.Genesis) { g.UseRankedGame() }
 
@@ -79,6 +81,7 @@ type world struct {
 	*State
 	pool     *Pool
 	follower *State
+	stamps   bool           // so a first frame need not begin a block
 	last     Chunk          // the last chunk made
 	waiting  map[uint64]*Tx // that wait, by number. Blocks carry them whole, as the first releases' did.
 }
@@ -177,7 +180,7 @@ func (w *world) apply(raws ...[]byte) *Effects {
 	}
 	var load Load
 	for i, f := range e.Frames {
-		if load = load.Plus(LoadOf(f.Kind, f.Bytes)); f.Leaf() != e.Leaves[i] || f.First != (i == 0) {
+		if load = load.Plus(LoadOf(f.Kind, f.Bytes)); f.Leaf() != e.Leaves[i] || f.First != (i == 0) && !w.stamps {
 			w.Fatalf("block %d: frame %d has a wrong leaf or tag", e.Height, i)
 		}
 	}

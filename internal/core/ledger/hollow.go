@@ -11,17 +11,21 @@ import (
 // Hollow is a block's frames without the bytes that came in its chunks. It is small,
 // so a reader that is behind can keep it, and fetch the block again when its turn comes.
 type Hollow struct {
-	count  int
-	posted frame.Placed         // what all those of the chunks have in common
-	inbox  map[int]frame.Placed // by position
+	count int
+	tags  map[int]frame.Placed // of each frame of a chunk, by position, unless the one before it has the same
+	inbox map[int]frame.Placed // by position
 }
 
 // HollowOf keeps no pointer into frames, which must be all of one block's.
 func HollowOf(frames []frame.Placed) Hollow {
-	h := Hollow{count: len(frames), inbox: map[int]frame.Placed{}}
+	h := Hollow{count: len(frames), tags: map[int]frame.Placed{}, inbox: map[int]frame.Placed{}}
+	var last frame.Placed
 	for i, f := range frames {
 		if f.Kind == frame.Sequenced {
-			h.posted = frame.Placed{Kind: f.Kind, Paid: f.Paid, Height: f.Height}
+			if f.First != last.First || f.Paid != last.Paid || f.Height != last.Height {
+				f.Bytes = nil
+				h.tags[i], last = f, f
+			}
 		} else {
 			f.Bytes = bytes.Clone(f.Bytes)
 			h.inbox[i] = f
@@ -33,6 +37,7 @@ func HollowOf(frames []frame.Placed) Hollow {
 // Size returns about how much memory h takes.
 func (h Hollow) Size() (size int) {
 	const perItem = 80
+	size = perItem * len(h.tags)
 	for _, f := range h.inbox {
 		size += perItem + len(f.Bytes)
 	}
@@ -59,11 +64,15 @@ func (h Hollow) Fill(txs [][]byte, data ...*Data) ([]frame.Placed, error) {
 		return nil, fmt.Errorf("%w: its chunks had %d frames, and now have %d", ErrNoData, h.count-len(h.inbox), len(posted))
 	}
 	frames := make([]frame.Placed, h.count)
+	var last frame.Placed
 	for i := range frames {
 		f, fromInbox := h.inbox[i]
 		if !fromInbox {
-			f = h.posted
-			f.First, f.Bytes, posted = i == 0, posted[0], posted[1:]
+			if tags, differ := h.tags[i]; differ {
+				last = tags
+			}
+			f = last
+			f.Bytes, posted = posted[0], posted[1:]
 		}
 		frames[i] = f
 	}

@@ -156,10 +156,9 @@ func (q *inbox) lastDue() uint64 {
 	return q.waiting[len(q.waiting)-1].Due
 }
 
-func (q *inbox) pop() InboxItem {
+func (q *inbox) pop() {
 	item := q.waiting[0]
 	q.placed, q.placedDigest, q.waiting = item.Number, item.digest, q.waiting[1:]
-	return item
 }
 
 // front returns the number of the last item that fits in share, and the load

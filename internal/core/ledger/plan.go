@@ -33,7 +33,7 @@ type plan struct {
 	caps       Load
 	chunkBytes int // the most
 
-	paid               uint64
+	paid, paidBefore   uint64
 	sales              int
 	rotations, decrees uint64
 	lists              bool
@@ -41,13 +41,14 @@ type plan struct {
 
 	opens              *era.Era // if the block holds an act, or changes the validators
 	paused, backlogged bool     // before the block
+	hasClock           bool     // likewise
 }
 
 func (s *State) newPlan() *plan {
 	p := &plan{
 		s: s, height: s.height + 1,
 		chunks: s.chunks, lastChunk: s.lastChunk,
-		paid: s.paid, rotations: s.rotations, decrees: s.decrees, issued: map[uint16]uint64{},
+		paid: s.paid, paidBefore: s.paid, hasClock: s.HasClock(), rotations: s.rotations, decrees: s.decrees, issued: map[uint16]uint64{},
 		paused: s.Paused(), backlogged: s.Backlogged(), rationed: s.keepsInboxOpen() && s.rationed(),
 	}
 	p.caps, p.chunkBytes = s.NextCaps()

@@ -80,6 +80,10 @@ func (s *State) endIdleness(e *Effects) {
 	var item frame.UpgradeItem
 	item.Decode(s.ownFrame())
 	item.TradesFrom = 0
+	if s.HasClock() { // it waits for a marker like any item, and so overtakes nothing that a sequencer has accepted
+		e.Inbox = append(e.Inbox, s.inbox.add(s.height+s.Limits().InboxBlocks, frame.Upgrade, item.Append(nil)))
+		return
+	}
 	s.queueOwn(s.height+1, item.Append(nil), e)
 }
 

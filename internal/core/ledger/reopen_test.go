@@ -110,8 +110,14 @@ func TestNoChunkOvertakesTheLedgersFrameInALongInbox(t *testing.T) {
 }
 
 func TestAnIdleChainsLastFinalBatchStaysRecent(t *testing.T) {
-	w := newWorld(t)
-	w.runThrough(idleBlocks)
+	endIdleness(t, newWorld(t, onEdition3), 1)
+	endIdleness(t, newWorld(t), genesis.DefaultLimits().InboxBlocks) // with the clock it overtakes no chunk
+}
+
+// endIdleness expects the ledger's frame that many blocks after the chain has become idle.
+func endIdleness(t *testing.T, w *world, wait uint64) {
+	w.runThrough(idleBlocks + wait - 1)
+	require.Zero(t, w.Posted())
 	require.Zero(t, w.Sealed())
 	e := w.block()
 	require.Len(t, e.Frames, 1)

@@ -31,6 +31,8 @@ type State struct {
 	lastChunk merkle.Hash
 	inbox     inbox
 	posted    uint64
+	clock     Clock
+	payouts   []payoutStep // of the last few blocks
 
 	open       merkle.Frontier // the frames since the last seal
 	sealed     []Batch         // the last batch so far of each undecided period, in order

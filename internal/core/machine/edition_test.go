@@ -83,7 +83,7 @@ func requireModelAgrees(t *testing.T, setup exchange.Setup, x *venue) {
 	m, host := modelOf(setup, x.opening), exchange.NewHost(x.opening.Clone())
 	host.Recorder = new(exchange.Recorder)
 	for i, p := range x.frames {
-		if p.First {
+		if m.At(p.Height, p.Paid); p.First {
 			m.BeginBlock(p.Height, p.Paid)
 		}
 		host.Recorder.Reset()

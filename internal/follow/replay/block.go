@@ -91,7 +91,7 @@ func (b *Block) await(first, end int, ended <-chan struct{}) {
 }
 
 // Authenticate returns whether the signatures of each frame hold. The frames are
-// any from one ledger block, and store is the state before that block.
+// any from one of [frame.Spans], and store is the state before that span.
 func Authenticate(chain frame.ChainID, store *state.Store, frames []frame.Placed) []bool {
 	return AuthenticateOn(parallel.Cores(), chain, store, frames)
 }

@@ -175,7 +175,7 @@ func (c *hostileChain) compareWithModel(p frame.Placed, authentic bool, outcomes
 	if m.Lost {
 		return
 	}
-	if p.First {
+	if m.At(p.Height, p.Paid); p.First {
 		m.BeginBlock(p.Height, p.Paid)
 	}
 	var f model.Frame

@@ -174,7 +174,12 @@ func (e *Engine) ledgerFrames(c *cursor, number uint64, lostCheckpoint bool) (fu
 	})
 	return func(b batch, again *rerun) error {
 		blob, err := e.disk.Refetch(e.stopped, from, b.Height, func(signingID frame.ChainID, frames []frame.Placed) error {
-			return again.run(&wave{frames: frames, authentic: Authenticate(signingID, c.store, frames)})
+			for _, span := range frame.Spans(frames) {
+				if err := again.run(&wave{frames: span, authentic: Authenticate(signingID, c.store, span)}); err != nil {
+					return err
+				}
+			}
+			return nil
 		})
 		if err != nil || !lostCheckpoint {
 			return err

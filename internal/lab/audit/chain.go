@@ -38,6 +38,7 @@ type Block struct {
 	// Slots and Bytes measure the block as it was signed, where a bundle of moves is one transaction.
 	Slots, Bytes int
 	Limits       genesis.Limits // in force for it
+	HasClock     bool           // its chunks may have stamps
 }
 
 // Blocks streams the blocks of the record in dir, having checked their signatures.
@@ -59,12 +60,12 @@ func Blocks(dir string, g *genesis.Genesis) iter.Seq2[Block, error] {
 			if err != nil {
 				return Block{}, fmt.Errorf("block %d of the record: %w", base.Height()+1, err)
 			}
-			limits := base.Terms().Limits
+			limits, hasClock := base.Terms().Limits, base.HasClock()
 			effects, err := b.Apply(base)
 			return Block{
 				Effects: effects, State: base.Hash(), Rules: base.Game().Params(), Staked: base.Game().Held(), Ended: base.Game().Sealed(),
 				Restarts: base.Game().MaxRestarts(),
-				Evidence: len(b.Record.Block.Evidence.Evidence), Slots: len(b.Txs), Bytes: sizeOf(b), Limits: limits,
+				Evidence: len(b.Record.Block.Evidence.Evidence), Slots: len(b.Txs), Bytes: sizeOf(b), Limits: limits, HasClock: hasClock,
 			}, err
 		}
 		for piece, err := range readPieces(filepath.Join(dir, blocksFile)) {

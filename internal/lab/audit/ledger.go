@@ -20,6 +20,7 @@ type books struct {
 	placed, marked     uint64          // inbox items that have left it, and that the operator has asked for
 	unmarked           map[int]bool    // the last block's frames that left it with no marker
 	forced             map[uint64]exit // the unpaid, forced withdrawals
+	clock              uint64          // of the last frame
 	sales              sales
 	operator           genesis.Address
 	state              merkle.Hash
@@ -60,6 +61,7 @@ func (j *judge) checkBlock(b Block) {
 			}
 		}
 	}
+	j.checkClock(b)
 	j.exercise(BlocksCapped, 1)
 	if b.Slots > b.Limits.BlockTxs || b.Bytes > b.Limits.BlockBytes || len(b.Frames) > b.Limits.BlockFrames {
 		j.violate(BlocksCapped, "block %d has %d transactions, %d bytes and %d frames", b.Height, b.Slots, b.Bytes, len(b.Frames))
@@ -95,7 +97,7 @@ func (j *judge) checkInbox(b Block) {
 	clear(m.unmarked)
 	for _, tx := range b.Txs {
 		if chunk, ok := tx.Body.(*ledger.Chunk); ok {
-			m.marked = max(m.marked, min(chunk.Inbox, added))
+			m.marked = max(m.marked, min(itemOf(chunk, b.HasClock), added))
 		}
 		if list, ok := tx.Body.(*ledger.List); ok {
 			m.list(b.Height, list)
@@ -120,6 +122,9 @@ func (j *judge) checkInbox(b Block) {
 		if len(m.inbox) == 0 || !m.inbox[0].is(placed) {
 			j.violate(InboxOnTime, "block %d places the %v item %x, which is not the next in the inbox", b.Height, placed.Kind, placed.Bytes)
 			continue
+		}
+		if placed.Height > m.inbox[0].since+j.genesis.Limits.InboxBlocks && placed.Height > b.Height {
+			j.violate(InboxOnTime, "an item entered the inbox in block %d, and runs at the height %d", m.inbox[0].since, placed.Height)
 		}
 		m.unmarked[i] = m.placed >= m.marked
 		m.inbox, m.placed = m.inbox[1:], m.placed+1
@@ -171,5 +176,28 @@ func (j *judge) checkPayouts(b Block) {
 			j.violate(ExitAlone, "withdrawal %d was forced in block %d, and is unpaid after block %d", number, made.height, b.Height)
 			delete(m.forced, number)
 		}
+	}
+}
+
+// itemOf returns the last inbox item that a chunk asks for.
+func itemOf(c *ledger.Chunk, hasClock bool) uint64 {
+	const itemBits, leadShift = 40, 60
+	if hasClock && c.Inbox>>leadShift != 0 {
+		return c.Inbox % (1 << itemBits)
+	}
+	return c.Inbox
+}
+
+// checkClock holds each frame to a height that is its block's, or on a chain that has the clock not far ahead of that.
+func (j *judge) checkClock(b Block) {
+	latest := b.Height
+	if b.HasClock {
+		latest += ledger.MaxLead - 1
+	}
+	for _, placed := range b.Frames {
+		if placed.Height != 0 && (placed.Height < max(b.Height, j.money.clock) || placed.Height > latest) {
+			j.violate(OneLedger, "block %d runs a frame at the height %d, after one at %d", b.Height, placed.Height, j.money.clock)
+		}
+		j.money.clock = placed.Height
 	}
 }

@@ -133,13 +133,29 @@ func (j *judge) claim(checker *sig.Checker, f *model.Frame, forced bool) bool {
 
 // replay runs a block's frames through the model and the hasher.
 func (j *judge) replay(b Block) {
-	if len(b.Frames) > 0 {
-		j.exchange.BeginBlock(b.Height, b.Frames[0].Paid)
+	for first, span := range frame.Spans(b.Frames) {
+		j.replaySpan(b, first, span)
 	}
-	frames, authentic := j.decode(b.Frames)
+	j.order.ends = append(j.order.ends, len(j.order.txs))
+	if b.Sealed != nil {
+		j.game.batches = append(j.game.batches, &batch{root: j.hasher.store.Root(), sealed: b.Height, withdrawals: len(j.exchange.Withdrawals)})
+		j.checkProofsOf(uint64(len(j.game.batches) - 1))
+	}
+	for _, key := range j.exchange.Revoked[len(j.talk.revokedIn):] {
+		j.talk.revokedIn[key] = b.Height
+	}
+}
+
+// replaySpan runs the block's frames from first on, of which no later one is a first frame.
+func (j *judge) replaySpan(b Block, first int, span []frame.Placed) {
+	if span[0].First {
+		j.exchange.BeginBlock(span[0].Height, span[0].Paid)
+	}
+	frames, authentic := j.decode(span)
 	var hashing sync.WaitGroup
-	hashing.Go(func() { j.hasher.apply(b.Frames, authentic) })
-	for i, placed := range b.Frames {
+	hashing.Go(func() { j.hasher.apply(span, authentic) })
+	for i, placed := range span {
+		j.exchange.At(placed.Height, placed.Paid)
 		switch {
 		case placed.Kind == frame.Deposit:
 			j.runDeposit(b, placed.Bytes)
@@ -152,23 +168,15 @@ func (j *judge) replay(b Block) {
 			j.runOperators(frames[i])
 		case authentic[i] && j.exchange.Reads(frames[i]) && j.exchange.Affords(frames[i], placed.Kind == frame.Forced):
 			made := len(j.exchange.Withdrawals)
-			j.runFrame(b, frames[i], placed.Kind == frame.Forced, j.bad.frames[i])
+			j.runFrame(b, frames[i], placed.Kind == frame.Forced, j.bad.frames[first+i])
 			for ; placed.Kind == frame.Forced && made < len(j.exchange.Withdrawals); made++ {
-				j.money.forced[uint64(made)] = exit{height: b.Height, unaided: j.money.unmarked[i]}
+				j.money.forced[uint64(made)] = exit{height: b.Height, unaided: j.money.unmarked[first+i]}
 			}
 		default:
-			j.skipFrame(b, frames[i], placed.Kind == frame.Forced, j.bad.frames[i])
+			j.skipFrame(b, frames[i], placed.Kind == frame.Forced, j.bad.frames[first+i])
 		}
 	}
 	hashing.Wait()
-	j.order.ends = append(j.order.ends, len(j.order.txs))
-	if b.Sealed != nil {
-		j.game.batches = append(j.game.batches, &batch{root: j.hasher.store.Root(), sealed: b.Height, withdrawals: len(j.exchange.Withdrawals)})
-		j.checkProofsOf(uint64(len(j.game.batches) - 1))
-	}
-	for _, key := range j.exchange.Revoked[len(j.talk.revokedIn):] {
-		j.talk.revokedIn[key] = b.Height
-	}
 }
 
 // post adds the transaction that the model has just run to the posted order.

@@ -36,6 +36,7 @@ const (
 	termsIndex     uint64 = 2
 	aliasRingIndex uint64 = 4
 	listedIndex    uint64 = 5
+	youthIndex     uint64 = 7
 	totalsStart    uint64 = 8       // eight assets to a cell
 	poolsStart     uint64 = 32      // for each common part, a marketCell that has only its pool and room
 	marketsStart   uint64 = 256     // one market to a cell

@@ -35,6 +35,14 @@ func (v View) AccountCount() uint64 { return uint64(v.counters().accounts) }
 // KeyCount returns the index of the next key.
 func (v View) KeyCount() uint64 { return uint64(v.counters().keys) }
 
+// OldKeys returns the first index that may be young in a frame of a later block, if a first frame comes before it.
+func (v View) OldKeys() uint64 {
+	if read[params](v, paramsIndex).edition >= youthEdition {
+		return uint64(read[youth](v, youthIndex).nextOld)
+	}
+	return v.UsableKeys()
+}
+
 // UsableKeys returns the first index that is too new for the block in progress.
 func (v View) UsableKeys() uint64 { return uint64(v.counters().usableKeys) }
 

@@ -17,15 +17,37 @@ func PaysForYoungKeys(data []byte) bool {
 	return work >= signatures*YoungKeyWork
 }
 
-// ageKeys begins a block. The keys that the last block could name are no longer young.
+// youth keeps keys young for one more first frame. From edition 4 that can fall in the middle
+// of a block, so the keys that the last one made usable may be of the block before this one.
+type youth struct {
+	nextOld uint32 // what the next first frame makes of [terms.oldKeys]
+	Unused  [15]uint32
+}
+
+const youthEdition = 4
+
+// ageKeys comes before a first frame. The keys that were usable before the last one are no longer young, nor before edition 4 those after it.
+// It goes by the state's edition, since an upgrade's frame has yet to take that over.
 func (x *exchange) ageKeys() {
-	if get[terms](x.host, termsIndex).oldKeys != x.counters.usableKeys {
-		edit[terms](x.host, termsIndex).oldKeys = x.counters.usableKeys
+	old := x.counters.usableKeys
+	if x.params.edition >= youthEdition {
+		if old = get[youth](x.host, youthIndex).nextOld; old != x.counters.usableKeys {
+			x.ripenKeys()
+		}
+	}
+	if get[terms](x.host, termsIndex).oldKeys != old {
+		edit[terms](x.host, termsIndex).oldKeys = old
 	}
 	x.host.Commit()
 }
 
-// isYoung reports whether a usable key was made in the last block that had frames.
+// ripenKeys has the keys that are usable now grow old with the next first frame.
+func (x *exchange) ripenKeys() {
+	edit[youth](x.host, youthIndex).nextOld = x.counters.usableKeys
+	x.host.Commit()
+}
+
+// isYoung reports whether a usable key is too new for a verifier to have checked its signatures ahead.
 func (x *exchange) isYoung(key uint64) bool {
 	young := key >= uint64(get[terms](x.host, termsIndex).oldKeys)
 	x.host.Commit()

@@ -81,7 +81,7 @@ func (x *Exchange) LiveDepth(market uint16, sell bool, height uint64) (levels []
 	for _, q := range *x.side(market, sell) {
 		level := q.Level
 		for at := q.orders.Front(); at != nil && x.mortal; at = at.Next() {
-			if o := at.Value.(*Order); x.Ended(o, height+1) {
+			if o := at.Value.(*Order); x.Ended(o, max(height+1, x.height)) {
 				level.Lots -= o.Lots
 			}
 		}

@@ -23,7 +23,7 @@ func (x *Exchange) Ended(o *Order, height uint64) bool {
 func (x *Exchange) LiveOrders(account, height uint64) map[OrderName]*Order {
 	live := map[OrderName]*Order{}
 	for name, o := range x.Account(account).Orders {
-		if !x.Ended(o, height+1) {
+		if !x.Ended(o, max(height+1, x.height)) {
 			live[name] = o
 		}
 	}

@@ -105,7 +105,7 @@ type Exchange struct {
 	books                      [][2]side
 	totals                     []uint64
 	usableAccounts, usableKeys uint64
-	oldKeys                    uint64
+	oldKeys, nextOldKeys       uint64
 
 	catalog
 	used         usage
@@ -165,12 +165,17 @@ func (x *Exchange) changed(account uint64) {
 	}
 }
 
-// BeginBlock makes the accounts and keys of earlier blocks usable. The ledger has paid that many withdrawals.
+// At gives the height that the next frames run at, and how many withdrawals the ledger has paid.
+func (x *Exchange) At(height, paid uint64) { x.height, x.used.paid = height, paid }
+
+// BeginBlock is [Exchange.At] for a first frame, which makes the accounts and keys before it usable.
 func (x *Exchange) BeginBlock(height, paid uint64) {
-	x.height, x.used.paid = height, paid
-	x.oldKeys = x.usableKeys
-	if x.oldKeys == 0 { // it is the first block
-		x.oldKeys = uint64(len(x.Keys))
+	x.At(height, paid)
+	if x.usableKeys == 0 { // it is the first block
+		x.usableKeys, x.nextOldKeys = uint64(len(x.Keys)), uint64(len(x.Keys))
+	}
+	if x.oldKeys = x.usableKeys; x.terms.Edition >= 4 {
+		x.oldKeys, x.nextOldKeys = x.nextOldKeys, x.usableKeys
 	}
 	x.usableAccounts, x.usableKeys = x.nextAccount(), uint64(len(x.Keys))
 }

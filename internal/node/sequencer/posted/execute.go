@@ -31,18 +31,18 @@ func (v *View) made(effects *ledger.Effects) []bool {
 
 // authenticate returns whether each frame's signatures hold. Unless the block is doubted, it checks
 // only those that the log has not made.
-func (v *View) authenticate(effects *ledger.Effects, made []bool, doubted bool) []bool {
+func (v *View) authenticate(signingID frame.ChainID, frames []frame.Placed, made []bool, doubted bool) []bool {
 	authentic := slices.Clone(made)
 	if doubted {
 		clear(authentic)
 	}
 	var others []frame.Placed
-	for i, placed := range effects.Frames {
+	for i, placed := range frames {
 		if !authentic[i] {
 			others = append(others, placed)
 		}
 	}
-	verdicts := replay.Authenticate(effects.SigningID, v.runner.Store, others)
+	verdicts := replay.Authenticate(signingID, v.runner.Store, others)
 	for i := range authentic {
 		if !authentic[i] {
 			authentic[i], verdicts = verdicts[0], verdicts[1:]
@@ -52,9 +52,16 @@ func (v *View) authenticate(effects *ledger.Effects, made []bool, doubted bool) 
 }
 
 // execute runs a block's frames, and returns their fingerprints.
-func (v *View) execute(effects *ledger.Effects, doubted bool, timer *stage.Timer) []Fingerprint {
-	began, frames, made := time.Now(), effects.Frames, v.made(effects)
-	authentic := v.authenticate(effects, made, doubted)
+func (v *View) execute(effects *ledger.Effects, doubted bool, timer *stage.Timer) (prints []Fingerprint) {
+	began, made := time.Now(), v.made(effects)
+	for first, frames := range frame.Spans(effects.Frames) {
+		made := made[first:][:len(frames)]
+		prints = append(prints, v.executeSpan(effects.Height, frames, made, v.authenticate(effects.SigningID, frames, made, doubted), began, timer)...)
+	}
+	return prints
+}
+
+func (v *View) executeSpan(height uint64, frames []frame.Placed, made, authentic []bool, began time.Time, timer *stage.Timer) []Fingerprint {
 	prints, spare := make([]Fingerprint, 0, len(frames)), v.Genesis.BlockTime()/16
 	groups, signers := v.decoder.start(frames, authentic), v.Signers()
 	var group []decoded.Frame // what is left of it
@@ -71,7 +78,7 @@ func (v *View) execute(effects *ledger.Effects, doubted bool, timer *stage.Timer
 		timer.Busy()
 		prints, group = append(prints, v.runner.RunDecoded(&group[0], &frames[at], authentic[at])), group[1:]
 		v.cells.Unlock()
-		v.noteVoid(effects.Height, made[at:at+1])
+		v.noteVoid(height, made[at:at+1])
 		signers.follow(exchange.NewView(v.runner.Store), &frames[at], txs, v.runner.Record.Txs)
 		// Linux takes this thread's core for a quiet one at first, and wakes others onto it, where each would wait for
 		// milliseconds. Giving way is free on an idle machine, and a busy one loses only the spare time. See journal/the-wait.md.

@@ -21,11 +21,11 @@ type endedOrders struct {
 
 // endedIn is for a call from [service.readHead], with its view.
 func (s *Service) endedIn(v exchange.View) *exchange.Ended {
-	e, height := &s.ended, s.Head.Get().Height
+	e, head := &s.ended, s.Head.Get()
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.found == nil || e.height != height {
-		e.height, e.found = height, exchange.FindEnded(&e.finder, v, height)
+	if e.found == nil || e.height != head.Height {
+		e.height, e.found = head.Height, exchange.FindEnded(&e.finder, v, head.Passed)
 	}
 	return e.found
 }

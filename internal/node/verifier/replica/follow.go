@@ -28,6 +28,7 @@ const (
 // Facts is what reads need of the ledger's state after a block.
 type Facts struct {
 	history.Position
+	Passed  uint64 // see [ledger.State.Passed]
 	Sealed  uint64
 	Final   ledger.Final
 	Paid    uint64
@@ -62,7 +63,7 @@ func factsOf(base *ledger.State) Facts {
 		next = hold.Amendment.Game
 	}
 	return Facts{
-		Height: base.Height(), Transactions: base.Posted(),
+		Height: base.Height(), Transactions: base.Posted(), Passed: base.Passed(),
 		Sealed: base.Sealed(), Final: base.Final(), Paid: base.Paid(), Escrows: base.Escrows(), Catalog: base.Catalog(),
 		Duels: base.Game().Counts().Duels, InboxPlaced: base.InboxPlaced(),
 		Excess: base.Excess(), Slowed: base.Slowed(), Image: base.Image(), NextSigningID: base.SigningID(),
