@@ -88,7 +88,7 @@ const AdminOffice = genesis.BondAsset
 func (a *Act) EndsRights() bool { return len(a.Revoked)+len(a.Vacated) > 0 }
 
 // Revocation ends a key of the exchange, provided that its account then has another with full rights: Keeper, which its owner kept.
-// A trading key that is its own keeper loses only its grants.
+// A trading key that is its own keeper loses only its grants. With [frame.GuardAgain] in Key, the two become the owners of a guarded account.
 type Revocation struct {
 	Key    uint32 `json:"key"`
 	Keeper uint32 `json:"keeper"`

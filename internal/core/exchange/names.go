@@ -68,6 +68,8 @@ const (
 	SwitchTripped      = events.SwitchTripped
 	MarketHalted       = events.MarketHalted
 	MarketClosed       = events.MarketClosed
+	NotApproved        = events.NotApproved
+	OverLimit          = events.OverLimit
 	Outcomes           = events.Outcomes
 	Executed           = events.Executed
 	SequenceUsed       = events.SequenceUsed
@@ -145,6 +147,8 @@ type (
 	EndedKey      = rules.EndedKey
 	Balance       = rules.Balance
 	Grant         = rules.Grant
+	Allowance     = rules.Allowance
+	Approval      = rules.Approval
 	Usage         = rules.Usage
 	Finder        = rules.Finder
 	EndedOrder    = rules.EndedOrder

@@ -24,6 +24,7 @@ const (
 	flawWide
 	flawCap
 	flawHint
+	flawStep
 )
 
 // cursor decodes from the front of data. After a flaw it yields junk but never
@@ -146,6 +147,7 @@ func (c *cursor) body(tx *Entry) {
 		case CancelAll:
 			tx.CancelAlls++
 		default:
+			c.countControl(tx, op.Kind)
 		}
 		if op.LastBlock != 0 {
 			op.LastBlock = 0

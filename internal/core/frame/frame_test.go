@@ -45,6 +45,10 @@ func anyOp(t *rapid.T) frame.Op {
 		{Kind: frame.CollectFees, Market: a},
 		{Kind: frame.HoldTrading},
 		{Kind: frame.ResumeTrading},
+		{Kind: frame.AddPayingKey, Asset: a, PublicKey: key, Amount: b, Lots: c, MaxFee: b ^ c},
+		{Kind: frame.Approve, Key: b, LastBlock: uint64(id), PublicKey: key},
+		{Kind: frame.Guard, PublicKey: key, Key: b, MaxFee: c},
+		{Kind: frame.Unguard},
 	}).Draw(t, "op")
 }
 
@@ -122,13 +126,18 @@ func TestMalformedTransactionsNameTheirFlaw(t *testing.T) {
 		"07022100010100": "middle of a field",
 		"070231000101":   "undefined flags",
 
-		"07028a0102030405060708" + "89010400":               "unknown kind",
-		"07028a0102030405060708" + "8a01020304050607080400": "unknown kind",
-		"070227" + strings.Repeat("01", 32) + "00":          "highest fee is 0",
-		"070247" + strings.Repeat("01", 32):                 "undefined flags",
-		"0702040000":                                        "bytes follow",
-		"0702" + strings.Repeat("8400", 256) + "0400":       "more than 256",
-		strings.Repeat("00", frame.MaxTxSize):               "the limit is",
+		"07028a0102030405060708" + "89010400":                "unknown kind",
+		"07028a0102030405060708" + "8a01020304050607080400":  "unknown kind",
+		"070227" + strings.Repeat("01", 32) + "00":           "highest fee is 0",
+		"070247" + strings.Repeat("01", 32):                  "undefined flags",
+		"070260":                                             "unknown kind",
+		"0702d030" + "0101" + strings.Repeat("01", 32):       "not the first operation",
+		"07022001" + "8080808010" + strings.Repeat("01", 32): "passes 32 bits",
+		"0702800150": "high byte",
+		"0702990050": "only a transfer",
+		"0702040000": "bytes follow",
+		"0702" + strings.Repeat("8400", 256) + "0400": "more than 256",
+		strings.Repeat("00", frame.MaxTxSize):         "the limit is",
 	} {
 		data, err := hex.DecodeString(body)
 		require.NoError(t, err)
@@ -205,7 +214,7 @@ func TestBridgeEncodings(t *testing.T) {
 // agree with replay on what is a transaction.
 func FuzzDecode(f *testing.F) { // fault V4
 	f.Add(append([]byte("\x07\x02\x89\x01\x8athe salt\x04\x00"), noSignature...))
-	for _, v := range slices.Concat(buildVectors().Transactions, buildVectors().Edition1, buildVectors().Edition2, buildVectors().Edition3) {
+	for _, v := range slices.Concat(buildVectors().Transactions, buildVectors().Edition1, buildVectors().Edition2, buildVectors().Edition3, buildVectors().Edition4) {
 		f.Add([]byte(v.Transaction))
 		f.Add(frame.AppendFrame(nil, [][]byte{v.Transaction, v.Transaction}, new([32]byte), 1))
 		f.Add(frame.AppendDeclared(nil, frame.AppendFrame(nil, [][]byte{v.Transaction}, new([32]byte), 0), 1, []uint32{200}))

@@ -129,6 +129,7 @@ const (
 func (op *Op) tag(more bool) byte {
 	var flags byte
 	switch {
+	case op.Kind.isControl():
 	case op.Kind > RevokeKey && op.Kind < Replace || op.Kind > RemoveEnded && op.Kind&tagKind != RemoveEnded || op.Kind > RevokeGrants:
 		return 0
 	case op.Kind == Transfer:
@@ -205,6 +206,8 @@ func appendOp(dst []byte, op *Op, more bool) []byte {
 		dst = binary.AppendUvarint(dst, uint64(op.OrderID))
 	case CollectFees:
 		dst = append(dst, byte(op.Market))
+	default:
+		dst = appendControl(dst, op)
 	}
 	return dst
 }
@@ -268,7 +271,7 @@ func (c *cursor) op(op *Op) (more bool) {
 		maxFlags, op.Kind = tagFlags, OpKind(tag&^tagMore)
 		c.wholeTagged(op)
 	default:
-		c.fail(flawKind)
+		maxFlags = c.control(op, tag)
 	}
 	if wide {
 		c.widen(op, high)

@@ -22,13 +22,14 @@ const Dated = 1 << 63
 type Counts struct {
 	Orders, Cancels, CancelAlls uint16
 	Revocations                 uint16 // of a key by its number
-	Grants                      uint16 // and all other revocations
+	Grants                      uint16 // and all other revocations, approvals, their uses, and unguards
 	Replacements                uint16 // and sweeps, and collections of fees
 	Removals                    uint16
 	Expiring                    uint16 // of the orders and replacements, those that name a last block
 	References                  uint16 // transfers that have one
 	Aliases                     uint16 // of all those
-	PublicKeys                  uint16 // withdrawals, new accounts, and new or kept keys
+	PublicKeys                  uint16 // withdrawals, new accounts, new or kept keys, and guards
+	IsStep                      bool   // it starts with a [UseApproval]
 }
 
 // Body returns the entry's signed bytes, within the frame's data.

@@ -52,6 +52,10 @@ func AppendExpiringBody(dst []byte, key, sequence, lastBlock uint64, ops []Op) [
 	if lastBlock != 0 {
 		dst = binary.AppendUvarint(append(dst, tagLastBlock), lastBlock)
 	}
+	return appendOps(dst, ops)
+}
+
+func appendOps(dst []byte, ops []Op) []byte {
 	for i := range ops {
 		dst = appendOp(dst, &ops[i], i < len(ops)-1)
 	}

@@ -39,7 +39,7 @@ type Changes struct {
 	// Width is how many times its span the work of a [Turn] may be. It only rises.
 	Width uint64
 
-	// From edition 3, after a restore: 1 + a key that its lost blocks revoked, and 1 + one that the same account kept.
+	// From edition 3, after a restore: 1 + a key that its lost blocks revoked, and 1 + one that the same account kept. See also [GuardAgain].
 	Revoke, Keeper uint64
 }
 

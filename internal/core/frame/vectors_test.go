@@ -3,6 +3,7 @@ package frame_test
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
@@ -38,6 +39,7 @@ type vectors struct {
 	Edition1 []txVector    `json:"edition1"`
 	Edition2 []txVector    `json:"edition2"`
 	Edition3 []txVector    `json:"edition3"`
+	Edition4 []txVector    `json:"edition4"`
 	Aliases  []aliasVector `json:"aliases"`
 	// Frame holds the first three transactions, and declares 100 units of work.
 	Frame hexBytes `json:"frame"`
@@ -103,6 +105,11 @@ func describe(op frame.Op) map[string]any {
 		frame.CancelAfter:     {"lastBlock": decimal(op.LastBlock)},
 		frame.RemoveEnded:     {"account": decimal(op.Account), "market": op.Market, "orderId": op.OrderID},
 		frame.CollectFees:     {"market": op.Market},
+		frame.AddPayingKey:    {"publicKey": key, "asset": op.Asset, "amount": decimal(op.Amount), "fees": decimal(op.Lots)},
+		frame.Approve:         {"sender": decimal(op.Key), "hash": key},
+		frame.UseApproval:     {"approver": decimal(op.Key), "step": decimal(op.Amount), "next": key},
+		frame.Guard:           {"publicKey": key, "key": decimal(op.Key)},
+		frame.Unguard:         {},
 		frame.Grant: {
 			"market": op.Market, "key": decimal(op.Key), "price": decimal(op.Price),
 			"maxLots": decimal(op.Lots), "maxLoss": decimal(op.Amount), "maxFees": decimal(op.MaxFee),
@@ -210,6 +217,7 @@ func buildVectors() vectors {
 	}
 
 	v.Edition3 = edition3Vectors(public, func(name string, n uint64, ops ...frame.Op) txVector { return sign(name, sequenced, 7, n, 0, ops...) })
+	v.Edition4 = edition4Vectors(public, func(name string, n uint64, ops ...frame.Op) txVector { return sign(name, sequenced, 7, n, 0, ops...) })
 
 	aliased := transfer
 	aliased.Reference, aliased.Aliases = frame.NewReference("Inv 2027/07"), aliasesOf("INV2027-7", "INV202707")
@@ -248,7 +256,7 @@ func TestPublishedVectorsAreCurrent(t *testing.T) {
 
 func TestATransactionNamesTheFirstEditionThatReadsIt(t *testing.T) {
 	v := buildVectors()
-	for edition, vectors := range [][]txVector{v.Transactions, v.Edition1, v.Edition2, v.Edition3} {
+	for edition, vectors := range [][]txVector{v.Transactions, v.Edition1, v.Edition2, v.Edition3, v.Edition4} {
 		for _, vector := range vectors {
 			tx, err := frame.ParseTx(vector.Transaction)
 			require.NoError(t, err)
@@ -303,4 +311,23 @@ func edition3Vectors(public [32]byte, sign func(string, uint64, ...frame.Op) txV
 		sign("revocations of a public key and of grants", 9,
 			frame.Op{Kind: frame.RevokePublicKey, PublicKey: public}, frame.Op{Kind: frame.RevokeGrants, Key: 300}),
 	}
+}
+
+// The second is another key's approval of the two steps that follow it.
+func edition4Vectors(public [32]byte, sign func(string, uint64, ...frame.Op) txVector) []txVector {
+	second := []frame.Op{{Kind: frame.UseApproval, Key: 300, Amount: 501}, {Kind: frame.Guard, PublicKey: public, Key: 301, MaxFee: 200}}
+	first := []frame.Op{{Kind: frame.UseApproval, Key: 300, Amount: 500, PublicKey: frame.StepHash(second)}, {Kind: frame.Unguard}}
+	return []txVector{
+		sign("paying keys", 10, frame.Op{Kind: frame.AddPayingKey, PublicKey: public, Amount: 500_000},
+			frame.Op{Kind: frame.AddPayingKey, PublicKey: public, Asset: 1000, Amount: math.MaxUint64, Lots: 20, MaxFee: 200}),
+		sign("an approval", 11, frame.Op{Kind: frame.Approve, Key: 7, LastBlock: 900, PublicKey: frame.StepHash(first)}),
+		sign("its first step", 12, first...),
+		sign("its last step", 13, second...),
+	}
+}
+
+func TestAStepsHashCoversAllButItsApprover(t *testing.T) {
+	v := buildVectors().Edition4
+	sum := sha512.Sum512(v[2].Body[len("\x07\x0c\xb0\xac\x02"):])
+	require.Equal(t, hexBytes(sum[:32]), v[1].Ops[0]["hash"])
 }

@@ -107,7 +107,7 @@ func (s *State) checkInbox(b *Inbox) error {
 	}
 	for i, forced := range b.Forced {
 		if tx, _ := frame.ParseTx(forced); tx.Edition > s.Edition() {
-			return fmt.Errorf("%w: forced transaction %d has a reference or a last block, which need edition %d of the rules, and this chain runs %d",
+			return fmt.Errorf("%w: forced transaction %d needs edition %d of the rules, and this chain runs %d",
 				ErrMalformed, i, tx.Edition, s.Edition())
 		}
 	}

@@ -63,7 +63,7 @@ func inventWithdrawal(b *batch, t thief) *plot {
 func victim(view exchange.View) (exchange.Key, bool) {
 	for index := range min(view.UsableKeys(), searched) {
 		key, _ := view.Key(index)
-		if key.Account != exchange.FeeAccount && !key.Revoked && !key.TradeOnly && view.Balance(key.Account, 0).Available > 0 {
+		if key.Account != exchange.FeeAccount && !key.Revoked && key.HasFullRights() && !key.Owner && view.Balance(key.Account, 0).Available > 0 {
 			return key, true
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/follow"
@@ -84,7 +85,7 @@ func (n lossTeller) serve(w http.ResponseWriter, r *http.Request) {
 func endedAfter(v exchange.View, cut uint64) (ended []exchange.EndedKey) {
 	for _, index := range slices.Concat(v.RevokedAfter(cut), v.LimitedAfter(cut)) {
 		key, _ := v.Key(index)
-		ended = append(ended, exchange.EndedKey{Index: index, Account: key.Account, Revoked: key.Revoked})
+		ended = append(ended, exchange.EndedKey{Index: index, Account: key.Account, Revoked: key.Revoked, Owner: key.Owner})
 	}
 	return ended
 }
@@ -100,12 +101,13 @@ func savedAfter(saved replica.Rights, cut uint64) (ended []exchange.EndedKey) {
 
 // revocations pairs each revoked key with the oldest of full rights that its account has kept, which is the likeliest to be there at the cut.
 // Keys whose limits have changed follow. The state does not say which way, so they lose their grants.
+// Guards come last, since the rules find a third owner among the keys that are left.
 func revocations(v exchange.View, ended []exchange.EndedKey) (list []era.Revocation) {
 	revoked, limited := map[uint64]uint64{}, map[uint64]bool{}
 	for _, key := range ended {
 		if key.Revoked {
 			revoked[key.Index] = key.Account
-		} else {
+		} else if !key.Owner {
 			limited[key.Index] = true
 		}
 	}
@@ -115,7 +117,7 @@ func revocations(v exchange.View, ended []exchange.EndedKey) (list []era.Revocat
 		if _, known := keepers[account]; !known {
 			keepers[account] = 0
 			for _, other := range v.Keys(account, math.MaxInt) {
-				if _, gone := revoked[other.Index]; !gone && !other.Revoked && !other.TradeOnly {
+				if _, gone := revoked[other.Index]; !gone && !other.Revoked && other.HasFullRights() {
 					keepers[account] = uint32(other.Index)
 					break
 				}
@@ -129,7 +131,25 @@ func revocations(v exchange.View, ended []exchange.EndedKey) (list []era.Revocat
 	for _, index := range slices.Sorted(maps.Keys(limited)) {
 		list = append(list, era.Revocation{Key: uint32(index), Keeper: uint32(index)})
 	}
-	return list[:min(len(list), era.MaxRevoked)]
+	guards := guardsOf(ended, revoked)
+	guards = guards[:min(len(guards), era.MaxRevoked/2)] // so that neither sort can crowd the other out
+	return append(list[:min(len(list), era.MaxRevoked-len(guards))], guards...)
+}
+
+// guardsOf names the two oldest owners of each account that has been guarded.
+func guardsOf(ended []exchange.EndedKey, revoked map[uint64]uint64) (list []era.Revocation) {
+	owners := map[uint64][]uint32{}
+	for _, key := range ended {
+		if _, gone := revoked[key.Index]; key.Owner && !gone {
+			owners[key.Account] = append(owners[key.Account], uint32(key.Index))
+		}
+	}
+	for _, account := range slices.Sorted(maps.Keys(owners)) {
+		if keys := slices.Compact(slices.Sorted(slices.Values(owners[account]))); len(keys) >= 2 {
+			list = append(list, era.Revocation{Key: frame.GuardAgain + keys[0], Keeper: keys[1]})
+		}
+	}
+	return list
 }
 
 func writeJSON(w http.ResponseWriter, told any) {

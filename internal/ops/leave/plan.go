@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
@@ -18,9 +19,28 @@ type plan struct {
 // assetsAtOnce leave half of a transaction's work to its cancels.
 const assetsAtOnce = 63
 
-// emptying plans to withdraw all that balances hold. With waived, the rules take no fee from an account that cannot pay it.
+// waiver says when the rules take no fee for withdrawing all of an asset.
+type waiver uint8
+
+const (
+	never    waiver = iota
+	ifShort         // the account has less than the fee
+	ifNoMore        // or just the fee, which would leave nothing to withdraw
+)
+
+func waiverOf(edition uint32) waiver {
+	switch {
+	case edition >= frame.ControlsEdition:
+		return ifNoMore
+	case edition > 0:
+		return ifShort
+	}
+	return never
+}
+
+// emptying plans to withdraw all that balances hold.
 // The fee's own asset goes last, since the other withdrawals draw on it.
-func emptying(balances []*api.Balance, to client.Address, fee uint64, waived bool) (p plan) {
+func emptying(balances []*api.Balance, to client.Address, fee uint64, waived waiver) (p plan) {
 	var cash uint64
 	var withdrawals []client.Op
 	for _, b := range balances {
@@ -38,7 +58,7 @@ func emptying(balances []*api.Balance, to client.Address, fee uint64, waived boo
 	for range withdrawals {
 		if cash >= fee {
 			cash -= fee
-		} else if !waived {
+		} else if waived == never {
 			p.topUp, cash = p.topUp+fee-cash, 0
 		}
 	}
@@ -47,7 +67,7 @@ func emptying(balances []*api.Balance, to client.Address, fee uint64, waived boo
 	}
 	if cash > fee {
 		withdrawals = append(withdrawals, client.Withdraw(to, genesis.BondAsset, cash-fee))
-	} else if cash > 0 && cash < fee && waived {
+	} else if cash > 0 && (cash < fee && waived == ifShort || waived == ifNoMore) {
 		withdrawals = append(withdrawals, client.Withdraw(to, genesis.BondAsset, cash))
 	}
 	if len(withdrawals) == 0 {

@@ -72,7 +72,7 @@ func (r *run) withdraw(ctx context.Context, entry *api.Key) error {
 	}
 	var failed error
 	var last plan
-	for waived, done, settled := rules.RulesEdition > 0, false, false; ; {
+	for waived, done, settled := waiverOf(rules.RulesEdition), false, false; ; {
 		seen, err := r.awaitOwnForced(ctx, entry)
 		if err != nil {
 			return err
@@ -106,7 +106,9 @@ func (r *run) withdraw(ctx context.Context, entry *api.Key) error {
 			return err
 		}
 		for _, op := range tx.Operations {
-			waived = waived && op.Outcome != "insufficient_fee" // each asset is let off only once
+			if op.Outcome == "insufficient_fee" { // each asset is let off only once
+				waived = never
+			}
 			if payout := op.Withdrawal; payout != nil {
 				r.result.Withdrawn = append(r.result.Withdrawn, payout)
 				r.Tell("Withdrawal %d, of %s, is posted in block %d.", payout.Number, r.client.FormatAmount(uint16(payout.Asset), payout.Amount), tx.Height)

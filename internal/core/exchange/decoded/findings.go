@@ -1,6 +1,9 @@
 package decoded
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/tidewell/quayside/internal/core/exchange/host"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/sig"
@@ -23,7 +26,7 @@ func (f *Frame) find(first int, work uint32) uint32 {
 	left := allowance
 	for i := first; i < len(f.long); i++ {
 		switch op := &f.long[i]; op.Kind {
-		case frame.Withdraw, frame.OpenAccount, frame.AddKey, frame.KeepKey:
+		case frame.Withdraw, frame.OpenAccount, frame.AddKey, frame.KeepKey, frame.AddPayingKey, frame.Guard:
 			if op.found = left >= keyWork; op.found {
 				op.usable, left = sig.UsableKey(&op.PublicKey), left-keyWork
 			}
@@ -59,4 +62,16 @@ func (f *Frame) Name(n uint32, r *frame.Reference) (low, high uint64, found bool
 		return op.low, op.high, true
 	}
 	return 0, 0, false
+}
+
+// step is a transaction that uses an approval. Hashing it takes no longer than its signature's hash did, so it needs no work.
+type step struct {
+	first uint32 // of its operations
+	hash  [32]byte
+}
+
+// StepHash returns [frame.OpReader.StepHash] for the step that starts with the nth operation.
+func (f *Frame) StepHash(n uint32) [32]byte {
+	at, _ := slices.BinarySearchFunc(f.steps, n, func(s step, n uint32) int { return cmp.Compare(s.first, n) })
+	return f.steps[at].hash
 }

@@ -24,7 +24,7 @@ const (
 	Unfilled   // an order that cannot rest traded nothing; it may have removed its owner's orders
 	CutShort   // work ran out in a sweep: its fills stand and its remainder is dropped
 	More       // work ran out in a cancel-all or a sweep: some orders remain. A revocation or a grant has taken effect.
-	NotAllowed // the key may only trade
+	NotAllowed // the key lacks the right
 	KeyRevoked
 	BadKey // not a point of the curve, or one that anybody can sign for
 	OwnKey // a key cannot revoke itself, so an account always keeps one with full rights
@@ -48,6 +48,10 @@ const (
 	MarketHalted
 	MarketClosed
 	AlreadyOpen // the key has opened an account, and was to do so only once
+
+	// From edition 4.
+	NotApproved // it needs a second key's approval, or the one that it names does not cover it
+	OverLimit   // the transfer is in another asset than its paying key's, or more than that has left for the day
 
 	// Outcomes is how many there are.
 	Outcomes

@@ -13,9 +13,14 @@ type Key struct {
 	NextForced   uint64 // the next sequence number for a forced transaction
 	TradeOnly    bool
 	Limited      bool // it places orders only under grants
+	Paying       bool // it only transfers, up to a daily amount
+	Owner        bool // of a guarded account
 	Revoked      bool
 	First        bool // the account was opened with it
 }
+
+// HasFullRights is true of a guarded account's owners too, though they need each other's approval.
+func (k Key) HasFullRights() bool { return !k.TradeOnly && !k.Paying }
 
 // Withdrawal is an entry of the outbox.
 type Withdrawal struct {

@@ -18,6 +18,7 @@ var (
 		InsufficientFee: "insufficient_fee", BadAddress: "bad_address", Reopening: "reopening",
 		NoGrant: "no_grant", OverPosition: "over_position", OverBudget: "over_budget", SimilarReference: "similar_reference",
 		SwitchTripped: "switch_tripped", MarketHalted: "market_halted", MarketClosed: "market_closed", AlreadyOpen: "already_open",
+		NotApproved: "not_approved", OverLimit: "over_limit",
 	}
 	statusNames = []string{
 		Executed: "executed", SequenceUsed: "sequence_used", SequenceGap: "sequence_gap", UnknownKey: "unknown_key",

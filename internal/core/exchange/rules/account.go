@@ -61,12 +61,19 @@ func (x *exchange) addKey(op *frame.Op) Outcome {
 		return StateFull
 	case !x.host.UsableKey(&op.PublicKey):
 		return BadKey
-	case x.isBarred(&op.PublicKey):
+	case op.Kind != frame.Guard && x.isBarred(&op.PublicKey): // or one owner could bar its own replacement
 		return NotAllowed
-	case !x.burn(fee) && (op.Kind != frame.KeepKey || !x.waiveKeyFee(fee)):
+	case !x.burn(fee) && (op.Kind != frame.KeepKey && op.Kind != frame.Guard || !x.waiveKeyFee(fee)):
 		return InsufficientFee
 	}
-	x.appendKey(x.account, &op.PublicKey, op.TradeOnly, op.TradeOnly && !op.NoLimit)
+	switch {
+	case op.Kind == frame.AddPayingKey:
+		x.appendKey(x.account, &op.PublicKey, true, limitedKey|payingKey)
+	case op.TradeOnly && !op.NoLimit:
+		x.appendKey(x.account, &op.PublicKey, true, limitedKey)
+	default:
+		x.appendKey(x.account, &op.PublicKey, op.TradeOnly, 0)
+	}
 	return OK
 }
 
@@ -138,21 +145,18 @@ func (x *exchange) openFor(o *opener, public *[32]byte) uint32 {
 func (x *exchange) newAccount(public *[32]byte) uint32 {
 	account := x.counters.accounts
 	x.counters.accounts++
-	x.appendKey(account, public, false, false)
+	x.appendKey(account, public, false, 0)
 	return account
 }
 
-func (x *exchange) appendKey(account uint32, public *[32]byte, tradeOnly, limited bool) {
+func (x *exchange) appendKey(account uint32, public *[32]byte, tradeOnly bool, flags uint8) {
 	index := x.counters.keys
 	x.counters.keys++
 
 	var owner accountCell
 	x.host.Load(accountRegion|uint64(account), raw(&owner))
 	var key keyCell
-	key.public, key.account, key.tradeOnly, key.flags = *public, account, tradeOnly, namedKey
-	if limited {
-		key.flags |= limitedKey
-	}
+	key.public, key.account, key.tradeOnly, key.flags = *public, account, tradeOnly, flags|namedKey
 	if owner.exists() && x.host.oldKeyWasRevoked(account) {
 		key.flags |= afterOldRevocation
 	}

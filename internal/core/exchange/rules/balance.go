@@ -169,8 +169,8 @@ func (x *exchange) transfer(op *frame.Op) Outcome {
 		return x.referencedTransfer(op)
 	}
 	fee, outcome := x.holdingFee(uint32(op.Account), op.Asset)
-	if fee != 0 {
-		outcome = x.checkFunds(op.Asset, op.Amount, fee)
+	if fee != 0 || x.rights == payingRights && outcome == OK {
+		outcome = x.checkPayment(op, fee)
 	}
 	if outcome != OK {
 		return outcome

@@ -121,9 +121,10 @@ func (x *exchange) unpaid() uint64 {
 	return x.counters.withdrawals - max(x.counters.cleared, min(x.paid, x.counters.withdrawals))
 }
 
-// isLeaving reports whether the account cannot pay the fee, and withdraws all that it has of an asset.
+// isLeaving reports whether the account cannot pay the fee, or would have nothing left to withdraw, and withdraws all that it has of an asset.
 func (x *exchange) isLeaving(op *frame.Op) bool {
-	return x.available(x.account, FeeAsset) < x.params.fees.Withdrawal && x.available(x.account, op.Asset) == op.Amount
+	cash, fee := x.available(x.account, FeeAsset), x.params.fees.Withdrawal
+	return (cash < fee || cash == fee && x.since(4)) && x.available(x.account, op.Asset) == op.Amount
 }
 
 // waiveFee lets the account off once for each asset, or the fee would price nothing.

@@ -28,6 +28,8 @@ type exchange struct {
 	draw             *draw // nil outside a turn
 	// mayPassOutbox lets a forced transaction make one withdrawal, however full the outbox is.
 	mayPassOutbox bool
+	step          [32]byte // its hash, if it uses an approval
+	approver      uint64   // once it has [approvedRights]
 }
 
 func (x *exchange) begin(h *Host, first bool) {
@@ -105,6 +107,9 @@ func (x *exchange) transaction(tx *frame.Entry, status Status, ops *opReader, sp
 		}
 		return 0
 	}
+	if tx.IsStep {
+		hashStep(ops, &x.step)
+	}
 	var op frame.Op
 	for ops.Next(&op) {
 		x.host.recordOutcome(x.operation(&op))
@@ -122,10 +127,7 @@ func (x *exchange) signIn(tx *frame.Entry, forced bool) (status Status) {
 	}
 	key := edit[keyCell](x.host, keyRegion|tx.Key)
 	x.signer, x.account, x.mayPassOutbox = tx.Key, key.account, forced
-	x.rights, x.revoked, x.limited = fullRights, x.host.isRevoked(tx.Key, key), key.flags&limitedKey != 0
-	if key.tradeOnly {
-		x.rights = tradingRights
-	}
+	x.rights, x.revoked, x.limited = key.rights(), x.host.isRevoked(tx.Key, key), key.flags&limitedKey != 0
 
 	// The two counters are apart, and a revoked key's still advance, so nothing
 	// sent through the inbox can void a number that the sequencer has accepted.

@@ -42,6 +42,9 @@ func (v View) Extents() []state.Extent {
 		extents = append(extents, byAccount(keyringRegion, notesPerCell), extent(keyNoteRegion, 0, uint64(c.keys)/notesPerCell+1),
 			extent(recentRegion, 0, 2*read[terms](v, termsIndex).recentRows()))
 	}
+	if v.Edition() >= frame.ControlsEdition {
+		extents = append(extents, extent(controlRegion, 0, uint64(c.keys)))
+	}
 	markets := read[params](v, paramsIndex).markets
 	hasListed := read[listed](v, listedIndex).markets != 0
 	if markets > marketsPerWord || hasListed {

@@ -49,6 +49,7 @@ const (
 	keyringRegion   uint64 = 5 << regionShift
 	keyNoteRegion   uint64 = keyringRegion + 1<<32
 	recentRegion    uint64 = keyringRegion + 2<<32 // see [recentCell]
+	controlRegion   uint64 = keyringRegion + 3<<32 // by key, an [allowanceCell] or an [approvalCell]
 	referenceRegion uint64 = 6 << regionShift
 	annexRegion     uint64 = 7 << regionShift
 	openerRegion    uint64 = 8 << regionShift // the index of the keys that opened accounts, at 1 + the key's number
@@ -134,6 +135,8 @@ const (
 	afterOldRevocation             // [Host.oldKeyWasRevoked] when it was added
 	listedGrants                   // it has a grant in a listed market
 	revokedUnused                  // it had signed nothing when it was revoked
+	payingKey                      // see [allowanceCell]
+	ownerKey                       // of a guarded account
 )
 
 func (k *keyCell) hasGrants() bool { return k.grants != 0 || k.flags&listedGrants != 0 }

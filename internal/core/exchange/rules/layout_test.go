@@ -30,7 +30,7 @@ func TestEveryCellIsExactly64NamedBytes(t *testing.T) {
 		table{}, marketCell{}, keyringCell{}, keyNoteCell{}, recentCell{},
 		terms{}, annexCell{}, indexCell{}, referenceCell{}, aliasRing{}, aliasCell{}, openerCell{},
 		fork{}, restingCell{}, queueCell{}, spareCell{}, presenceCell{}, grantCell{}, sweepCell{},
-		listed{}, assetCell{}, holdingCell{}, grantLink{},
+		listed{}, assetCell{}, holdingCell{}, grantLink{}, allowanceCell{}, approvalCell{},
 	} {
 		if typ := reflect.TypeOf(value); typ.Size() != state.CellBytes || dense(typ) != state.CellBytes {
 			t.Errorf("%v has %d bytes, %d of them named", typ, typ.Size(), dense(typ))

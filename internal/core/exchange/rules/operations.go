@@ -14,10 +14,27 @@ const (
 	fullRights rights = 1 << iota
 	tradingRights
 	operatorRights
+	// No operation needs these two, so all of theirs go by [exchange.checkControls].
+	payingRights
+	ownerRights
+	approvedRights // joins a signer's others, for the rest of a step
 
-	anyKey  = fullRights | tradingRights
-	anybody = anyKey | operatorRights
+	noRights rights = 0 // for the rest of a transaction that is not approved, or has guarded or unguarded
+	anyKey          = fullRights | tradingRights
+	anybody         = anyKey | operatorRights
 )
+
+func (k *keyCell) rights() rights {
+	switch {
+	case !k.tradeOnly && !k.isOwner():
+		return fullRights
+	case !k.tradeOnly:
+		return ownerRights
+	case k.isPaying():
+		return payingRights
+	}
+	return tradingRights
+}
 
 // expiryWork is what an order pays in advance for its removal.
 func expiryWork(op *frame.Op) uint32 {
@@ -58,8 +75,26 @@ func termsOf(op *frame.Op) (work uint32, needs rights) {
 		return KeyWork, fullRights
 	case frame.Grant, frame.RevokePublicKey, frame.RevokeOtherKeys, frame.RevokeGrants:
 		return GrantWork, fullRights
-	default:
+	case frame.RevokeKey:
 		return BaseWork, fullRights
+	default:
+		return controlTerms(op.Kind)
+	}
+}
+
+// controlTerms is apart, so that other kinds take no more instructions to find.
+func controlTerms(kind frame.OpKind) (work uint32, needs rights) {
+	switch kind {
+	case frame.AddPayingKey:
+		return KeyWork, fullRights
+	case frame.Guard:
+		return KeyWork, approvedRights
+	case frame.Unguard:
+		return GrantWork, approvedRights
+	case frame.UseApproval:
+		return GrantWork, anyKey
+	default:
+		return GrantWork, fullRights
 	}
 }
 
@@ -89,7 +124,9 @@ func (x *exchange) operation(op *frame.Op) Outcome {
 	case x.revoked:
 		return KeyRevoked
 	case x.rights&needs == 0:
-		return NotAllowed
+		if refusal := x.checkControls(op); refusal != OK {
+			return refusal
+		}
 	}
 	switch op.Kind {
 	case frame.Transfer:
@@ -118,7 +155,24 @@ func (x *exchange) operation(op *frame.Op) Outcome {
 		return x.revokeOtherKeys()
 	case frame.RevokeGrants:
 		return x.revokeGrants(op.Key)
-	default:
+	case frame.RevokeKey:
 		return x.revokeKey(op.Key)
+	default:
+		return x.control(op)
+	}
+}
+
+func (x *exchange) control(op *frame.Op) Outcome {
+	switch op.Kind {
+	case frame.AddPayingKey:
+		return x.addPayingKey(op)
+	case frame.Approve:
+		return x.approve(op)
+	case frame.UseApproval:
+		return x.useApproval(op)
+	case frame.Guard:
+		return x.guard(op)
+	default:
+		return x.unguard()
 	}
 }

@@ -2,7 +2,10 @@
 
 package rules
 
-import "github.com/tidewell/quayside/internal/core/frame"
+import (
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/machine/hostcall"
+)
 
 // Scratch is memory for [Execute], too large for the guest's stack. Every part
 // is written before it is read, so it can be used again without clearing.
@@ -13,6 +16,15 @@ type Scratch struct {
 }
 
 type opReader = frame.OpReader
+
+// hashStep is [frame.OpReader.StepHash].
+func hashStep(ops *opReader, hash *[32]byte) {
+	var hasher hostcall.Hasher
+	var sum [64]byte
+	hasher.Write(ops.Step())
+	hasher.Sum(&sum)
+	copy(hash[:], sum[:])
+}
 
 // transactions returns those of a signed frame, and the first edition that can read them all.
 func (s *Scratch) transactions(kind frame.Kind, data []byte) (entries []frame.Entry, edition uint32, wellFormed bool) {

@@ -52,3 +52,6 @@ func (r *opReader) Next(op *frame.Op) bool {
 	r.next++
 	return true
 }
+
+// hashStep is [frame.OpReader.StepHash], which the decoder has worked out.
+func hashStep(ops *opReader, hash *[32]byte) { *hash = ops.frame.StepHash(ops.next) }

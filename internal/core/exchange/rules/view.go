@@ -103,7 +103,8 @@ func (v View) Totals() []uint64 {
 func (k *keyCell) view(index uint64) Key {
 	return Key{
 		Index: index, PublicKey: k.public, Account: uint64(k.account),
-		NextSequence: k.sequence, NextForced: k.forced, TradeOnly: k.tradeOnly, Limited: k.flags&limitedKey != 0, Revoked: k.revoked, First: k.older == 0,
+		NextSequence: k.sequence, NextForced: k.forced, Revoked: k.revoked, First: k.older == 0,
+		TradeOnly: k.isTrading(), Limited: k.isTrading() && k.flags&limitedKey != 0, Paying: k.isPaying(), Owner: k.isOwner(),
 	}
 }
 

@@ -26,6 +26,7 @@ func (v View) key(index uint64) Key {
 	c := read[keyCell](v, keyRegion|index)
 	key := c.view(index)
 	key.Revoked = v.isRevoked(index, c)
+	key.Owner = key.Owner && !key.Revoked
 	return key
 }
 
@@ -53,7 +54,7 @@ func (v View) limitedSince(day uint32, index uint64) bool {
 	return v.keyNote(index).limitedOn > day && !v.key(index).Revoked
 }
 
-// LimitedAfter is [View.RevokedAfter] for the working keys whose grants have changed.
+// LimitedAfter is [View.RevokedAfter] for the working keys whose grants have changed, or that have been made owners.
 func (v View) LimitedAfter(height uint64) (keys []uint64) {
 	if v.Edition() < frame.EndStateEdition {
 		return nil
@@ -67,10 +68,10 @@ func (v View) LimitedAfter(height uint64) (keys []uint64) {
 	return keys
 }
 
-// EndedKey is a key that was revoked, or else whose grants were changed.
+// EndedKey is a key that was revoked, or else made an owner, or whose grants were changed.
 type EndedKey struct {
 	Index, Account uint64
-	Revoked        bool
+	Revoked, Owner bool
 }
 
 // EndedIn is [View.RevokedAfter] and [View.LimitedAfter] for the one block that led to this state, with some of its day's besides.
@@ -82,7 +83,8 @@ func (v View) EndedIn(height uint64, changes []state.Journal, limit int) (ended 
 	day, keys := read[terms](v, termsIndex).day(height), v.KeyCount()
 	look := func(index uint64) {
 		if revoked := v.revokedSince(day, index); index < keys && (revoked || v.limitedSince(day, index)) {
-			ended = append(ended, EndedKey{index, uint64(read[keyCell](v, keyRegion|index).account), revoked})
+			key := v.key(index)
+			ended = append(ended, EndedKey{index, key.Account, revoked, key.Owner})
 		}
 	}
 	for _, journal := range changes {

@@ -39,13 +39,13 @@ func (s *signatures) check(h *rules.Host, info *abi.FrameInfo, data []byte) bool
 			return false
 		}
 		t.r = *tx.R(data)
-		var hash hasher
-		hash.write(t.r[:])
-		hash.write(t.key[:])
-		hash.writeByte(byte(kind.Domain()))
-		hash.write(info.Chain[:])
-		hash.write(tx.Body(data))
-		hash.sum(&t.challenge)
+		var hash hostcall.Hasher
+		hash.Write(t.r[:])
+		hash.Write(t.key[:])
+		hash.Add(byte(kind.Domain()))
+		hash.Write(info.Chain[:])
+		hash.Write(tx.Body(data))
+		hash.Sum(&t.challenge)
 	}
 	hostcall.Label(0)
 	if !reader.Done() {
@@ -69,9 +69,9 @@ func addAggregate(sum *[32]byte, terms []term) bool {
 		hostcall.Label(i + 1)
 		if i%coefficientsPerHash == 0 {
 			binary.LittleEndian.PutUint32(seed[64:], uint32(i/coefficientsPerHash))
-			var hash hasher
-			hash.write(seed[:])
-			hash.sum(&coefficients)
+			var hash hostcall.Hasher
+			hash.Write(seed[:])
+			hash.Sum(&coefficients)
 		}
 		var z [32]byte
 		copy(z[:coefficientSize], coefficients[i%coefficientsPerHash*coefficientSize:])
@@ -89,12 +89,12 @@ func transcript(digest *[64]byte, terms []term) {
 	binary.LittleEndian.PutUint64(domain[0:], 0x6564697379617571) // "quayside"
 	binary.LittleEndian.PutUint64(domain[8:], 0x616765726767612f) // "/aggrega"
 	binary.LittleEndian.PutUint32(domain[16:], 0x312f6574)        // "te/1"
-	var hash hasher
-	hash.write(domain[:])
+	var hash hostcall.Hasher
+	hash.Write(domain[:])
 	for i := range terms {
-		hash.write(terms[i].challenge[:])
+		hash.Write(terms[i].challenge[:])
 	}
-	hash.sum(digest)
+	hash.Sum(digest)
 }
 
 // addTo adds [z]R + [z·h]A to sum, and reports whether R and A are points.

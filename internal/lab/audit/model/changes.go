@@ -63,12 +63,16 @@ func (x *Exchange) change(changes []byte) {
 }
 
 func (x *Exchange) revokeAgain(index, kept uint64) {
+	if x.terms.Edition >= 4 && index&guardAgainBit != 0 {
+		x.guardAgain(index-guardAgainBit, kept)
+		return
+	}
 	if x.terms.Edition < 3 || x.Signer(index) == nil || x.Signer(kept) == nil {
 		return
 	}
 	if key, other := x.Keys[index], x.Keys[kept]; index == kept {
 		x.endGrants(index)
-	} else if key.Account == other.Account && !key.Revoked && !other.Revoked && !other.TradeOnly {
+	} else if key.Account == other.Account && !key.Revoked && !other.Revoked && other.isFull() && (!key.Owner || x.liveOwners(key.Account) == 3) {
 		x.markRevoked(index)
 		x.endOrders(index)
 	}

@@ -71,13 +71,15 @@ type op struct {
 	amount          uint64 // of an asset, or of lots, or the most that a key may cost
 	price           uint64
 	owner           uint64 // of an ended order
-	loss, fees      uint64 // of a grant; fees also if it is capped
+	loss, fees      uint64 // of a grant, or a paying key's amount and fees; fees also if it is capped
 	capped          bool
 	key             [32]byte
 	reference, hint string
 	aliases         []string
 	after           uint64
 	checked         bool
+	until           uint64 // the last block of an approval
+	covered         []byte // by the approval that it uses
 	orderOptions
 }
 
@@ -216,7 +218,7 @@ func (r *reader) op() (o op, more bool) {
 	case revokeKey, sweep:
 		o.target = r.varint()
 	default:
-		r.bad = true
+		r.control(&o)
 	}
 	if o.capped && o.reference == "" || r.high != nil || o.flags&^allowed != 0 || (o.kind == placeOrder || o.kind == replace || o.kind == cancel || o.kind == removeEnded) && o.target > math.MaxUint32 {
 		r.bad = true
@@ -241,6 +243,7 @@ func (r *reader) tx() Tx {
 		tx.ops = append(tx.ops, o)
 		r.bad = r.bad || len(tx.ops) > maxOps
 	}
+	r.endSteps(&tx)
 	tx.Body = start[:len(start)-len(r.rest)]
 	tx.R = [32]byte(r.take(32))
 	return tx

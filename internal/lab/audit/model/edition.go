@@ -74,6 +74,9 @@ func (x *Exchange) Upgrade(data []byte) {
 
 // Reads reports whether the edition in force can read a frame. To an earlier one it is malformed.
 func (x *Exchange) Reads(f Frame) bool {
+	if x.terms.Edition < 4 && slices.ContainsFunc(f.Txs, func(tx Tx) bool { return slices.ContainsFunc(tx.ops, needsEdition4) }) {
+		return false
+	}
 	if x.terms.Edition < 3 && slices.ContainsFunc(f.Txs, func(tx Tx) bool { return slices.ContainsFunc(tx.ops, needsEdition3) }) {
 		return false
 	}
@@ -150,7 +153,7 @@ func (x *Exchange) referencedTransfer(from uint64, o *op) string {
 		return outcomeFull
 	}
 	fee += extra
-	if outcome := x.checkFunds(from, o.asset, o.amount, fee); outcome != outcomeOK {
+	if outcome := x.checkPayment(from, o, fee); outcome != outcomeOK {
 		return outcome
 	}
 	x.balance(from, feeAsset).Available -= fee // burned
@@ -161,9 +164,10 @@ func (x *Exchange) referencedTransfer(from uint64, o *op) string {
 	return outcomeOK
 }
 
-// leaves reports whether an account has less than the fee, and withdraws all of an asset.
+// leaves reports whether an account has less than the fee, or from edition 4 no more, and withdraws all of an asset.
 func (x *Exchange) leaves(account uint64, o *op) bool {
-	return x.balance(account, feeAsset).Available < x.terms.WithdrawalFee && x.balance(account, o.asset).Available == o.amount
+	cash := x.balance(account, feeAsset).Available
+	return (cash < x.terms.WithdrawalFee || cash == x.terms.WithdrawalFee && x.terms.Edition >= 4) && x.balance(account, o.asset).Available == o.amount
 }
 
 // waive lets it do so for nothing, once.

@@ -59,7 +59,9 @@ func (x *Exchange) tend(signer uint64, o *op) string {
 		return "out_of_work"
 	case !operator && x.Keys[signer].Revoked:
 		return "key_revoked"
-	case o.kind < removeEnded || o.kind > resumeTrading || o.kind >= holdTrading && !operator:
+	case !operator && x.refusal(signer, o) != "":
+		return x.refusal(signer, o)
+	case o.kind < removeEnded || o.kind > resumeTrading:
 		return "not_allowed"
 	case o.kind >= holdTrading:
 		x.held = o.kind == holdTrading

@@ -89,7 +89,7 @@ func (x *Exchange) keep(signer uint64, o *op) string {
 	}
 	all := x.keysOf(account)
 	for _, index := range append(places, all[:min(len(all), newestKeys)]...) {
-		if key := x.Keys[index]; key.Public == o.key && !key.Revoked && (!key.TradeOnly || !o.orAdd) {
+		if key := x.Keys[index]; key.Public == o.key && !key.Revoked && (key.isFull() || !o.orAdd) {
 			x.named = append(x.named, naming{index, true})
 			return outcomeOK
 		}
@@ -104,7 +104,7 @@ func (x *Exchange) keep(signer uint64, o *op) string {
 
 func (x *Exchange) waiveKeyFee(number uint64, o *op, fee uint64) bool {
 	account := x.Account(number)
-	if o.kind != keepKey || fee != x.terms.AddKeyFee || account.hadFreeKey {
+	if !o.orAdd || fee != x.terms.AddKeyFee || account.hadFreeKey {
 		return false
 	}
 	account.hadFreeKey = true
@@ -115,7 +115,7 @@ func (x *Exchange) revokeOthers(signer uint64) string {
 	account, stays, whole, full := x.Keys[signer].Account, map[uint64]bool{}, true, false
 	for _, n := range x.named {
 		if n.kept && !x.Keys[n.key].Revoked {
-			stays[n.key], full = true, full || !x.Keys[n.key].TradeOnly
+			stays[n.key], full = true, full || x.Keys[n.key].isFull()
 		} else {
 			whole = false
 		}

@@ -67,11 +67,15 @@ type Key struct {
 	First              bool // it opened its account
 	Next, NextForced   uint64
 	Limited            bool
-	Grants             []*Grant // oldest first
+	Grants             []*Grant   // oldest first
+	Allowance          *Allowance // if it is a paying key
+	Owner              bool       // of a guarded account, unless it is revoked
+	LastStep           uint64
 
-	named   bool   // no order that names no key can be its own
-	date    uint64 // of its last dated number
-	cleared bool   // of its grants, by force
+	approval *approval
+	named    bool   // no order that names no key can be its own
+	date     uint64 // of its last dated number
+	cleared  bool   // of its grants, by force
 }
 
 // Withdrawal is money that the ledger owes.
@@ -125,10 +129,11 @@ type Exchange struct {
 	waived             map[exit]bool
 	unwanted           map[uint64][]uint32 // by account, the fingerprints of public keys, oldest first
 
-	work   budget
-	named  []naming // by the running transaction's keep_keys
-	barred draw     // in a turn, what the signer has and may not use
-	trades []Trade
+	work     budget
+	standing standing
+	named    []naming // by the running transaction's keep_keys
+	barred   draw     // in a turn, what the signer has and may not use
+	trades   []Trade
 }
 
 // New returns an exchange with no accounts.
@@ -258,7 +263,7 @@ func (x *Exchange) runSerially(txs []Tx, left uint64, forced bool, yield func(*T
 			continue
 		}
 		x.work, x.trades, x.used.mayPassOutbox, x.forced = budget, nil, forced, forced
-		x.named, x.timeless = nil, tx.lastBlock == 0
+		x.named, x.timeless, x.standing = nil, tx.lastBlock == 0, standing{signer: tx.Key}
 		outcomes := make([]string, len(tx.ops))
 		for n := range tx.ops {
 			x.work.later = tx.ops[n+1:]
@@ -302,8 +307,10 @@ func (x *Exchange) run(signer uint64, o *op) string {
 		return "out_of_work"
 	case key.Revoked:
 		return "key_revoked"
-	case key.TradeOnly && !trading && o.kind != sweep && o.kind != cancelAfter:
-		return "not_allowed"
+	case x.refusal(signer, o) != "":
+		return x.refusal(signer, o)
+	case needsEdition4(*o):
+		return x.control(signer, o)
 	case (trading || o.kind == grant) && int(o.market) >= len(x.books) && (o.kind != cancelAll || o.market != allMarkets):
 		return "no_such_market"
 	case (o.kind == transfer || o.kind == withdraw) && int(o.asset) >= x.terms.Assets:
@@ -368,7 +375,7 @@ func (x *Exchange) transfer(from uint64, o *op) string {
 	if !room {
 		return outcomeFull
 	}
-	outcome := x.checkFunds(from, o.asset, o.amount, fee)
+	outcome := x.checkPayment(from, o, fee)
 	if outcome == outcomeOK {
 		x.payCrowdFee(from, fee)
 		x.move(from, o.target, o.asset, o.amount)
@@ -419,7 +426,7 @@ func (x *Exchange) register(payer uint64, o *op) string {
 		return outcomeFull
 	case !x.terms.UsableKey(&o.key):
 		return "bad_key"
-	case o.kind != openAccount && x.isBarred(payer, o.key):
+	case o.kind != openAccount && o.kind != guard && x.isBarred(payer, o.key):
 		return "not_allowed"
 	case !x.payForRoom(payer, fee) && !x.waiveKeyFee(payer, o, fee):
 		return x.lacksFee()

@@ -14,6 +14,7 @@ var laterWork = [...]uint64{
 	transfer: 4, placeOrder: 4, withdraw: 32, openAccount: 32, addKey: 32, revokeKey: 1,
 	replace: 16, grant: 32, sweep: 16, cancelAfter: 4, removeEnded: 8, collectFees: 16, holdTrading: 4, resumeTrading: 4,
 	revokePublicKey: 32, keepKey: 32, revokeOtherKeys: 32, revokeGrants: 32,
+	addPayingKey: 32, approve: 32, useApproval: 32, guard: 32, unguard: 32,
 }
 
 // budget is the running transaction's work.

@@ -1,24 +1,21 @@
 //go:build guest
 
-package main
+package hostcall
 
-import (
-	"encoding/binary"
-
-	"github.com/tidewell/quayside/internal/core/machine/hostcall"
-)
+import "encoding/binary"
 
 const blockSize = 128
 
-// hasher is SHA-512's buffering and padding, around the host's compression
+// Hasher is SHA-512's buffering and padding, around the host's compression
 // function. The zero value is ready.
-type hasher struct {
+type Hasher struct {
 	state  [64]byte
 	block  [blockSize]byte
 	length uint64
 }
 
-func (h *hasher) write(data []byte) {
+// Write adds to the message.
+func (h *Hasher) Write(data []byte) {
 	for len(data) > 0 {
 		n := copy(h.block[h.length%blockSize:], data)
 		data = data[n:]
@@ -26,21 +23,22 @@ func (h *hasher) write(data []byte) {
 	}
 }
 
-func (h *hasher) writeByte(b byte) {
+// Add is Write for one byte.
+func (h *Hasher) Add(b byte) {
 	h.block[h.length%blockSize] = b
 	h.advance(1)
 }
 
-func (h *hasher) advance(n uint64) {
+func (h *Hasher) advance(n uint64) {
 	if h.length += n; h.length%blockSize == 0 {
-		hostcall.SHA512Block(&h.state, &h.block, h.length == blockSize)
+		SHA512Block(&h.state, &h.block, h.length == blockSize)
 	}
 }
 
-// sum pads the message with a one bit, zeros, and its length in bits as 16 bytes.
-func (h *hasher) sum(digest *[64]byte) {
+// Sum pads the message with a one bit, zeros, and its length in bits as 16 bytes.
+func (h *Hasher) Sum(digest *[64]byte) {
 	bits := 8 * h.length
-	h.writeByte(0x80)
+	h.Add(0x80)
 	used := h.length % blockSize
 	if used > blockSize-16 {
 		clear(h.block[used:])
