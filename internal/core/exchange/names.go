@@ -151,6 +151,7 @@ type (
 	Approval      = rules.Approval
 	Usage         = rules.Usage
 	Finder        = rules.Finder
+	Prices        = rules.Prices
 	EndedOrder    = rules.EndedOrder
 	MarketFees    = rules.MarketFees
 	ProvedCell    = rules.ProvedCell
@@ -185,6 +186,13 @@ const (
 	RemoveWork          = rules.RemoveWork
 	YoungKeyWork        = rules.YoungKeyWork
 	NearTicks           = rules.NearTicks
+	Parts               = rules.Parts
+	FillPrice           = rules.FillPrice
+	RemovalPrice        = rules.RemovalPrice
+	FarPrice            = rules.FarPrice
+	DeepPrice           = rules.DeepPrice
+	GrantedPrice        = rules.GrantedPrice
+	ShallowForks        = rules.ShallowForks
 	UnitInstructions    = rules.UnitInstructions
 )
 

@@ -110,7 +110,7 @@ func (c *cursor) body(tx *Entry) {
 		c.edition = max(c.edition, 1)
 		c.skip(saltSize)
 	}
-	tx.opsAt, tx.Ops, tx.Counts = c.at, 0, Counts{}
+	tx.opsAt, tx.Ops, tx.Counts, tx.Reach = c.at, 0, Counts{}, Reach{}
 	var op Op
 	for more := true; more; tx.Ops++ {
 		if tx.Ops == MaxOps {
@@ -118,7 +118,8 @@ func (c *cursor) body(tx *Entry) {
 			break
 		}
 		more = c.op(&op)
-		if desk := op.desk(); tx.Ops == 0 {
+		desk := op.desk()
+		if tx.Reach.add(desk); tx.Ops == 0 {
 			tx.Desk = desk
 		} else if desk != tx.Desk {
 			tx.Desk = NoDesk

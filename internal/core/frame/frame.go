@@ -40,10 +40,10 @@ const (
 	TxWork = 4096
 	// DepositWork is what a deposit frame is charged.
 	DepositWork = 16
-	// MaxFrameWork is the most that a frame may declare. The dearest such frames pass the machine's step limit (GM900).
+	// MaxFrameWork is the most that a frame may declare. Before edition 4 the dearest such frames pass the machine's step limit (GM900).
 	MaxFrameWork = 2 * TxWork
-	// SafeFrameWork keeps every known frame under that limit, whatever its other bytes hold. A sequencer packs no more, so no client can cause an overrun.
-	SafeFrameWork = MaxFrameWork * 3 / 4
+	// SafeFrameWork keeps a frame under that limit, whatever its other bytes hold. A sequencer packs no more, and from edition 4 no frame does more.
+	SafeFrameWork = TxWork * 9 / 8
 )
 
 // Header starts a sequenced frame. It is all that the ledger reads of one.

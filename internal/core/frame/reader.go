@@ -1,5 +1,7 @@
 package frame
 
+import "math"
+
 // Entry is one transaction inside a frame. It holds offsets and not slices,
 // so it can be kept without keeping the frame.
 type Entry struct {
@@ -11,7 +13,24 @@ type Entry struct {
 	Extra      uint32 // see [Reader.ReadExtras]
 	Desk       Desk
 	Counts
+	Reach Reach
 	opsAt int
+}
+
+// Reach is how many markets and assets, counting from 0, hold the desks of all of a transaction's operations. Each count stops at
+// 255, which is also what an operation with [NoDesk] makes it.
+type Reach struct{ Markets, Assets uint8 }
+
+func (r *Reach) add(d Desk) {
+	count := uint8(min(d.Number(), math.MaxUint8-1)) + 1
+	switch {
+	case d == NoDesk:
+		r.Markets = math.MaxUint8
+	case d.IsMarket():
+		r.Markets = max(r.Markets, count)
+	default:
+		r.Assets = max(r.Assets, count)
+	}
 }
 
 // Dated starts the second series of a forced transaction's sequence numbers. From edition 2, Dated + n is good

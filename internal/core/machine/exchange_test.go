@@ -142,6 +142,9 @@ func (x *venue) replay(t testing.TB) ([]replayed, *exchange.Recorder) {
 		for _, tx := range recorder.TxsOf(recorder.Frames[i]) {
 			r.work += tx.Work
 		}
+		if r.run.image == Draft() {
+			requireWithinCeilings(t, r.run, recorder.TxsOf(recorder.Frames[i]))
+		}
 		all = append(all, r)
 	}
 	return all, recorder

@@ -131,3 +131,28 @@ func TestHeaviestFrameThatASequencerPacksLeavesATenthOfTheSteps(t *testing.T) { 
 	require.Less(t, runs[0].end.Steps, uint32(lastStep/10*9))
 	t.Logf("%d instructions of %d", runs[0].end.Steps, lastStep)
 }
+
+// Edition 4 skips the frame that overran. The fullest that it runs has orders alone, or gives up some for their bytes in expired operations.
+func TestHeaviestOrdersBesideExpiredOperationsLeaveHalfOfTheStepsFromEdition4(t *testing.T) { // GM900
+	x := crowdedListings(exchange.Draft)
+	x.frames = []frame.Placed{firstOrders(frame.MaxFrameWork, frame.RevokeOtherKeys, frame.MaxFrameSize)}
+	runs, _ := x.replay(t)
+	require.Equal(t, exchange.Malformed, runs[0].verdict)
+
+	for _, c := range []struct{ orders, bytes int }{{frame.SafeFrameWork, 0}, {frame.SafeFrameWork / 2, 8 << 10}} {
+		p := firstOrders(c.orders, frame.CancelAll, c.bytes)
+		p.Bytes = withWork(p.Bytes, frame.MaxFrameWork)
+		run := x.runAlone(t, p)
+		require.EqualValues(t, c.orders, run.work)
+		require.Less(t, run.end.Steps, uint32(lastStep/2))
+		t.Logf("%d instructions of %d, and %d cells", run.end.Steps, lastStep, run.run.frame.State.Len())
+	}
+}
+
+func TestAFrameOfEdition4DoesNoMoreThanItsSafeWorkWhateverItDeclares(t *testing.T) { // GM900
+	x := newExchangeWith(setupOf(exchange.Draft), slices.Repeat([][32]byte{publicKey(0)}, fullTxs))
+	x.ownOrders(fullTxs, frame.TxWork/exchange.CancelWork)
+	x.reopen()
+	run := x.runAlone(t, frame.Placed{First: true, Bytes: oneKeyFrame(0, slices.Repeat([][]frame.Op{{cancelEverywhere}}, fullTxs))})
+	require.InDelta(t, frame.SafeFrameWork-exchange.CancelWork/2, run.work, exchange.CancelWork/2)
+}

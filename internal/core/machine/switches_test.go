@@ -3,6 +3,7 @@ package machine
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -144,6 +145,9 @@ func TestEachSwitchOfEdition3GivesItsImagesRoots(t *testing.T) {
 				want := c.after
 				if edition < 3 {
 					want = c.before
+				}
+				if edition >= 4 && strings.HasSuffix(name, "in a turn") { // which is skipped
+					want = want[:1]
 				}
 				_, got := play(t, edition, c.write)
 				require.Equal(t, want, got)

@@ -12,6 +12,7 @@ type exchange struct {
 	host              *Host
 	counters          counters
 	params            params
+	prices            Prices
 	loaded            counters // as they are in the state
 	listed, wasListed listed
 	paid              uint64 // the ledger's payout cursor
@@ -38,6 +39,9 @@ func (x *exchange) begin(h *Host, first bool) {
 	h.Load(paramsIndex, raw(&x.params))
 	h.Load(listedIndex, raw(&x.wasListed))
 	x.counters, x.listed, h.founded = x.loaded, x.wasListed, uint16(x.params.markets)
+	if x.since(4) {
+		x.prices = x.params.prices()
+	}
 	if first {
 		x.ageKeys()
 		x.counters.usableAccounts, x.counters.usableKeys = x.counters.accounts, x.counters.keys
@@ -94,11 +98,12 @@ func Execute(h *Host, scratch *Scratch, p *frame.Placed, authentic bool) {
 }
 
 // transaction runs one that has signed in with that status, and returns the work that it used.
+// For a plain one that is its fixed work, and the prices of its counted steps.
 func (x *exchange) transaction(tx *frame.Entry, status Status, ops *opReader, spare uint32) uint32 {
 	if status != Executed {
 		return 0
 	}
-	x.work.start(tx, spare)
+	x.work.start(tx, spare, x.prices.IsPlain(tx))
 	x.host.kept.reset()
 	x.timeless = tx.LastBlock == 0
 	if x.expired(tx) {
@@ -113,6 +118,9 @@ func (x *exchange) transaction(tx *frame.Entry, status Status, ops *opReader, sp
 	var op frame.Op
 	for ops.Next(&op) {
 		x.host.recordOutcome(x.operation(&op))
+	}
+	if x.work.plain {
+		return min(FixedWork(tx)+spare-x.work.spare, frame.TxWork)
 	}
 	return x.work.used
 }

@@ -253,7 +253,20 @@ func (v View) Withdrawal(number uint64) (Withdrawal, bool) {
 }
 
 // Width returns how many times its span a turn's work may be. At 1 no frame may have a turn.
-func (v View) Width() uint32 { return max(uint32(read[terms](v, termsIndex).width), 1) }
+func (v View) Width() uint32 {
+	if v.Edition() >= 4 {
+		return 1
+	}
+	return max(uint32(read[terms](v, termsIndex).width), 1)
+}
+
+// Prices returns those in force.
+func (v View) Prices() Prices {
+	if p := read[params](v, paramsIndex); p.edition >= 4 {
+		return p.prices()
+	}
+	return Prices{}
+}
 
 // Spread returns what [SpanOf] needs.
 func (v View) Spread() Spread { return Spread{v.Width(), uint16(read[params](v, paramsIndex).markets)} }

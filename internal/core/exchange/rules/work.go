@@ -38,10 +38,11 @@ type meter struct {
 	setAside   uint32
 	cancelAlls uint16 // still to come
 	exhausted  bool   // a step was refused, so all later ones are too, but for cancels
+	plain      bool   // so its steps take their prices from the spare, and not their work
 }
 
-func (m *meter) start(tx *frame.Entry, spare uint32) {
-	m.spare, m.used, m.exhausted = spare, 0, false
+func (m *meter) start(tx *frame.Entry, spare uint32, plain bool) {
+	m.spare, m.used, m.exhausted, m.plain = spare, 0, false, plain
 	m.setAside, m.cancelAlls = uint32(tx.Cancels)*CancelWork+uint32(tx.CancelAlls)*BaseWork, tx.CancelAlls
 }
 
@@ -57,25 +58,38 @@ func (m *meter) operation(op *frame.Op, work uint32) bool {
 	return m.take(work, 0)
 }
 
-// fill pays for meeting one resting order, or for resting at a dear price.
-func (m *meter) fill() bool {
-	if m.spare < FillWork {
+// fill pays for meeting or looking at one resting order.
+func (m *meter) fill() bool { return m.count(FillPrice) }
+
+// count pays for a step of [FillWork], which has that price if the transaction is plain.
+func (m *meter) count(price uint32) bool {
+	if !m.plain {
+		price = FillWork
+	}
+	if m.spare < price {
 		return false
 	}
 	if m.cancelAlls > 0 && m.used+FillWork > sweepWork {
 		m.exhausted = true
 	}
-	return m.step(FillWork) && m.draw(FillWork)
+	return m.step(FillWork) && m.draw(price)
 }
 
 // removal pays for one order of a cancel-all.
 func (m *meter) removal() bool {
-	return m.affordsRemoval() && m.take(CancelWork, m.setAside) && m.draw(CancelWork)
+	return m.affordsRemoval() && m.take(CancelWork, m.setAside) && m.draw(m.removalPrice())
+}
+
+func (m *meter) removalPrice() uint32 {
+	if m.plain {
+		return RemovalPrice
+	}
+	return CancelWork
 }
 
 // affordsRemoval refuses as removal would, and pays nothing.
 func (m *meter) affordsRemoval() bool {
-	return m.spare >= CancelWork && m.take(0, CancelWork+m.setAside)
+	return m.spare >= m.removalPrice() && m.take(0, CancelWork+m.setAside)
 }
 
 func (m *meter) draw(work uint32) bool {

@@ -110,6 +110,7 @@ func (x *Exchange) rest(o *Order) {
 		x.used.cells += s.ownCells(at)
 	}
 	x.countOrder(o.Market, 1)
+	x.sortName(o, true)
 	(*s)[at].Lots += o.Lots
 	o.place = (*s)[at].orders.PushBack(o)
 	account := x.Account(o.Account)
@@ -137,6 +138,7 @@ func (x *Exchange) release(o *Order, lots uint64) {
 	}
 	delete(x.Account(o.Account).Orders, o.OrderName)
 	x.countOrder(o.Market, -1)
+	x.sortName(o, false)
 	if q.orders.Remove(o.place); q.orders.Len() == 0 {
 		x.used.cells -= s.ownCells(at)
 		*s = slices.Delete(*s, at, at+1)

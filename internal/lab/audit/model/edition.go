@@ -97,11 +97,14 @@ func needsEdition2(o op) bool {
 
 // Affords reports whether a frame declares the work that its young keys cost, and from edition 2 all that it must keep. If not, it is skipped.
 func (x *Exchange) Affords(f Frame, forced bool) bool {
+	if x.terms.Edition >= 4 && (f.turn > 0 || x.keptWork(f.Txs) > mostFrameWork) {
+		return false
+	}
 	if f.turn > 0 {
 		return x.terms.Edition >= 2 && x.affordsTurn(f)
 	}
 	if x.terms.Edition >= 2 {
-		return f.work >= x.youngKeyWork(f, forced)+x.keptWork(f.Txs)
+		return f.work+x.rebates(f.Txs) >= x.youngKeyWork(f, forced)+x.keptWork(f.Txs)
 	}
 	return f.work >= x.youngKeyWork(f, forced) && !slices.ContainsFunc(f.Txs, func(tx Tx) bool { return tx.extra != 0 })
 }

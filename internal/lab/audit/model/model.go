@@ -129,6 +129,8 @@ type Exchange struct {
 	waived             map[exit]bool
 	unwanted           map[uint64][]uint32 // by account, the fingerprints of public keys, oldest first
 
+	sorted map[nameRoot][]uint64 // the orders in plain markets, by account and id
+
 	work     budget
 	standing standing
 	named    []naming // by the running transaction's keep_keys
@@ -142,6 +144,7 @@ func New(terms Terms) *Exchange {
 		terms: terms, books: make([][2]side, len(terms.Markets)), totals: make([]uint64, terms.Assets),
 		references: map[referenceName]payment{}, openers: map[[32]byte]uint64{}, waived: map[exit]bool{}, fees: map[uint16]MarketFees{},
 		recent: map[recentRow][]recentPayment{}, lastPlain: map[uint64]uint64{}, unwanted: map[uint64][]uint32{},
+		sorted: map[nameRoot][]uint64{},
 	}
 	x.catalog = catalog{terms.Assets, len(terms.Markets), map[uint16]string{}, map[exit]bool{}, map[exit]bool{}}
 	if terms.Edition >= 1 {
@@ -236,10 +239,13 @@ func (x *Exchange) Credit(d Deposit) string {
 
 // Run runs an authentic frame, and passes each transaction's result to yield.
 func (x *Exchange) Run(f Frame, forced bool, yield func(*Tx, Result)) {
-	if f.turn > 0 {
+	switch left := f.work + x.rebates(f.Txs) - x.youngKeyWork(f, forced); {
+	case f.turn > 0:
 		x.runTurn(f, yield)
-	} else {
-		x.runSerially(f.Txs, f.work-x.youngKeyWork(f, forced), forced, yield)
+	case x.terms.Edition >= 4:
+		x.runSerially(f.Txs, min(left, mostFrameWork), forced, yield)
+	default:
+		x.runSerially(f.Txs, left, forced, yield)
 	}
 }
 
@@ -269,7 +275,11 @@ func (x *Exchange) runSerially(txs []Tx, left uint64, forced bool, yield func(*T
 			x.work.later = tx.ops[n+1:]
 			outcomes[n] = x.run(tx.Key, &tx.ops[n])
 		}
-		left -= max(x.work.used, burned) - burned
+		if budget.plain {
+			left -= min(budget.spare-x.work.spare, txWork-burned)
+		} else {
+			left -= max(x.work.used, burned) - burned
+		}
 		yield(tx, Result{Applied: true, Outcomes: outcomes, Trades: x.trades})
 	}
 	return left

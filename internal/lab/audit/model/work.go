@@ -22,7 +22,8 @@ type budget struct {
 	allowance, used uint64
 	spare           uint64 // what meetings and removals may still use
 	halted          bool   // one of its steps did not fit
-	later           []op   // the operations after the running one
+	plain           bool
+	later           []op // the operations after the running one
 }
 
 func (x *Exchange) priceOf(o *op) uint64 {
@@ -41,7 +42,7 @@ func (x *Exchange) expired(tx *Tx) bool { return tx.lastBlock != 0 && tx.lastBlo
 
 // fixedWork returns what a transaction costs before any meeting or removal.
 func (x *Exchange) fixedWork(tx *Tx) (work uint64) {
-	for i := 0; i < len(tx.ops) && !x.expired(tx); i++ {
+	for i := 0; i < len(tx.ops) && (x.terms.Edition >= 4 || !x.expired(tx)); i++ {
 		work += x.priceOf(&tx.ops[i])
 	}
 	return min(work, txWork)
@@ -57,15 +58,21 @@ func (x *Exchange) keptWork(txs []Tx) (work uint64) {
 
 // budgetOf is for a transaction whose frame has left units, and must keep kept of them for its later transactions.
 func (x *Exchange) budgetOf(tx *Tx, left, kept uint64) budget {
-	b := budget{allowance: min(left, txWork), spare: 2 * txWork}
+	b := budget{allowance: min(left, txWork), spare: 2 * txWork, plain: x.isPlain(tx)}
+	if b.plain {
+		b.allowance = txWork
+	}
 	if x.terms.Edition >= 1 && left < kept+txWork {
 		b.spare = left - min(left, kept+x.fixedWork(tx))
 	}
 	return b
 }
 
-// fromSpare pays for a step whose need depends on the books.
-func (x *Exchange) fromSpare(work uint64, pay func() bool) bool {
+// fromSpare pays for a step whose need depends on the books. A plain transaction pays the price, and any other the work.
+func (x *Exchange) fromSpare(work, price uint64, pay func() bool) bool {
+	if x.work.plain {
+		work = price
+	}
 	if x.work.spare < work || !pay() {
 		return false
 	}
@@ -107,14 +114,14 @@ func (x *Exchange) payForOp(o *op) bool {
 func (x *Exchange) payForResting(o *Order) bool {
 	s := *x.side(o.Market, o.Sell)
 	_, found := s.find(o.Price, o.Sell)
-	if x.terms.Edition == 0 || found && max(o.Price, s[0].Price)-min(o.Price, s[0].Price) <= nearTicks {
-		return true
-	}
-	return x.payForMeeting()
+	near := x.terms.Edition == 0 || found && max(o.Price, s[0].Price)-min(o.Price, s[0].Price) <= nearTicks
+	return (near || x.payMeetingWork(farPrice)) && (!x.work.plain || x.fromSpare(0, x.restingPrice(o), func() bool { return true }))
 }
 
-func (x *Exchange) payForMeeting() bool {
-	return x.fromSpare(meetingWork, func() bool {
+func (x *Exchange) payForMeeting() bool { return x.payMeetingWork(meetingPrice) }
+
+func (x *Exchange) payMeetingWork(price uint64) bool {
+	return x.fromSpare(meetingWork, price, func() bool {
 		if _, all := x.setAside(); all && x.work.used+meetingWork > sweepLimit {
 			x.work.halted = true
 		}
@@ -124,5 +131,5 @@ func (x *Exchange) payForMeeting() bool {
 
 func (x *Exchange) payForRemoval() bool {
 	leaving, _ := x.setAside()
-	return x.fromSpare(orderWork, func() bool { return (x.terms.Edition >= 1 || !x.work.halted) && x.spend(orderWork, leaving) })
+	return x.fromSpare(orderWork, removalPrice, func() bool { return (x.terms.Edition >= 1 || !x.work.halted) && x.spend(orderWork, leaving) })
 }

@@ -1,0 +1,85 @@
+package rules
+
+import "github.com/tidewell/quayside/internal/core/frame"
+
+// Work bounds a transaction and a frame's instructions. It is also what a frame declares against its block's cap, and for that it
+// is too coarse: an order among thousands of listed markets takes a verifier three times as long as one in a founding market.
+// So from edition 4 a unit stands for the slowest time of any, and a *plain* transaction pays less than its work. That is one
+// which only pays with no reference, and places and removes orders, all in founding assets and the first founding markets.
+//
+// Say Ann's transaction has one order, which meets one other. It uses 12 units of its allowance, as ever. Its frame keeps 4 for it and
+// 3 as its extra, and declares that less the order's rebate, so about 5. No price passes the work that it stands for. So a frame that declares its work
+// in full, as a forced one does and one from before the upgrade, can pay for all that it could before.
+
+// Parts of a unit are what the fixed prices are in. A frame adds them up before it rounds.
+const Parts = 16
+
+// The prices of a plain transaction. BenchmarkPrices in internal/lab/hostile fits them, and journal/edition-4-prices.md has the times.
+const (
+	// These follow from its bytes, and are in [Parts]. Each covers an operation that fails at the end of the longest path.
+	SignaturePrice = 8
+	PaymentPrice   = 16
+	OrderPrice     = 24
+	CancelPrice    = 24
+	ReplacePrice   = 112
+
+	// These are counted as it runs, and are in whole units.
+	FillPrice    = 4 // for meeting an order, or looking at one
+	RemovalPrice = 3 // for each order of a cancel-all
+	FarPrice     = 2 // for resting at a price that is new, or not near the best
+	// An order that rests pays these for its removal too, since a cancel's price cannot depend on the state. They use no work.
+	DeepPrice    = 1 // if more than ShallowForks are on the way to its name
+	GrantedPrice = 1 // if it is under a grant
+)
+
+const (
+	// ShallowForks hold about 65,000 ids that follow each other.
+	ShallowForks = 4
+	// PlainMarkets bounds the founding markets whose prices and makers a verifier can keep at hand.
+	PlainMarkets = 16
+	// maxRebate is in parts. A transaction whose frame keeps all of its allowance may spend the work of operations that never run.
+	maxRebate = frame.TxWork / 4 * Parts
+)
+
+// Prices says which transactions of a chain are plain. With the zero value none is, as before edition 4.
+type Prices struct{ plain frame.Reach }
+
+func (p *params) prices() (prices Prices) {
+	prices.plain.Markets, prices.plain.Assets = uint8(min(p.markets, PlainMarkets)), uint8(p.assets)
+	return prices
+}
+
+// IsPlain reports whether a transaction pays less than its work.
+func (p Prices) IsPlain(tx *frame.Entry) bool {
+	return p.plain.Assets != 0 && tx.Reach.Markets <= p.plain.Markets && tx.Reach.Assets <= p.plain.Assets
+}
+
+// Rebate returns the [Parts] by which a transaction's fixed price is less than its [FixedWork].
+func (p Prices) Rebate(tx *frame.Entry) uint32 {
+	if !p.IsPlain(tx) {
+		return 0
+	}
+	orders, cancels, replacements := uint32(tx.Orders), uint32(tx.Cancels), uint32(tx.Replacements)
+	payments := uint32(tx.Ops) - orders - cancels - replacements - uint32(tx.CancelAlls+tx.Removals)
+	rebate := payments*(TransferWork*Parts-PaymentPrice) + orders*(OrderWork*Parts-OrderPrice) +
+		cancels*(CancelWork*Parts-CancelPrice) + replacements*(ReplaceWork*Parts-ReplacePrice)
+	return min(rebate-min(rebate, SignaturePrice), maxRebate)
+}
+
+// payToRest pays for an order that is about to rest, at the ends of two paths.
+func (x *exchange) payToRest(m *market, name *path, near bool) bool {
+	if !near && !x.work.count(FarPrice) {
+		return false
+	}
+	if !x.work.plain {
+		return true
+	}
+	var price uint32
+	if m.approach(name) > ShallowForks {
+		price = DeepPrice
+	}
+	if m.placer.grant != 0 {
+		price += GrantedPrice
+	}
+	return x.work.spare >= price && x.work.draw(price)
+}
