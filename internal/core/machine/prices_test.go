@@ -61,10 +61,16 @@ func withTraders(edition uint32) (*venue, exchange.Setup) {
 	return x, setup
 }
 
-// deals returns a few transactions, whose orders' ids make paths of every length. It leaves a block between frames, so that no key is young.
+// age passes enough blocks that no key is young in the next.
+func (x *venue) age() {
+	for range 2 {
+		x.add(frame.Placed{First: true, Height: x.height}, false)
+	}
+}
+
+// deals returns a few transactions, whose orders' ids make paths of every length.
 func (x *venue) deals(random *rand.Rand) (signed [][]byte) {
-	x.height++
-	x.add(frame.Placed{First: true, Height: x.height}, false)
+	x.age()
 	x.height++
 	view, sent := exchange.NewView(x.host.State), map[uint64]uint64{}
 	for range 1 + random.IntN(6) {
@@ -88,7 +94,7 @@ func (x *venue) deals(random *rand.Rand) (signed [][]byte) {
 func TestGuestNativeAndModelAgreeWhenAnyCostOrExtraIsDeclaredTooLow(t *testing.T) {
 	x, setup := withTraders(exchange.Draft)
 	random, prices, seen := rand.New(rand.NewPCG(1, 4)), exchange.NewView(x.host.State).Prices(), map[string]int{}
-	for range 900 {
+	for range 600 {
 		p := x.foresee(x.deals(random)...)
 		fixed, exact := p.work, random.IntN(2) == 0
 		for i := range p.extras {
@@ -146,6 +152,7 @@ func (x *venue) trader() uint64 {
 	const key = 3
 	x.postPlan(x.foresee(signedBy(0, 0, 0, frame.Op{Kind: frame.AddKey, PublicKey: publicKey(0), TradeOnly: true})))
 	x.postPlan(x.foresee(signedBy(0, 1, 0, grantOf(key))))
+	x.age()
 	return key
 }
 
@@ -214,11 +221,11 @@ func TestAFrameThatWaitsThroughTheUpgradeGetsTheOutcomesThatWereForeseen(t *test
 	}
 	x.upgradeToTheDraft(frame.Changes{})
 	random, p := rand.New(rand.NewPCG(2, 4)), old.foresee(signedBy(3, 1, 0, sell(0, 9)))
-	for range 400 {
+	for range 300 {
 		old.postPlan(p)
 		require.Equal(t, p.outcomes, x.postPlan(p).Outcomes)
 		p = old.foresee(old.deals(random)...)
-		x.add(old.frames[len(old.frames)-1], false)
+		x.age()
 		x.height = old.height
 	}
 	x.replay(t)

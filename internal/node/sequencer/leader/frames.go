@@ -20,6 +20,7 @@ type tried struct {
 	each   []uint32 // the work of txs
 	young  uint32   // the work for naming a young key
 	work   uint32   // in all, with that
+	rebate uint32   // the parts of a unit that it need not declare of that
 	wanted uint32   // its margin, if there is room
 }
 
@@ -93,6 +94,7 @@ func (b *builder) nextOf(d *drafts, f *draft, first int) tried {
 			break
 		}
 		t.work, t.young, t.wanted = t.work+b.work[end]+surcharge, t.young+surcharge, t.wanted+margin
+		t.rebate += d.prices.Rebate(&d.Txs[end].Entry)
 		traded = traded || !d.keepsWork && trades(&d.Txs[end].Entry)
 	}
 	t.txs, t.parsed, t.each = d.txs[first:end], d.Txs[first:end], b.work[first:end]
@@ -105,13 +107,14 @@ func (b *builder) nextOf(d *drafts, f *draft, first int) tried {
 // write adds the next frame that has been run to the entry. It declares the work that was seen, in all and of each transaction, and up to the margin wanted.
 func (b *builder) write(t *tried) {
 	now := time.Now()
-	room := b.margins.room(t.work, t.wanted, b.room.Block.Work, now)
+	rebate := t.rebate / exchange.Parts
+	room := b.margins.room(t.work-rebate, t.wanted, b.room.Block.Work, now)
 	b.extras = appendExtras(b.extras[:0], t.parsed, t.each, room)
 	work, extras := t.work+granted(t.wanted, room), b.extras
 	if len(t.txs) == 1 || !t.drafts.keepsWork {
 		extras = nil
 	}
-	b.frame = frame.AppendDeclared(b.frame[:0], t.data, work, extras)
+	b.frame = frame.AppendDeclared(b.frame[:0], t.data, work-rebate, extras)
 
 	joins := t.young == 0 && t.drafts.keepsWork
 	if !joins || !b.parts.take(t, work) {

@@ -19,6 +19,7 @@ type parts struct {
 	size   backlog.Size // as they were written
 	bytes  int          // of txs, in a frame
 	kept   uint32       // the work for txs
+	rebate uint32       // of that, in parts of a unit
 	spare  uint32
 
 	bare, joined []byte
@@ -38,7 +39,8 @@ func (p *parts) add(t *tried, data []byte, extras []uint32, spare uint32) {
 	}
 	p.txs, p.extras = append(p.txs, t.txs...), append(p.extras, extras...)
 	p.size, p.bytes = p.size.Plus(size), p.bytes+len(t.data)-frame.Overhead
-	p.kept, p.spare = p.kept+kept, max(p.spare, min(spare, uint32(size.Work)-kept))
+	p.kept, p.rebate = p.kept+kept, p.rebate+t.rebate
+	p.spare = max(p.spare, min(spare, uint32(size.Work)+t.rebate/exchange.Parts-kept))
 }
 
 // join writes the parts again as one frame. It comes before any step that is not another part.
@@ -46,7 +48,7 @@ func (b *builder) join(now time.Time) {
 	p := &b.parts
 	if p.size.Frames > 1 {
 		p.bare = appendFrame(p.bare[:0], p.txs)
-		p.joined = frame.AppendDeclared(p.joined[:0], p.bare, p.kept+p.spare, p.extras)
+		p.joined = frame.AppendDeclared(p.joined[:0], p.bare, p.kept+p.spare-p.rebate/exchange.Parts, p.extras)
 		size := backlog.SizeOf(p.joined)
 		if chunk := b.size.Minus(p.size).Plus(size); chunk.Per(b.room.Chunk) <= 1 { // extras can make it the longer
 			b.entry.Join(p.size.Frames, p.joined)

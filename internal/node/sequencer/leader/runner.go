@@ -90,7 +90,7 @@ func (r *runner) runBatch(next *batch) {
 func (r *runner) then(write func(*builder)) { r.writes = append(r.writes, write) }
 
 func (r *runner) try(d *drafts) {
-	d.keepsWork = r.pen.ReadsExtras()
+	d.keepsWork, d.prices = r.pen.ReadsExtras(), r.pen.View().Prices()
 	r.pen.Try(&d.Trial)
 	r.sweeper.due = r.sweeper.due || d.trips || d.ending && d.LeftEnded()
 	r.then(func(b *builder) { b.writeDrafts(d) })

@@ -39,12 +39,15 @@ const (
 	firstInCrowd = 100
 )
 
-func startVenue(t *testing.T) *venue {
+func startVenue(t *testing.T, adjust ...func(*genesis.Genesis)) *venue {
 	t.Parallel()
 	g := roomyGenesis()
 	g.BlockMillis, g.Limits.DataLane.Slots, g.Limits.Width = 500, 6, 4
 	g.Limits.InboxWork, g.Limits.BlockWork = frame.TxWork, frame.TxWork+4*frame.MaxFrameWork
 	g.Admin = keyfile.Public(validatortest.Key("rich"))
+	for _, change := range adjust {
+		change(g)
+	}
 	v := &venue{t: t, population: workload.NewPopulation(1, venueAccounts), sequences: map[uint64]uint64{}, owners: map[uint64]uint64{}}
 	v.rig = startRig(t, g, v.population, true)
 	v.opening, _ = v.leader.view.Fork()
