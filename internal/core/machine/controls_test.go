@@ -307,13 +307,3 @@ func TestHeaviestSpendingControlsFitTheStepLimit(t *testing.T) {
 		})
 	}
 }
-
-// An unguard has one byte, and an expired one costs no gas.
-func TestHeaviestFrameThatASequencerPacksFitsBesideExpiredUnguards(t *testing.T) {
-	x := crowdedListings(exchange.Draft)
-	x.frames = []frame.Placed{firstOrders(frame.SafeFrameWork, frame.Unguard, frame.MaxFrameSize)}
-	runs, did := x.replay(t)
-	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.Expired}, slices.Compact(did.Outcomes))
-	require.Less(t, runs[0].end.Steps, uint32(lastStep/10*9))
-	t.Logf("%d instructions of %d", runs[0].end.Steps, lastStep)
-}

@@ -6,6 +6,7 @@ import (
 	"go/parser"
 	"go/token"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,7 +15,7 @@ import (
 
 // loopBounds names the function of each loop in the guest, once for each, under what bounds it. See bound_test.go.
 var loopBounds = map[string]string{
-	"the frame's bytes":                  "run write uvarint printable decode",
+	"the frame's bytes":                  "run Write uvarint printable decode",
 	"its signatures":                     "check transcript addAggregate extras ReadExtras transactions checkFrame checkFrame runTail",
 	"its operations, each of which pays": "body transaction transaction",
 	"each turn pays, or follows from one that did": `match fillOrKill fillOrKill limitSlippage settle cancelEach cancelAll
@@ -24,7 +25,7 @@ var loopBounds = map[string]string{
 		searchRecent pushRecent fold loosen withoutPayee`,
 	"the edits of one step, which the way through the code fixes": "get edit store",
 	"a constant, which a Heaviest test reaches": `aliases forgetOld makeRoomForAliases hasSimilar takeAliases hasRecentTwin noteRecent
-		clearPaid findToKeep`,
+		clearPaid findToKeep seat unguard guardAgain otherOwners`,
 	"the founding markets or the groups, once in a frame of the ledger's": "amend shareCommonRoom",
 	"only a turn has it, so edition 4 does not":                           "checkTurn SpanOf SpanOf runTurn runTurn runTurn runTurn lastAtDesk want take putBack spendFrom",
 }
@@ -74,5 +75,7 @@ func TestEveryLoopOfTheGuestHasABound(t *testing.T) { // GM900
 	for _, names := range loopBounds {
 		listed = append(listed, strings.Fields(names)...)
 	}
-	require.ElementsMatch(t, listed, loops, "say in loopBounds what bounds each loop of the guest")
+	slices.Sort(listed)
+	slices.Sort(loops)
+	require.Equal(t, strings.Join(listed, "\n"), strings.Join(loops, "\n"), "say in loopBounds what bounds each loop of the guest")
 }

@@ -135,9 +135,14 @@ func TestHeaviestFrameThatASequencerPacksLeavesATenthOfTheSteps(t *testing.T) { 
 // Edition 4 skips the frame that overran. The fullest that it runs has orders alone, or gives up some for their bytes in expired operations.
 func TestHeaviestOrdersBesideExpiredOperationsLeaveHalfOfTheStepsFromEdition4(t *testing.T) { // GM900
 	x := crowdedListings(exchange.Draft)
-	x.frames = []frame.Placed{firstOrders(frame.MaxFrameWork, frame.RevokeOtherKeys, frame.MaxFrameSize)}
+	x.frames = []frame.Placed{
+		firstOrders(frame.MaxFrameWork, frame.RevokeOtherKeys, frame.MaxFrameSize), firstOrders(frame.SafeFrameWork, frame.Unguard, frame.MaxFrameSize),
+	}
 	runs, _ := x.replay(t)
-	require.Equal(t, exchange.Malformed, runs[0].verdict)
+	for _, run := range runs {
+		require.Equal(t, exchange.Malformed, run.verdict)
+		require.Less(t, run.end.Steps, uint32(lastStep/2))
+	}
 
 	for _, c := range []struct{ orders, bytes int }{{frame.SafeFrameWork, 0}, {frame.SafeFrameWork / 2, 8 << 10}} {
 		p := firstOrders(c.orders, frame.CancelAll, c.bytes)

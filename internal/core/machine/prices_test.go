@@ -237,7 +237,7 @@ func TestNoTransactionCostsMoreThanAForcedOneIsCharged(t *testing.T) {
 	x, _ := withTraders(exchange.Draft)
 	key := x.trader()
 	x.comb(key, 7)
-	orders := fill(frame.MaxOps, func(n int) frame.Op { return sell(uint32(n+2)<<20, spread(n)) })
+	orders := fill(frame.MaxOps, func(n int) frame.Op { return sell(uint32(n)<<20|2, spread(n)) })
 	force := func(ops []frame.Op) {
 		next, _ := exchange.NewView(x.host.State).Key(key)
 		x.add(frame.Placed{Kind: frame.Forced, Bytes: frame.Sign(seeded.PrivateKey(1, 0), testChain, frame.DomainForced, key, next.NextForced, ops)}, true)
