@@ -83,15 +83,20 @@ func (c *Chunk) digest() *chunkDigest {
 	for _, data := range c.Frames {
 		count += (len(data) + frame.PageSize - 1) / frame.PageSize
 	}
-	d := &chunkDigest{pages: make([][]merkle.Hash, len(c.Frames))}
-	pages := make([]merkle.Hash, 0, count)
-	digest := sha256.New()
+	pages, all := make([][]merkle.Hash, len(c.Frames)), make([]merkle.Hash, 0, count)
+	for i, data := range c.Frames {
+		start := len(all)
+		all = frame.AppendPageHashes(all, data)
+		pages[i] = all[start:]
+	}
+	return c.digestOf(pages)
+}
+
+func (c *Chunk) digestOf(pages [][]merkle.Hash) *chunkDigest {
+	d, digest := &chunkDigest{pages: pages}, sha256.New()
 	buffer := c.appendHead(nil)
 	digest.Write(buffer)
 	for i, data := range c.Frames {
-		start := len(pages)
-		pages = frame.AppendPageHashes(pages, data)
-		d.pages[i] = pages[start:]
 		d.load = d.load.Plus(LoadOf(frame.Sequenced, data))
 		buffer = appendHashes(buffer[:0], d.pages[i])
 		digest.Write(buffer)

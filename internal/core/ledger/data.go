@@ -48,6 +48,9 @@ type Data struct {
 // Data hashes the chunk, which must not be changed afterwards.
 func (c *Chunk) Data() *Data { return newData(c, c.digest()) }
 
+// DataOf is [Chunk.Data] for a caller that has each frame's [frame.AppendPageHashes], which are nearly all of the work.
+func (c *Chunk) DataOf(pages [][]merkle.Hash) *Data { return newData(c, c.digestOf(pages)) }
+
 func newData(c *Chunk, digest *chunkDigest) *Data {
 	summary := Summary{Number: c.Number, Prev: c.Prev, Inbox: c.Inbox, Hash: digest.hash, Load: digest.load}
 	for _, data := range c.Frames {

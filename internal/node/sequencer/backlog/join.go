@@ -28,16 +28,27 @@ func (l *Log) join(j Join) bool {
 	return before.Signatures == after.Signatures
 }
 
+// posts returns the step's frame or its join's, or nil.
+func (s *Step) posts() []byte {
+	if s.Join != nil {
+		return s.Join.Frame
+	}
+	return s.Frame
+}
+
 // framesOf returns what is posted for some steps, which must have all the parts of their joins.
-func framesOf(steps []Step) (frames [][]byte) {
-	for _, step := range steps {
-		if step.Join != nil {
-			frames = append(frames[:len(frames)-step.Join.Count], step.Join.Frame)
+func framesOf(steps []Step) [][]byte { return postedOf(steps, (*Step).posts) }
+
+// postedOf returns something of each step whose frame is posted.
+func postedOf[T any](steps []Step, of func(*Step) T) (items []T) {
+	for i := range steps {
+		if step := &steps[i]; step.Join != nil {
+			items = append(items[:len(items)-step.Join.Count], of(step))
 		} else if step.Frame != nil {
-			frames = append(frames, step.Frame)
+			items = append(items, of(step))
 		}
 	}
-	return frames
+	return items
 }
 
 func sizeOfAll(frames [][]byte) (size Size) {

@@ -46,6 +46,9 @@ type Step struct {
 	Join   *Join
 	Inbox  uint64
 	Ticket uint64 // of the frame's first transaction, or the next after another step or the operator's own frame
+
+	// Those of its frame or its join's. Every answer waits for the log, so no cut may have a whole chunk to hash.
+	pages []merkle.Hash
 }
 
 // Chunk is a chunk that is ready to post.
@@ -54,6 +57,7 @@ type Chunk struct {
 	Body       *ledger.Chunk
 	Data       *ledger.Data // of Body
 	Size       Size
+	pages      [][]merkle.Hash
 	end        uint64 // the position after its last step
 	lastTicket uint64
 }
@@ -175,11 +179,15 @@ func (l *Log) MarksFrom(ticket uint64) []Mark {
 }
 
 func (l *Log) add(step Step) {
-	step.Ticket = l.Tickets + 1
+	step.Ticket, step.pages = l.Tickets+1, pagesOf(step.posts())
 	l.steps, l.Inbox = append(l.steps, step), max(l.Inbox, step.Inbox)
 	if step.Frame != nil {
 		l.Size, l.Tickets = l.Size.Plus(SizeOf(step.Frame)), l.Tickets+uint64(frame.UserTxs(step.Frame))
 	}
+}
+
+func pagesOf(data []byte) []merkle.Hash {
+	return frame.AppendPageHashes(make([]merkle.Hash, 0, (len(data)+frame.PageSize-1)/frame.PageSize), data)
 }
 
 // tip returns the last chunk, and the position after it.
@@ -197,14 +205,14 @@ func (l *Log) cut() {
 		return
 	}
 	chunk := Chunk{Body: &ledger.Chunk{Inbox: l.From(start)[0].Inbox, Frames: framesOf(l.From(start))}, end: l.End(), lastTicket: l.Tickets}
-	chunk.Size = sizeOfAll(chunk.Body.Frames)
+	chunk.Size, chunk.pages = sizeOfAll(chunk.Body.Frames), postedOf(l.From(start), func(s *Step) []merkle.Hash { return s.pages })
 	l.attach(chunk)
 }
 
 func (l *Log) attach(chunk Chunk) {
 	before, _ := l.tip()
 	chunk.Body = &ledger.Chunk{Number: before.Number + 1, Prev: before.Hash, Inbox: chunk.Body.Inbox, Frames: chunk.Body.Frames}
-	chunk.Data = chunk.Body.Data()
+	chunk.Data = chunk.Body.DataOf(chunk.pages)
 	chunk.Link = Link{chunk.Body.Number, chunk.Data.Hash}
 	l.Chunks = append(l.Chunks, chunk)
 }
