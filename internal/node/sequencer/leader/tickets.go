@@ -24,7 +24,7 @@ type tickets struct {
 	seed        maphash.Seed
 	first, next uint64        // the oldest ticket that is kept, and the one to give
 	pages       []*ticketPage // from first on
-	spare       []*ticketPage
+	posted      uint64
 	groups      map[slot]uint64 // the last ticket of each group that is complete
 }
 
@@ -68,11 +68,11 @@ func (t *tickets) add(at slot, hash, before uint64) uint64 {
 }
 
 func (t *tickets) grow() {
-	if len(t.spare) == 0 {
-		t.spare = append(t.spare, new(ticketPage))
+	page := t.dropOldest()
+	if page == nil {
+		page = new(ticketPage)
 	}
-	last := len(t.spare) - 1
-	t.pages, t.spare = append(t.pages, t.spare[last]), t.spare[:last]
+	t.pages = append(t.pages, page)
 }
 
 // endGroup notes the last ticket that a group has so far. If the group goes on, its later tickets lead back to this one.
@@ -109,18 +109,25 @@ func (t *tickets) search(hash, ticket uint64) (uint64, bool) {
 	return 0, false
 }
 
-// forget drops tickets that are well below the last one posted.
+// forget lets tickets go that are well below the last one posted. It drops one page, and each new page replaces
+// another, since dropping a busy block's at once would hold up every answer for 10 ms.
 func (t *tickets) forget(posted uint64) {
-	t.spare = nil // what the last block did not use
-	for len(t.pages) > keptPages && t.first+keptPages*ticketsPerPage <= posted+1 {
-		page := t.pages[0]
-		t.pages[0], t.pages, t.first = nil, t.pages[1:], t.first+ticketsPerPage
-		for _, group := range page.groups {
-			if t.groups[group] < t.first {
-				delete(t.groups, group)
-			}
-		}
-		page.groups = page.groups[:0]
-		t.spare = append(t.spare, page)
+	t.posted = posted
+	t.dropOldest()
+}
+
+// dropOldest returns nil if that page must stay.
+func (t *tickets) dropOldest() *ticketPage {
+	if len(t.pages) <= keptPages || t.first+keptPages*ticketsPerPage > t.posted+1 {
+		return nil
 	}
+	page := t.pages[0]
+	t.pages[0], t.pages, t.first = nil, t.pages[1:], t.first+ticketsPerPage
+	for _, group := range page.groups {
+		if t.groups[group] < t.first {
+			delete(t.groups, group)
+		}
+	}
+	page.groups = page.groups[:0]
+	return page
 }
