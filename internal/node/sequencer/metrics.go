@@ -1,8 +1,12 @@
 package sequencer
 
 import (
+	"cmp"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tidewell/quayside/internal/node/sequencer/keepup"
 )
 
 const metricPrefix = "quayside_sequencer_"
@@ -30,6 +34,9 @@ func (n *node) registerMetrics(registry prometheus.Registerer) prometheus.Regist
 	gauge("unposted_bytes", "Accepted data that is not posted.", func() float64 { return float64(n.replica.Log().Size.Bytes) })
 	gauge("unposted_seconds", "How long the ledger has taken no chunk while one was ready.", func() float64 { return n.poster.Waited().Seconds() })
 	gauge("ledger_height", "The last ledger block that the node has run, once it has caught up.", func() float64 { return float64(n.fitness()) })
+	gauge("behind_seconds", "How long the node needs to run what has been accepted, which a takeover would wait for.", func() float64 {
+		return cmp.Or(n.keeping.standing.Load(), new(keepup.Standing)).Behind.Seconds()
+	})
 	counter("accepted_total", "Transactions accepted by the whole group.", func() uint64 { return n.replica.Log().Tickets })
 	counter("posted_total", "Transactions posted by the whole group.", func() uint64 { return n.replica.Log().Posted().Ticket })
 	counter("adoptions_total", "Times that the ledger held a chunk which the log did not: a stolen key, or a lost log.",

@@ -35,6 +35,7 @@ import (
 	"github.com/tidewell/quayside/internal/node/sequencer/front"
 	"github.com/tidewell/quayside/internal/node/sequencer/intake"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/node/sequencer/keepup"
 	"github.com/tidewell/quayside/internal/node/sequencer/leader"
 	"github.com/tidewell/quayside/internal/node/sequencer/peer"
 	"github.com/tidewell/quayside/internal/node/sequencer/posted"
@@ -70,6 +71,7 @@ type node struct {
 	view    *posted.View
 	preview *preview.Preview
 	standby leader.Standby
+	keeping keeping
 	poster  *poster.Poster
 	keys    poster.Keys
 	router  *forward.Router
@@ -170,7 +172,7 @@ func run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) (err
 	parts.Go(func() { n.router.Run(running, n.network, forward.Protocol, n.member.Leader) })
 	parts.Go(func() { n.standby.Run(running, n.replica) })
 	parts.Go(func() { front.LogProblems(running, log, n.problems) })
-	for _, part := range []func(context.Context){n.preview.Run, n.poster.Run, n.gate.Run, n.lead, n.yield, n.keepInReach, n.keepNotary, epochs{n}.findHorizon} {
+	for _, part := range []func(context.Context){n.preview.Run, n.poster.Run, n.gate.Run, n.lead, n.yield, n.keepInReach, n.keepUp, n.keepNotary, epochs{n}.findHorizon} {
 		parts.Go(func() { part(running) })
 	}
 	parts.Wait()
@@ -230,6 +232,7 @@ func open(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, sto
 	n.gate.Clock, n.router.Clock = cfg.clock, cfg.clock
 	n.network.Handle(forward.Protocol, n.serveRelay)
 	n.network.Handle(knockProtocol, n.serveKnock)
+	n.network.Handle(keepup.Protocol, n.serveStanding)
 	n.admitGateways(key)
 	return n, nil
 }

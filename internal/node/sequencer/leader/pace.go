@@ -55,3 +55,19 @@ func (p *pace) set(block backlog.Size, now time.Time) {
 
 // emptyFrame is what a frame takes of a block, apart from its transactions.
 var emptyFrame = backlog.Size{Bytes: frame.Overhead, Frames: 1, Work: maxMargin}
+
+// mostAt returns how many transactions a batch may take under [Options.Rate].
+func mostAt(rate uint64) int {
+	if rate == 0 {
+		return maxBatchTxs
+	}
+	return min(maxBatchTxs, 1+int(float64(rate)*longestGather.Seconds()))
+}
+
+// stayUnder returns once a batch of so many, which began then, is no faster than rate.
+func (s *session) stayUnder(rate uint64, txs int, began time.Time) {
+	if rate > 0 {
+		s.timer.Wait("slower_runs")
+		time.Sleep(time.Duration(txs)*time.Second/time.Duration(rate) - time.Since(began))
+	}
+}

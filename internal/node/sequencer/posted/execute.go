@@ -79,6 +79,7 @@ func (v *View) executeSpan(height uint64, frames []frame.Placed, made, authentic
 		prints, group = append(prints, v.runner.RunDecoded(&group[0], &frames[at], authentic[at])), group[1:]
 		v.cells.Unlock()
 		v.noteVoid(height, made[at:at+1])
+		v.done.Add(sequencedIn(&frames[at]))
 		signers.follow(exchange.NewView(v.runner.Store), &frames[at], txs, v.runner.Record.Txs)
 		// Linux takes this thread's core for a quiet one at first, and wakes others onto it, where each would wait for
 		// milliseconds. Giving way is free on an idle machine, and a busy one loses only the spare time. See journal/the-wait.md.
@@ -88,6 +89,13 @@ func (v *View) executeSpan(height uint64, frames []frame.Placed, made, authentic
 	}
 	signers.endBlock(exchange.NewView(v.runner.Store))
 	return prints
+}
+
+func sequencedIn(p *frame.Placed) uint64 {
+	if p.Kind != frame.Sequenced {
+		return 0
+	}
+	return uint64(backlog.SizeOf(p.Bytes).Signatures)
 }
 
 // decoder is the memory of the groups that wait, the one that is being decoded, and the one that is being run.
