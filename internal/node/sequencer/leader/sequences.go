@@ -14,10 +14,10 @@ const keysPerPage = 1 << 12
 type sequences struct {
 	pages   []*[keysPerPage]keyState
 	tickets *tickets
-	// dropped is the last ticket that the log had dropped when the session began.
-	dropped uint64
-	warm    []*keyState
-	sum     uint64 // keeps the loads of [sequences.fetch] from being optimised away
+	// run is a ticket through which the posted state had run all when the session began.
+	run  uint64
+	warm []*keyState
+	sum  uint64 // keeps the loads of [sequences.fetch] from being optimised away
 }
 
 // keyState is what a session knows of one key.
@@ -117,13 +117,13 @@ func (s *sequences) lacks(keys []uint64, batch []sketched) []uint64 {
 	return keys
 }
 
-// learn looks up keys. The posted state must hold every chunk that the log had dropped when the session began.
+// learn looks up keys. The posted state must hold all that these sequences have not read: see [Standby.suffices].
 func (s *sequences) learn(keys []uint64, signers *posted.Signers) {
 	signers.WarmKeys(len(keys), func(i int) uint64 { return keys[i] })
 	for _, index := range keys {
 		if key, ok := signers.Key(index); ok {
 			k := s.state(index)
-			if !k.known() && k.lastTicket() <= s.dropped && k.next > key.NextSequence {
+			if !k.known() && k.lastTicket() <= s.run && k.next > key.NextSequence {
 				*k = keyState{} // what a standby read was posted, and had no effect
 			}
 			s.skip(index, k, key.NextSequence)

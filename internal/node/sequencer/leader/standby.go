@@ -2,10 +2,12 @@ package leader
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
+	"github.com/tidewell/quayside/internal/node/sequencer/posted"
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
@@ -21,6 +23,7 @@ type Standby struct {
 
 	sequences *sequences // nil until the log is next read
 	logID     uint64
+	after     uint64 // the last ticket that it has not read
 	position  uint64 // of the next step
 	posted    uint64 // ticket, when the log was last read
 }
@@ -39,25 +42,47 @@ func (s *Standby) Run(ctx context.Context, replica *backlog.Replica) {
 // read brings sequences to the end of log. It starts afresh if that is not the one it was reading, or has gone too far on.
 func (s *Standby) read(log *backlog.Log) {
 	if s.sequences == nil || s.logID != log.ID || s.position > log.End() || s.position < log.End() && len(log.At(s.position)) == 0 {
-		s.sequences, s.logID, s.position = newSequences(log.Dropped()+1), log.ID, log.Start()
+		s.sequences, s.logID, s.after, s.position = newSequences(log.Dropped()+1), log.ID, log.Dropped(), log.Start()
 	}
 	for s.position < log.End() {
 		steps := log.At(s.position)
 		s.sequences.read(steps)
 		s.position += uint64(len(steps))
 	}
-	if posted := log.Posted().Ticket; posted != s.posted {
-		s.sequences.tickets.forget(posted)
-		s.posted = posted
+	if last := log.Posted().Ticket; last != s.posted {
+		s.sequences.tickets.forget(last)
+		s.posted = last
 	}
 }
 
-// lend gives a session the sequences at the end of log. They never come back, since it adds what may not commit.
-func (s *Standby) lend(log *backlog.Log) (lent *sequences, resign func()) {
+// suffices reports whether a posted state, which lacks chunks that the log has dropped,
+// knows every key's next number with what the standby has read. A new leader then need not wait for a busy block's run.
+func (s *Standby) suffices(log *backlog.Log, ran *posted.Head) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.read(log)
-	s.sequences.dropped = log.Dropped()
+	return ran.Chunk.Number >= log.Adopted() && s.after <= runThrough(log, ran)
+}
+
+// runThrough returns a ticket through which the log has dropped all, and a posted state has run them.
+func runThrough(log *backlog.Log, ran *posted.Head) uint64 {
+	if ran.Chunk.Number >= log.Head.Number {
+		return log.Dropped()
+	}
+	for _, mark := range slices.Backward(log.Marks) {
+		if mark.Height <= ran.Height {
+			return mark.Ticket
+		}
+	}
+	return 0
+}
+
+// lend gives a session the sequences at the end of log. They never come back, since it adds what may not commit.
+func (s *Standby) lend(log *backlog.Log, ran *posted.Head) (lent *sequences, resign func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.read(log)
+	s.sequences.run = runThrough(log, ran)
 	lent, s.sequences, s.leading = s.sequences, nil, true
 	return lent, func() {
 		s.mu.Lock()

@@ -43,7 +43,7 @@ func TestAStandbyKnowsEveryUnpostedTicket(t *testing.T) {
 		case 0, 1, 2:
 			standby.read(&log)
 		case 3:
-			known, resign := standby.lend(&log)
+			known, resign := standby.lend(&log, &posted.Head{Chunk: log.Head})
 			require.Equal(t, log.Tickets+1, known.tickets.next)
 			for ticket := log.Posted().Ticket + 1; ticket <= log.Tickets; ticket++ {
 				found, _ := known.ticketOf(txs[ticket-1])
@@ -75,7 +75,7 @@ func TestAStandbyYieldsToThePostedStateOnWhatIsPosted(t *testing.T) {
 		require.True(t, applied, "%v", err)
 		standby.read(&log)
 	}
-	known, _ := standby.lend(&log)
+	known, _ := standby.lend(&log, &posted.Head{Chunk: log.Head})
 	known.learn([]uint64{forged, waiting}, posted.NewSigners(exchange.NewView(cells)))
 	for key, want := range map[uint64]uint64{forged: 0, waiting: 1} {
 		next, _ := known.next(key)
