@@ -30,6 +30,7 @@ func TestAStrangerCannotHaveTheStateCopiedOverAndOver(t *testing.T) {
 		}
 	}
 	p.start()
+	p.reach(w.challenger().start().settle(w.trade(1)))
 	began := time.Now()
 	for copies.Load() < 10 {
 		ctx, hangUp := context.WithCancel(t.Context())
@@ -39,6 +40,14 @@ func TestAStrangerCannotHaveTheStateCopiedOverAndOver(t *testing.T) {
 		_ = stream.Close()
 	}
 	require.GreaterOrEqual(t, time.Since(began), (10-reads.MaxSnapshotReaders-1)*reads.ExportBlocks*w.g.BlockTime())
+}
+
+func TestAVerifierWithNoFinalBatchSaysSoWithoutCopyingItsState(t *testing.T) {
+	t.Parallel()
+	p := newWorld(t, setup{}).watcher().start()
+	stream := must(p.DownloadSnapshot(t.Context(), &api.DownloadSnapshotRequest{}))
+	require.False(t, stream.Receive())
+	require.ErrorContains(t, stream.Err(), "no batch is final yet")
 }
 
 func TestAMissingStateFileDoesNotCostHistory(t *testing.T) {

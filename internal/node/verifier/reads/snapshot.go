@@ -29,12 +29,15 @@ func newExportLimiter(blockTime time.Duration) *rate.Limiter {
 
 // DownloadSnapshot implements the API.
 func (s *Service) DownloadSnapshot(ctx context.Context, r *api.DownloadSnapshotRequest, stream *connect.ServerStream[api.DownloadSnapshotResponse]) error {
-	if h, err := s.awaitHead(ctx, nil); err != nil {
+	switch h, err := s.awaitHead(ctx, nil); {
+	case err != nil:
 		return err
-	} else if h.Diverged() { // whoever started from it would never meet the false root
+	case h.Diverged(): // whoever started from it would never meet the false root
 		return refuse(connect.CodeUnavailable, "%s; replay from genesis", replica.Divergence(h))
-	} else if h.IsEarly() && !r.Recent {
+	case h.IsEarly() && !r.Recent:
 		return connect.NewError(connect.CodeUnavailable, follow.ErrEarly)
+	case h.Final.Batch == 0 && (!r.Recent || !h.Params.IsLong()): // before any wait, since a node that starts asks each verifier in turn
+		return refuse(connect.CodeFailedPrecondition, "no batch is final yet, so its last final state is of block 0")
 	}
 	leave, err := s.snapshots.Take(ctx)
 	if err != nil {
