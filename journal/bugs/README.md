@@ -39,7 +39,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [GM91](GM91-false-deeds-stop-sales.md) | false deeds stop every sale for a window | partly fixed |
 | [CL20](CL20-a-hashed-reference-in-capitals.md) | a paid file was paid again once its references were in capitals | partly fixed |
 | [SQ523](SQ523-a-sequencer-with-no-good-pledge-waits-for-a-dead-peer.md) | a sequencer with no good pledge waits for a dead peer | open |
-| [SQ860](SQ860-an-abandoned-log-is-searched-entry-by-entry.md) | an abandoned log is searched entry by entry, so its node rejoins slowly | open |
 | [SQ200](SQ200-no-hold-after-every-sequencer-was-out-of-reach.md) | no hold followed a time in which every sequencer was out of reach | partly fixed |
 | [CN11](CN11-one-late-validator-paused-the-ledger.md) | one late validator paused the ledger for 20 s | partly fixed |
 | [DK11](DK11-two-liars-and-a-lost-disk.md) | two liars and a lost disk can fork a ledger of seven | partly fixed |
@@ -642,6 +641,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PA720](PA720-a-groups-total-was-paid-in-other-layouts.md) | a group's total was paid in other layouts | fixed |
 | [PA790](PA790-a-long-number-counted-as-no-reference.md) | a long number counted as no reference beside a total | fixed |
 | [PA791](PA791-a-word-put-every-date-in-doubt.md) | one payment under a word put every date in doubt | fixed |
+| [SQ860](SQ860-an-abandoned-log-is-searched-entry-by-entry.md) | an abandoned log is searched entry by entry, so its node rejoins slowly | fixed |
 | [SQ800](SQ800-a-near-deadline-reversed-fills.md) | anybody could reverse others' provisional fills with a deadline of the next block | fixed |
 | [SQ767](SQ767-two-branches-shared-a-term.md) | two branches shared a Raft term, and a payment in no block was called posted | fixed |
 | [GM766](GM766-tidewells-load-counted-as-heavy.md) | Tidewell's own load counted as heavy, so a dispute made gaps in history | fixed |

@@ -11,8 +11,17 @@ start two of three are up, and there is no leader until C is back. Two rotations
 
 **Why it is open.** B could leave its pledge for the next epoch before it rotates. But a start takes the pledge with the later epoch because
 the earlier is then void, and that would no longer be so. If C came back before the rotation, it could hold an earlier pledge of B's that is
-still good and no longer true. That needs a new rule in package `pledge`, and its search extended. It was reasoned through, and not built.
+still good and no longer true.
+
+**Failed attempt.** [A patch](SQ523-pledge-for-the-next-epoch.patch) has C's pledge say that C holds none of B's, and C take none while it is bound. B then pledges for the next epoch before it rotates.
+The search, extended to the peers' pledges, found a pledge that arrives after its holder is freed, and ran out of 4 GB once that was mended. On real nodes it cured nothing: A is bound to C too, and so refused B's pledge.
+
+**Why A cannot take it.** Say that A and C are both up, each bound to the other, and then cut apart. One run of B hears only C, leaves its pledge there, and dies. The next hears only A, rotates, and goes on with A.
+A third hears only C, and finds a pledge that is good and untrue. Only the ledger can say which run's rotation it took, and all are the same bytes.
+
+**The rule that would cure both halves.** A rotation of the posting key to itself carries a few bytes of the sender's choice. The ledger keeps the last such note, and counts those rotations apart from the others.
+B names its witness there, and its early pledge holds only if the note does. The separate count makes the operator's rotations end no pledge, however many there are.
 
 [The fence](../fence.md#what-it-does-not-replace) does not cure it.
 
-**Test.** `sequencer.TestANodeThatDiesBetweenItsRotationAndItsPledgeComesBackBesideOnePeer` is expected to fail.
+**Tests.** `sequencer.TestANodeThatDiesBetweenItsRotationAndItsPledgeComesBackBesideOnePeer` and `TestANodeThatMissesTwoRotationsOfThePostingKeyComesBackBesideOnePeer` are expected to fail.

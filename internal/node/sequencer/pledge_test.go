@@ -231,6 +231,28 @@ func TestANodeThatDiesBetweenItsRotationAndItsPledgeComesBackBesideOnePeer(t *te
 	})
 }
 
+func TestANodeThatMissesTwoRotationsOfThePostingKeyComesBackBesideOnePeer(t *testing.T) {
+	t.Parallel()
+	const symptom = "it waits for the dead peer"
+	knownbug.Expect(t, knownbug.Bug{ID: "SQ523", Symptom: symptom}, func(t *testing.T) {
+		const survivor, stopped, dead = 0, 1, 2
+		c := startCluster(t)
+		c.part(dead, func() { c.stop(dead) })
+		c.stop(stopped)
+		keys := []string{"operator", "second", "third"}
+		for serial, key := range keys[1:] {
+			c.sendToLedger(keys[serial], &ledger.Rotate{Serial: uint64(serial), Key: keyfile.Public(validatortest.Key(key))})
+			c.await("the key is rotated", func() bool { return must(c.ledger.Client().Cursors(t.Context())).Rotations > uint64(serial) })
+		}
+		c.giveKey("third")
+		c.start(stopped)
+		c.awaitHeight(stopped, c.status(survivor).LedgerHeight+30)
+		role := c.status(stopped).Role
+		c.start(dead)
+		require.NotEqual(t, "joining", role, symptom)
+	})
+}
+
 // The absent node ended its pledge, and accepted a transaction with the one that now starts on an empty disk.
 func TestAnotherNodesPledgeThatWasEndedIsNoWitness(t *testing.T) {
 	t.Parallel()

@@ -71,22 +71,29 @@ func (t *transport) amend(ctx context.Context, rpc raft.RPC) raft.RPC {
 			request.Entries = request.Entries[min(held-request.PrevLogEntry, uint64(len(request.Entries))):]
 			request.PrevLogEntry, request.PrevLogTerm = 0, 0
 		}
+		if guess, differs := t.nextGuess(Position{request.PrevLogTerm, request.PrevLogEntry}); differs {
+			return amendAnswer(ctx, rpc, func(answer *raft.AppendEntriesResponse) {
+				if !answer.Success {
+					answer.LastLog = min(answer.LastLog, guess)
+				}
+			})
+		}
 	case *raft.RequestVoteRequest:
 		if t.member.lineage.sure.Load() {
-			return markVote(ctx, rpc)
+			return amendAnswer(ctx, rpc, func(vote *raft.RequestVoteResponse) { vote.Peers = sureVote })
 		}
 	}
 	return rpc
 }
 
-// markVote returns a request whose answer will carry [sureVote].
-func markVote(ctx context.Context, rpc raft.RPC) raft.RPC {
+// amendAnswer returns a request whose answer will be changed on its way back.
+func amendAnswer[T any](ctx context.Context, rpc raft.RPC, change func(*T)) raft.RPC {
 	answers := make(chan raft.RPCResponse, 1)
 	go func() {
 		select {
 		case answer := <-answers:
-			if vote, ok := answer.Response.(*raft.RequestVoteResponse); ok {
-				vote.Peers = sureVote
+			if response, ok := answer.Response.(*T); ok {
+				change(response)
 			}
 			rpc.Respond(answer.Response, answer.Error)
 		case <-ctx.Done():

@@ -34,16 +34,33 @@ func (p Position) excludes(q Position) bool {
 }
 
 // checkLeader compares entries of the leader of term with the last that this node has committed.
-// A leader looks for a follower's place from its own end, entry by entry, so it names a rival before it sends any.
+// A leader looks for a follower's place from its own end, and never skips that entry, so it names a rival before it sends any.
 func (t *transport) checkLeader(term uint64, entries ...Position) error {
-	r, committed := t.member.raft.Load(), t.member.store.snapshots.position()
-	var entry raft.Log
-	if index := r.CommitIndex(); index > committed.Index && t.entries.GetLog(index, &entry) == nil {
-		committed = Position{entry.Term, entry.Index}
-	}
+	r, committed := t.member.raft.Load(), t.committed()
 	if term >= r.CurrentTerm() && committed.Index > 0 && slices.ContainsFunc(entries, committed.excludes) {
 		return t.member.disown(fmt.Errorf("%w: the leader lacks its entry %d, so it is from before most disks were lost or restored",
 			ErrStrayLog, committed.Index))
 	}
 	return nil
+}
+
+func (t *transport) committed() Position {
+	committed := t.member.store.snapshots.position()
+	var entry raft.Log
+	if index := t.member.raft.Load().CommitIndex(); index > committed.Index && t.entries.GetLog(index, &entry) == nil {
+		return Position{entry.Term, entry.Index}
+	}
+	return committed
+}
+
+// nextGuess returns where a leader should look next, if this node has another entry than the one that it has named.
+// Raft would go back by one. This doubles the distance from the end, so it passes the fork by no more than the tail's length.
+func (t *transport) nextGuess(named Position) (index uint64, differs bool) {
+	var entry raft.Log
+	if named.Index == 0 || t.entries.GetLog(named.Index, &entry) != nil || entry.Term == named.Term {
+		return 0, false
+	}
+	last, _ := t.member.store.LastIndex()
+	step := 1 + max(last, named.Index) - named.Index
+	return max(named.Index-min(step, named.Index), t.committed().Index, 1), true
 }
