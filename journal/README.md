@@ -77,6 +77,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [backlog-and-the-ledger](backlog-and-the-ledger.md) | When must the leader accept less than four blocks ahead? |
 | | [storm](storm.md) | How are retries and reconnections kept from feeding an overload? |
 | | [an-hour](an-hour.md) | Does memory stay flat for an hour, and is three a second as prompt? |
+| | [borrowed-state](borrowed-state.md) | How does a sequencer that is far behind catch up, if it runs blocks little faster than they come? |
 | | [sequencer-old-disk](sequencer-old-disk.md) | How does Raft stay safe on an empty or old disk? |
 | verifier | [verifier-stages](verifier-stages.md) | How do moves avoid waiting behind replay and reads? |
 | | [relays](relays.md) | How do many readers get a live view, and why not through centrifuge? |

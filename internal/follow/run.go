@@ -32,7 +32,7 @@ const (
 // ErrEmpty means that a machine has no checkpoint.
 var ErrEmpty = errors.New("there is no checkpoint")
 
-// Start is a state that the ledger vouches for: the opening one, or that of a final root.
+// Start is a state that the ledger vouches for: the opening one, or that of a final root. One that is borrowed has no Root, and may be of any block.
 type Start struct {
 	Ledger *ledger.State // after the block that sealed Batch; later blocks change it
 	Cells  *state.Store
@@ -76,6 +76,8 @@ type Config struct {
 	Sources []Source
 	// Anchors, if set, is asked after the sources, and only if the next block is pruned.
 	Anchors Source
+	// Borrow, if set, returns a fellow node's present state, or nil unless that would save time. It is asked before the sources, and beside a stream.
+	Borrow  func(context.Context) *Start
 	Machine Machine
 	Saves   Saves
 	Log     *slog.Logger
@@ -97,6 +99,9 @@ type Config struct {
 func Run(ctx context.Context, cfg Config) error {
 	if cfg.Sleep == nil {
 		cfg.Sleep = clock.Sleep
+	}
+	if cfg.Borrow == nil {
+		cfg.Borrow = func(context.Context) *Start { return nil }
 	}
 	if cfg.Applying == nil {
 		cfg.Applying = new(sync.Mutex)
@@ -164,6 +169,9 @@ func (s *shell) resume(ctx context.Context) (Action, error) {
 		s.Log.Warn("the checkpoint is damaged, and will be rebuilt", "error", err)
 	case !errors.Is(err, ErrEmpty):
 		return nil, err
+	}
+	if start := s.Borrow(ctx); start != nil {
+		return s.adoptSnapshot(ctx, *start)
 	}
 	return s.core.Step(Missed{}), nil
 }

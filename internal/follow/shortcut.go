@@ -53,10 +53,13 @@ func (p *pace) read() (next uint64, waited time.Duration) {
 	return p.next, p.waited + time.Since(p.since)
 }
 
-// awaitShortcut returns a snapshot that leads past the pruned blocks, if the stream is held back both before and after
+// awaitShortcut returns a borrowed state, or a snapshot that leads past the pruned blocks, if the stream is held back both before and after
 // it is fetched. One look is not enough, since a pause of this node seems the same. It returns nil when ctx ends.
 func (s *shell) awaitShortcut(ctx context.Context, p *pace) *Start {
 	for tries := 0; ctx.Err() == nil; {
+		if start := s.Borrow(ctx); start != nil {
+			return start
+		}
 		pruned := s.heldBack(ctx, p)
 		if pruned == 0 {
 			continue

@@ -43,6 +43,7 @@ type Config struct {
 	keptEntries  uint64
 	leastTimeout time.Duration
 	saves        follow.Saves
+	lendersLead  uint64
 	abrupt       bool // it stops as if it were killed
 	// clock times a request's limits, the wait for a missing number and the grace of a hold.
 	clock clock.Clock

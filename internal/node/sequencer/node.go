@@ -213,6 +213,7 @@ func open(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, sto
 		return nil, err
 	}
 	n.network.SigningID = n.signingID.String()
+	_, noLog := os.Stat(filepath.Join(data, "raft"))
 	n.member, err = replication.Open(replication.Options{Dir: filepath.Join(data, "raft"), Network: n.network, Machine: n.replica,
 		KeptEntries: cmp.Or(cfg.keptEntries, replication.DefaultKeptEntries), LeastTimeout: cfg.leastTimeout,
 		Fitness: n.fitness, Epochs: epochs{n}, Unposted: n.unposted, Stop: stop, Log: log})
@@ -234,6 +235,7 @@ func open(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, sto
 	n.network.Handle(knockProtocol, n.serveKnock)
 	n.network.Handle(keepup.Protocol, n.serveStanding)
 	n.admitGateways(key)
+	n.shareStates(noLog == nil)
 	return n, nil
 }
 

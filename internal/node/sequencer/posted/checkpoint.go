@@ -37,6 +37,9 @@ func (v *View) Resume(context.Context) (base *ledger.State, _ error) {
 		return err
 	})
 	if errors.Is(err, os.ErrNotExist) {
+		if v.Lenders.HadLog {
+			v.borrowed.Store(1) // as if it had
+		}
 		return nil, follow.ErrEmpty
 	} else if err != nil {
 		return nil, errors.Join(disk.ErrDamaged, err)
@@ -45,26 +48,52 @@ func (v *View) Resume(context.Context) (base *ledger.State, _ error) {
 }
 
 func (v *View) restore(r *bufio.Reader) (*ledger.State, error) {
-	var head checkpointHead
-	if err := binary.Read(r, le, &head); err != nil {
-		return nil, err
-	}
-	if head.Taken > keptChunks || head.LedgerBytes > maxLedgerState {
-		return nil, fmt.Errorf("a checkpoint lists %d chunks and %d bytes of ledger state", head.Taken, head.LedgerBytes)
-	}
-	taken, encoded := make([]Taken, head.Taken), make([]byte, head.LedgerBytes)
-	if err := errors.Join(binary.Read(r, le, taken), binary.Read(r, le, encoded)); err != nil {
-		return nil, err
-	}
-	base, err := ledger.Unmarshal(v.Genesis, encoded)
+	saved, err := readImage(r)
 	if err != nil {
 		return nil, err
 	}
-	cells, err := state.ReadSnapshot(r)
+	base, err := ledger.Unmarshal(v.Genesis, saved.ledger)
 	if err == nil {
-		v.install(headOf(base, taken), nil, cells)
+		v.install(headOf(base, saved.taken), nil, saved.cells)
 	}
 	return base, err
+}
+
+// image is a checkpoint's content.
+type image struct {
+	taken  []Taken
+	ledger []byte
+	cells  *state.Store
+}
+
+// imageWith copies the cells, which have reached the block of that ledger's state. The caller holds whole.
+func (v *View) imageWith(encoded []byte) image {
+	return image{v.Ran().Taken, encoded, v.runner.Store.Copy()}
+}
+
+func (m image) write(w io.Writer) error {
+	for _, part := range []any{checkpointHead{Taken: uint64(len(m.taken)), LedgerBytes: uint64(len(m.ledger))}, m.taken, m.ledger} {
+		if err := binary.Write(w, le, part); err != nil {
+			return err
+		}
+	}
+	return m.cells.WriteSnapshot(w)
+}
+
+func readImage(r *bufio.Reader) (m image, err error) {
+	var head checkpointHead
+	if err := binary.Read(r, le, &head); err != nil {
+		return m, err
+	}
+	if head.Taken > keptChunks || head.LedgerBytes > maxLedgerState {
+		return m, fmt.Errorf("a checkpoint lists %d chunks and %d bytes of ledger state", head.Taken, head.LedgerBytes)
+	}
+	m.taken, m.ledger = make([]Taken, head.Taken), make([]byte, head.LedgerBytes)
+	if err := errors.Join(binary.Read(r, le, m.taken), binary.Read(r, le, m.ledger)); err != nil {
+		return m, err
+	}
+	m.cells, err = state.ReadSnapshot(r)
+	return m, err
 }
 
 // saveIfDue takes the ledger's half of a checkpoint, if one is due and the last has been written.
@@ -80,20 +109,12 @@ func (v *View) saveIfDue(base *ledger.State) (save func()) {
 
 // save copies the cells, and writes them in the background.
 func (v *View) save(encoded []byte) {
-	taken, cells := v.Ran().Taken, v.runner.Store.Copy()
+	saved := v.imageWith(encoded)
 	v.writers.Go(func() {
 		defer v.saving.Store(false)
-		defer cells.Release()
+		defer saved.cells.Release()
 		defer stage.Start("checkpoint").Wait(stage.Disk).Stop()
-		err := checkpointFormat.Write(v.Path, func(w io.Writer) error {
-			for _, part := range []any{checkpointHead{Taken: uint64(len(taken)), LedgerBytes: uint64(len(encoded))}, taken, encoded} {
-				if err := binary.Write(w, le, part); err != nil {
-					return err
-				}
-			}
-			return cells.WriteSnapshot(w)
-		})
-		if err != nil {
+		if err := checkpointFormat.Write(v.Path, saved.write); err != nil {
 			v.Stop(fmt.Errorf("cannot write a checkpoint: %w", err))
 		}
 	})
