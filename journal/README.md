@@ -68,6 +68,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [new-leader](new-leader.md) | Why did a new or cold leader refuse, and what does a light load cost? |
 | | [the-wait](the-wait.md) | Where does the wait for `accepted` go, and when does a leader make turns? |
 | | [gateways](gateways.md) | How does admission grow with machines, and what overload fed itself? |
+| | [clock](clock.md) | How does a leader know a frame's tags before a block has it? |
 | | [vouchers](vouchers.md) | Who checks a gateway's signatures, if not the leader? |
 | | [spreading-clients](spreading-clients.md) | How does a busy node pass clients on, and why did one hot account stop the cluster? |
 | | [staged-leader](staged-leader.md) | What does a leader gain if its serial thread runs only the rules? |

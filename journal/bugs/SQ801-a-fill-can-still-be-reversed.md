@@ -8,6 +8,6 @@ Status: open
 - A stranger pays all its money to an account that is opened in the same block, and then takes. The preview sees the payment succeed, and the ledger does not.
 - The leader believes a `cancel_after` until it is posted. So one from a key that was revoked in the same backlog can hide a switch that is about to trip, and so can a change of leader or a forced one. These three are argued, not run.
 
-**Why it is open.** The rules let nobody remove an order before its last block, and a leader cannot know where blocks will end. Both need a chunk that names its clock, which is a change of rules.
+**Why it is open.** The rules let nobody remove an order before its last block, and a leader cannot know where blocks will end. The draft of edition 4 has [a clock](../clock.md), which leaves only the outage. Chains run edition 3 until that is finished.
 
-**Tests.** `leader.TestAQuoteThatEndsWhileABacklogWaitsReversesNoFill` and `leader.TestAPaymentToAnAccountThatIsNotPostedYetReversesNoFill` are expected to fail.
+**Tests.** `leader.TestAQuoteThatEndsWhileABacklogWaitsReversesNoFill` and `leader.TestAPaymentToAnAccountThatIsNotPostedYetReversesNoFill` pass on the draft, and are expected to fail on edition 3.

@@ -6,15 +6,14 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 )
 
-// TryDecoded is [Executor.Try] for transactions that the caller has decoded, in order, and an executor that records no waves. It uses no helper.
-func (x *Executor) TryDecoded(frames []decoded.Frame, txs []frame.Tx, height, paid uint64, recorder *exchange.Recorder) {
+// TryDecoded is [Executor.Try] for transactions that the caller has decoded as one frame, which has those tags, and an executor
+// that records no waves. It uses no helper.
+func (x *Executor) TryDecoded(f *decoded.Frame, txs []frame.Tx, tags *frame.Placed, recorder *exchange.Recorder) {
 	x.host.Recorder = recorder
-	x.host.NewBlock()
-	for i := range frames {
-		count := len(frames[i].Entries)
-		x.host.TryDecoded(&frames[i], txs[:count], height, paid)
-		txs = txs[count:]
+	if tags.First {
+		x.host.NewBlock()
 	}
+	x.host.TryDecoded(f, txs, tags.Height, tags.Paid)
 	x.writer.Cut()
 }
 

@@ -169,7 +169,7 @@ type landing struct {
 }
 
 // readLedger replays the ledger as a verifier does, and returns each sequenced transaction's landings.
-func (c *cluster) readLedger() map[string][]landing {
+func (c *cluster) readLedger(watch ...func(*ledger.Effects)) map[string][]landing {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
@@ -180,8 +180,13 @@ func (c *cluster) readLedger() map[string][]landing {
 	err := up.FollowState(ctx, must(ledger.New(c.genesis)), func(_ ledgerclient.Block, e *ledger.Effects) error {
 		var r exchange.Recorder
 		host.Recorder = &r
-		for i, authentic := range replay.Authenticate(c.record.chain, store, e.Frames) {
-			host.Apply(e.Frames[i], authentic)
+		for _, span := range frame.Spans(e.Frames) {
+			for i, authentic := range replay.Authenticate(c.record.chain, store, span) {
+				host.Apply(span[i], authentic)
+			}
+		}
+		for _, see := range watch {
+			see(e)
 		}
 		for i, f := range e.Frames {
 			for _, tx := range r.TxsOf(r.Frames[i]) {

@@ -23,6 +23,7 @@ const (
 	tagAdopt  = 5 // u64 number ‖ hash ‖ u64 log id
 	tagOpen   = 6 // u64 Unix milliseconds; only from edition 2, so no earlier release meets one
 	tagJoin   = 7 // u8 count less 1 ‖ a sequenced frame; likewise
+	tagStamp  = 8 // u64 basis ‖ u64 paid ‖ u8 lead ‖ u8 first; only from edition 4
 
 	entryVersion = 1
 	entryHead    = 1 + 8 + 8
@@ -123,6 +124,9 @@ func (l *Log) applyRecords(records []byte) error {
 			l.add(Step{Inbox: le.Uint64(rest)})
 		case tag == tagOpen && len(rest) >= 8:
 			size, l.Open = 8, int64(le.Uint64(rest))
+		case tag == tagStamp && len(rest) >= stampRecord:
+			l.cut()
+			size, l.Stamp = stampRecord, readStamp(rest)
 		case tag == tagCut:
 			l.cut()
 		case tag == tagPosted && len(rest) >= linkRecord:

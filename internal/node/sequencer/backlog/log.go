@@ -45,6 +45,7 @@ type Step struct {
 	Frame  []byte
 	Join   *Join
 	Inbox  uint64
+	Stamp  Stamp
 	Ticket uint64 // of the frame's first transaction, or the next after another step or the operator's own frame
 
 	// Those of its frame or its join's. Every answer waits for the log, so no cut may have a whole chunk to hash.
@@ -77,6 +78,7 @@ type Log struct {
 	Size      Size   // of all the steps
 	Adoptions uint64 // how often Head was a stranger's
 	Open      int64  // when a leader last said that it took transactions, in Unix milliseconds
+	Stamp     Stamp  // of the next step
 
 	steps           []Step
 	first           uint64     // the position of steps[0], among all steps ever
@@ -180,6 +182,9 @@ func (l *Log) MarksFrom(ticket uint64) []Mark {
 
 func (l *Log) add(step Step) {
 	step.Ticket, step.pages = l.Tickets+1, pagesOf(step.posts())
+	if step.Places() {
+		step.Stamp = l.Stamp.Take()
+	}
 	l.steps, l.Inbox = append(l.steps, step), max(l.Inbox, step.Inbox)
 	if step.Frame != nil {
 		l.Size, l.Tickets = l.Size.Plus(SizeOf(step.Frame)), l.Tickets+uint64(frame.UserTxs(step.Frame))
@@ -204,7 +209,8 @@ func (l *Log) cut() {
 	if start == l.End() {
 		return
 	}
-	chunk := Chunk{Body: &ledger.Chunk{Inbox: l.From(start)[0].Inbox, Frames: framesOf(l.From(start))}, end: l.End(), lastTicket: l.Tickets}
+	first := &l.From(start)[0]
+	chunk := Chunk{Body: &ledger.Chunk{Inbox: first.Stamp.Marker(first.Inbox), Frames: framesOf(l.From(start))}, end: l.End(), lastTicket: l.Tickets}
 	chunk.Size, chunk.pages = sizeOfAll(chunk.Body.Frames), postedOf(l.From(start), func(s *Step) []merkle.Hash { return s.pages })
 	l.attach(chunk)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -72,6 +73,7 @@ func TestPostedNeedsTheHash(t *testing.T) {
 func TestSnapshotsAndCopies(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	steady, restarted := new(Log), new(Log)
+	sameStamp := func(a, b Step) bool { return a.Stamp == b.Stamp }
 	for serial := range uint64(3000) {
 		entry := NewEntry(nil, 1, serial)
 		switch action := random.IntN(12); {
@@ -83,6 +85,8 @@ func TestSnapshotsAndCopies(t *testing.T) {
 			entry.Posted(steady.Chunks[random.IntN(len(steady.Chunks))].Link, serial)
 		case action == 4 && serial%10 == 0:
 			entry.Adopt(Link{steady.Head.Number + 3, [32]byte{byte(serial)}}, serial+1)
+		case action == 5 && serial > 1500:
+			entry.Stamp(Stamp{ledger.Stamp{Basis: serial, Lead: 1 + serial%10}, serial / 7, serial%3 == 0})
 		default:
 			entry.Frame(frameOf(uint16(1+random.IntN(256)), byte(serial)))
 		}
@@ -96,7 +100,8 @@ func TestSnapshotsAndCopies(t *testing.T) {
 		}
 		a, _ := steady.tip()
 		b, _ := restarted.tip()
-		if a != b || steady.Size != restarted.Size || !bytes.Equal(steady.Snapshot(), restarted.Snapshot()) || !bytes.Equal(before, earlier.Snapshot()) {
+		if a != b || !slices.EqualFunc(steady.steps, restarted.steps, sameStamp) || steady.Stamp != restarted.Stamp ||
+			steady.Size != restarted.Size || !bytes.Equal(steady.Snapshot(), restarted.Snapshot()) || !bytes.Equal(before, earlier.Snapshot()) {
 			t.Fatalf("the logs differ at entry %d", serial)
 		}
 	}
@@ -114,6 +119,7 @@ func TestNewerVersionsAreRefused(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	entry := NewEntry(nil, 1, 0)
 	entry.Frame(frameOf(1, 1))
+	entry.Stamp(Stamp{Basis: 1, Lead: 3, First: true})
 	entry.Inbox(1)
 	entry.Posted(Link{}, 1)
 	entry.Adopt(Link{Number: 1}, 1)

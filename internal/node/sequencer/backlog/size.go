@@ -34,6 +34,10 @@ func BlockSize(l genesis.Limits) Size {
 	return Size{min(l.AtFloor().Bytes, l.DataLane.Bytes, l.DataLane.Slots*l.LargestChunk()), ledger.ChunkLimit(l)}
 }
 
+func (s Size) times(n int) Size {
+	return Size{s.Bytes * n, ledger.Load{Frames: s.Frames * n, Signatures: s.Signatures * n, Work: s.Work * uint64(n)}}
+}
+
 // least returns the smaller of two sizes in each measure.
 func (s Size) least(t Size) Size {
 	return Size{min(s.Bytes, t.Bytes),
@@ -43,6 +47,7 @@ func (s Size) least(t Size) Size {
 // Room is what the ledger's caps mean to a sequencer. It can change with any block.
 type Room struct {
 	Block Size // that chunks are sure of in the next block
+	Sure  Size // that every block takes of a backlog, braked or not
 	Slots int  // likewise
 	// Chunk is the size of a full chunk. A full block wastes less than that much of its room.
 	Chunk Size
@@ -64,7 +69,7 @@ func RoomOf(l genesis.Limits, caps ledger.Load, bytes int) Room {
 	// A chunk cannot be cut again, so it must fit a block at the floor, even one that a decree has halved.
 	chunk := block.Part(parts).least(sure.Part(2))
 	chunk.Bytes = min(l.LargestChunk(), sure.Bytes) - ledger.ChunkOverhead
-	return Room{Block: block, Slots: l.DataLane.Slots, Chunk: chunk, Cuts: cuts}
+	return Room{Block: block, Sure: sure.Minus(chunk.least(sure.Part(2))), Slots: l.DataLane.Slots, Chunk: chunk, Cuts: cuts}
 }
 
 // Part returns one of n equal parts, and at least one of each measure.

@@ -30,7 +30,12 @@ func (l *Log) Snapshot() []byte {
 	if l.Open != 0 {
 		records.Open(time.UnixMilli(l.Open))
 	}
+	var stamp Stamp
 	for i, step := range l.steps {
+		if step.Places() && step.Stamp != stamp.Take() {
+			stamp = step.Stamp
+			records.Stamp(stamp.Take())
+		}
 		switch {
 		case step.Frame != nil:
 			records.Frame(step.Frame)
@@ -43,6 +48,9 @@ func (l *Log) Snapshot() []byte {
 			records.Cut()
 			chunks = chunks[1:]
 		}
+	}
+	if l.Stamp != stamp {
+		records.Stamp(l.Stamp)
 	}
 	return records
 }

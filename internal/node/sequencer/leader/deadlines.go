@@ -15,6 +15,7 @@ const lateBlocks = 2
 
 // deadlines knows which last blocks are too soon.
 type deadlines struct {
+	exact bool // none is, since the ledger has its clock
 	// Those from oldest to before soonest are. A switch is only before soonestSwitch, so that no backlog stops a maker who keeps a short one.
 	oldest, soonest, soonestSwitch uint64
 
@@ -50,7 +51,7 @@ func (d *deadlines) tooSoon(lastBlock uint64) bool {
 // refuses reports whether what a transaction does depends on the block that takes it.
 func (d *deadlines) refuses(tx *job.Tx, k *sketch, account uint64) bool {
 	switch {
-	case d.expired(k):
+	case d.exact, d.expired(k):
 		return false
 	case d.tooSoon(k.lastBlock):
 		return true
@@ -86,7 +87,7 @@ func (d *deadlines) switchOf(account uint64) uint64 {
 
 // accept notes a switch that a transaction sets.
 func (d *deadlines) accept(tx *job.Tx, k *sketch, account, ticket uint64) {
-	if !k.dated || d.expired(k) {
+	if !k.dated || d.exact || d.expired(k) {
 		return
 	}
 	parsed := parse(tx)

@@ -33,7 +33,11 @@ var (
 // lateBy has what is sent at one height posted after some empty blocks, and reports whether the leader's preview was then found wrong.
 // A payment follows, so that there is always something to post.
 func lateBy(t *testing.T, empty int, send func(r *rig, sign signFunc, height uint64)) (reversed bool) {
-	r, sign := doubtRig(t, exchange.Edition, 1024)
+	return lateOn(t, exchange.Edition, empty, send)
+}
+
+func lateOn(t *testing.T, edition, empty int, send func(r *rig, sign signFunc, height uint64)) (reversed bool) {
+	r, sign := doubtRig(t, edition, 1024)
 	r.post(t, sign(honest, 0, 0, frame.Op{Kind: frame.CancelAll}))
 	r.inOneBlock(t, empty, func(height uint64) {
 		send(r, sign, height)
@@ -175,26 +179,28 @@ func TestABacklogPutsOffTheSoonestLastBlockButNoShortSwitch(t *testing.T) {
 	})
 }
 
-const fillReversed = "a fill was reversed"
-
-// The leader cannot remove a quote before its last block, nor refuse all who might meet it.
-func TestAQuoteThatEndsWhileABacklogWaitsReversesNoFill(t *testing.T) {
+// reversesNoFill requires that of the draft, and expects the bug of the edition that chains run.
+func reversesNoFill(t *testing.T, empty int, send func(r *rig, sign signFunc, height uint64)) {
+	const fillReversed = "a fill was reversed"
 	t.Parallel()
+	require.False(t, lateOn(t, exchange.Draft, empty, send), "the draft had a miss")
 	knownbug.Expect(t, knownbug.Bug{ID: "SQ801", Symptom: fillReversed}, func(t *testing.T) {
-		require.False(t, lateBy(t, 2, func(r *rig, sign signFunc, height uint64) {
-			r.accept(t, sign(quoter, 0, 0, lot(frame.Sell, frame.PostOnly, height+2)), sign(honest, 1, 0, takeOne))
-		}), fillReversed)
+		require.False(t, lateBy(t, empty, send), fillReversed)
+	})
+}
+
+// Without the clock, the leader cannot remove a quote before its last block, nor refuse all who might meet it.
+func TestAQuoteThatEndsWhileABacklogWaitsReversesNoFill(t *testing.T) {
+	reversesNoFill(t, 2, func(r *rig, sign signFunc, height uint64) {
+		r.accept(t, sign(quoter, 0, 0, lot(frame.Sell, frame.PostOnly, height+2)), sign(honest, 1, 0, takeOne))
 	})
 }
 
 func TestAPaymentToAnAccountThatIsNotPostedYetReversesNoFill(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, knownbug.Bug{ID: "SQ801", Symptom: fillReversed}, func(t *testing.T) {
-		require.False(t, lateBy(t, 0, func(r *rig, sign signFunc, _ uint64) {
-			drain := frame.Op{Kind: frame.Transfer, Account: doubtAccounts}
-			r.leader.view.Read(func(posted exchange.View) { drain.Amount = posted.Balance(stranger, 0).Available })
-			r.accept(t, sign(quoter, 0, 0, offerOne), sign(5, 0, 0, openAccount))
-			r.accept(t, sign(stranger, 0, 0, drain), sign(stranger, 1, 0, takeOne), sign(honest, 1, 0, takeOne))
-		}), fillReversed)
+	reversesNoFill(t, 0, func(r *rig, sign signFunc, _ uint64) {
+		drain := frame.Op{Kind: frame.Transfer, Account: doubtAccounts}
+		r.leader.view.Read(func(posted exchange.View) { drain.Amount = posted.Balance(stranger, 0).Available })
+		r.accept(t, sign(quoter, 0, 0, offerOne), sign(5, 0, 0, openAccount))
+		r.accept(t, sign(stranger, 0, 0, drain), sign(stranger, 1, 0, takeOne), sign(honest, 1, 0, takeOne))
 	})
 }

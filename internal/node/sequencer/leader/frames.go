@@ -32,6 +32,7 @@ func (b *builder) writeDrafts(d *drafts) {
 	b.work = b.scribe.Work(b.work[:0], &d.Trial)
 	b.weigh(d.Txs, b.work)
 	for i := range d.frames {
+		b.restamp(d.Stamps[i])
 		b.writeDraft(d, &d.frames[i])
 	}
 	d.release()
@@ -42,6 +43,7 @@ func (b *builder) writeOwn(data []byte, trial *preview.Trial) {
 	if len(b.entry) >= entryBytes {
 		b.send(nil)
 	}
+	b.restamp(trial.Stamps[0])
 	now, work := time.Now(), b.scribe.Work(nil, trial)
 	b.join(now)
 	b.append(frame.AppendFrame(nil, [][]byte{data}, new([frame.ScalarSize]byte), work[0]), trial, 0, 1, now)
@@ -109,6 +111,9 @@ func (b *builder) write(t *tried) {
 	now := time.Now()
 	rebate := t.rebate / exchange.Parts
 	room := b.margins.room(t.work-rebate, t.wanted, b.room.Block.Work, now)
+	if b.stamp.IsSet() { // nothing goes unforeseen
+		room = 0
+	}
 	b.extras = appendExtras(b.extras[:0], t.parsed, t.each, room)
 	work, extras := t.work+granted(t.wanted, room), b.extras
 	if len(t.txs) == 1 || !t.drafts.keepsWork {

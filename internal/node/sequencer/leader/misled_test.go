@@ -69,7 +69,7 @@ type signFunc = func(key, sequence, lastBlock uint64, ops ...frame.Op) []byte
 func doubtRig(t *testing.T, edition, blockFrames int) (r *rig, sign signFunc) {
 	g, population := roomyGenesis(), workload.NewPopulation(1, doubtAccounts)
 	g.BlockMillis, g.Limits.BlockFrames, g.Limits.InboxItems = 100, blockFrames, 8
-	g.Image = machine.Editions()[edition].Hash()
+	g.Image = machine.OfEdition(uint32(edition)).Hash()
 	return startRig(t, g, population, false), func(key, sequence, lastBlock uint64, ops ...frame.Op) []byte {
 		return frame.SignExpiring(population.PrivateKey(key), g.ID(), frame.DomainSequenced, key, sequence, lastBlock, ops)
 	}

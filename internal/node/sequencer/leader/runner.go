@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange/decoded"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/posted"
 	"github.com/tidewell/quayside/internal/node/sequencer/preview"
 	"github.com/tidewell/quayside/internal/sys/stage"
@@ -18,10 +19,13 @@ import (
 type runner struct {
 	timer   *stage.Timer
 	view    *posted.View
+	replica *backlog.Replica
 	pen     *preview.Pen
 	log     *slog.Logger
 	head    *posted.Head
-	inbox   uint64 // the last marker
+	seen    *posted.Head // the last that it has acted on
+	inbox   uint64       // the last marker
+	stamper stamper
 	outage  outage
 	sweeper sweeper
 	writes  []func(*builder) // of the batch in progress
@@ -31,7 +35,7 @@ func newRunner(o *Options, pen *preview.Pen) *runner {
 	log, head, blockTime, limits := o.Replica.Log(), o.View.Head(), o.Genesis.BlockTime(), o.Genesis.Limits
 	open := fromLog(log.Open, head.Late)
 	return &runner{
-		view: o.View, pen: pen, log: o.Log, head: head, inbox: log.Inbox,
+		view: o.View, pen: pen, log: o.Log, head: head, inbox: log.Inbox, replica: o.Replica, stamper: newStamper(log),
 		// A forced order can be kept waiting for no longer than the inbox's blocks.
 		outage: outage{patience: o.Patience, lenience: o.Lenience, grace: min(o.Patience, time.Duration(limits.InboxBlocks)*blockTime),
 			blockTime: blockTime, clock: o.Clock, lastOpen: open, logged: open},
@@ -61,15 +65,13 @@ func (r *runner) runBatch(next *batch) {
 	r.pen.Begin()
 	defer r.pen.End()
 	r.timer.Busy()
-	if next.head != nil {
-		r.head = next.head
-		r.sweeper.newBlock(next.head.Room.Block.Work)
-	}
 	now := time.Now()
-	if item := r.markable(next.inbox, now); item > r.inbox {
-		marker := r.pen.Marker(item)
-		r.inbox = item
-		r.then(func(b *builder) { b.writeMarker(item, marker) })
+	r.head = r.view.Head() // which may be later than the session's
+	r.stamper.begin(r.head, r.replica.Log())
+	if r.head != r.seen {
+		r.seen = r.head
+		r.sweeper.newBlock(r.head.Room.Block.Work)
+		r.mark(now)
 	}
 	tends := next.open && r.pen.TakesOwn()
 	if tends {
@@ -86,12 +88,38 @@ func (r *runner) runBatch(next *batch) {
 	next.writes, r.writes = r.writes, nil
 }
 
+// mark asks for the inbox's items. The preview runs all that is asked for, and later frames are built on that.
+func (r *runner) mark(now time.Time) {
+	item := r.markable(r.head.Placeable(), now)
+	if r.head.Pausing || item <= r.inbox {
+		return
+	}
+	stamp := r.stamper.next(r.inbox)
+	marker := r.pen.Marker(item, stamp)
+	r.stamper.ran(stamp, backlog.Size{}, 0) // each block keeps room for them
+	r.inbox = item
+	r.then(func(b *builder) { b.writeMarker(item, stamp, marker) })
+}
+
+// tryFrames stamps each frame by itself, since one batch can turn out to be several blocks' work.
+func (r *runner) tryFrames(t *preview.Trial, takesTickets bool) {
+	r.pen.Ready(t)
+	for range t.Decoded {
+		stamp, tickets := r.stamper.next(r.inbox), 0
+		size := r.pen.Try(t, stamp)
+		if takesTickets {
+			tickets = size.Signatures
+		}
+		r.stamper.ran(stamp, size, tickets)
+	}
+}
+
 // then leaves the rest of a step to the builder.
 func (r *runner) then(write func(*builder)) { r.writes = append(r.writes, write) }
 
 func (r *runner) try(d *drafts) {
 	d.keepsWork, d.prices = r.pen.ReadsExtras(), r.pen.View().Prices()
-	r.pen.Try(&d.Trial)
+	r.tryFrames(&d.Trial, true)
 	r.sweeper.due = r.sweeper.due || d.trips || d.ending && d.LeftEnded()
 	r.then(func(b *builder) { b.writeDrafts(d) })
 }
@@ -106,7 +134,7 @@ func (r *runner) own(ops ...frame.Op) {
 		}
 		trial := &preview.Trial{Txs: []frame.Tx{tx}, Decoded: make([]decoded.Frame, 1)}
 		trial.Decoded[0].DecodeTxs(trial.Txs)
-		r.pen.Try(trial)
+		r.tryFrames(trial, false)
 		r.then(func(b *builder) { b.writeOwn(data, trial) })
 	}
 }

@@ -38,7 +38,8 @@ func tripsSwitch(tx frame.Tx, swept uint64) bool {
 
 type sweeper struct {
 	due       bool
-	left      int // removals, until the next block
+	through   uint64 // the last block of the orders that it last had to remove
+	left      int    // removals, until the next block
 	restsTo   time.Time
 	blockTime time.Duration
 
@@ -51,8 +52,12 @@ func (s *sweeper) newBlock(blockWork uint64) {
 }
 
 func (r *runner) sweep() {
-	if r.sweeper.due {
-		r.own(r.sweeper.removals(time.Now(), r.pen.Ended(r.head.Height+1))...)
+	s, through := &r.sweeper, r.head.Height+1 // without the clock, either of two blocks may take the next frame
+	if stamp := r.stamper.next(r.inbox); stamp.IsSet() {
+		through = stamp.Clock() - 1
+	}
+	if s.due, s.through = s.due || through > s.through, through; s.due {
+		r.own(s.removals(time.Now(), r.pen.Ended(through))...)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
 )
 
 var (
@@ -37,11 +38,22 @@ func mix(sum, value uint64) uint64 {
 	return high ^ low
 }
 
-// Joined returns the fingerprint of a frame that holds the transactions of some others, with the same results.
-func Joined(data []byte, parts []Fingerprint) Fingerprint {
-	f := FingerprintOf(data, nil, nil)
-	for _, part := range parts {
-		f.results += part.results
-	}
+// With returns the fingerprint of a frame that also holds another's transactions, with the same results.
+func (f Fingerprint) With(part Fingerprint) Fingerprint {
+	f.results += part.results
 	return f
+}
+
+// Tags are what the ledger tells the rules about a frame. See [frame.Placed].
+type Tags struct {
+	Height, Paid uint64
+	First        bool
+}
+
+func tagsOf(frames []frame.Placed) []Tags {
+	tags := make([]Tags, len(frames))
+	for i, f := range frames {
+		tags[i] = Tags{f.Height, f.Paid, f.First}
+	}
+	return tags
 }

@@ -28,7 +28,7 @@ func TestATrialKnowsThatPayoutsMakeRoomInTheOutbox(t *testing.T) {
 		require.NoError(t, err)
 		txs, frames, record := []frame.Tx{tx}, make([]decoded.Frame, 1), new(exchange.Recorder)
 		frames[0].DecodeTxs(txs)
-		r.Try(frames, txs, 1, step.paid, record)
+		r.Try(&frames[0], txs, Tags{Height: 1, Paid: step.paid, First: true}, record)
 		require.Equal(t, []exchange.Outcome{step.want}, record.Outcomes)
 	}
 }

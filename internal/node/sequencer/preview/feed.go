@@ -104,6 +104,8 @@ type Feed struct {
 	readers int
 	unread  uint64 // a ticket of the last frame that was run for no reader
 	halted  bool   // a record has been withheld since the last reset
+	doubted bool   // so readers get no record from shown on
+	shown   uint64
 }
 
 // wants reports whether anyone will read the frame that has this ticket, which is about to be run.
@@ -145,6 +147,19 @@ func (f *Feed) publish(record *Record) {
 	}
 	f.mu.Unlock()
 	f.Grew.Notify()
+}
+
+// withhold keeps later records from readers while their outcomes are in doubt. MayEnd lets it show them again.
+func (f *Feed) withhold(doubted, mayEnd bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch {
+	case doubted && !f.doubted:
+		f.doubted, f.shown = true, f.count
+	case !doubted && f.doubted && mayEnd:
+		f.doubted = false
+		f.Grew.Notify()
+	}
 }
 
 func (f *Feed) needsReset() bool {
@@ -215,7 +230,7 @@ func (f *Feed) Read(c *Cursor) (*Reset, []*Record) {
 		return &Reset{Skipped, f.next, f.logID}, nil
 	}
 	var records []*Record
-	for weight := 0; c.count < f.count; c.count++ {
+	for weight := 0; c.count < f.count && (!f.doubted || c.count < f.shown); c.count++ {
 		record := f.ring[c.count%keptRecords]
 		weight += record.weight
 		if weight > txsPerRead || record.Forced != nil && len(records) > 0 {

@@ -21,6 +21,7 @@ type Pen struct {
 type Trial struct {
 	Txs     []frame.Tx
 	Decoded []decoded.Frame // of Txs, in order
+	Stamps  []backlog.Stamp // of those that have been run
 	Record  exchange.Recorder
 }
 
@@ -69,16 +70,30 @@ func (pen *Pen) Ended(height uint64) iter.Seq[exchange.EndedOrder] {
 	return pen.p.run.finder.Ended(pen.View().View, height)
 }
 
-// Try runs a trial's transactions.
-func (pen *Pen) Try(t *Trial) {
-	r, head := pen.p.run, pen.p.view.Head()
+// Ready comes before a trial's frames are run.
+func (pen *Pen) Ready(t *Trial) {
 	t.Record.Reset()
-	t.Record.NoEvents = false
+	t.Stamps, t.Record.NoEvents = t.Stamps[:0], false
 	if t.Txs[0].Key != frame.OperatorKey {
 		pen.ticket += uint64(len(t.Txs))
-		t.Record.NoEvents = !r.feed.wants(pen.ticket)
+		t.Record.NoEvents = !pen.p.run.feed.wants(pen.ticket)
 	}
-	r.Try(t.Decoded, t.Txs, head.Height+1, head.Paid, &t.Record)
+}
+
+// Try runs the next of a trial's frames, and returns its size but for what the builder adds.
+func (pen *Pen) Try(t *Trial, stamp backlog.Stamp) backlog.Size {
+	f, first, tags := &t.Decoded[len(t.Stamps)], len(t.Record.Txs), tagsOf(stamp)
+	if head := pen.p.view.Head(); !stamp.IsSet() {
+		tags = posted.Tags{Height: head.Height + 1, Paid: head.Paid, First: first == 0}
+	}
+	txs := t.Txs[first:][:len(f.Entries)]
+	pen.p.run.Try(f, txs, tags, &t.Record)
+	t.Stamps = append(t.Stamps, stamp)
+	size := backlog.Size{Frames: 1, Signatures: len(txs)}
+	for i := 0; stamp.IsSet() && i < len(txs); i++ {
+		size.Bytes, size.Work = size.Bytes+len(txs[i].Body)+frame.PointSize, size.Work+uint64(t.Record.Txs[first+i].Work)
+	}
+	return size
 }
 
 // LeftEnded reports whether a transaction that has been run may have ended more orders than it removed.
@@ -94,10 +109,12 @@ func (t *Trial) LeftEnded() bool {
 // Marker is what became of the inbox's items through one.
 type Marker struct {
 	through uint64
-	prints  []posted.Fingerprint
+	prints  []foreseen
 	record  *Record
 	inHand  bool
 }
 
 // Marker runs the inbox's items through one.
-func (pen *Pen) Marker(item uint64) Marker { return pen.p.run.placeInbox(item, pen.p.view.Head()) }
+func (pen *Pen) Marker(item uint64, stamp backlog.Stamp) Marker {
+	return pen.p.run.placeInbox(item, stamp, pen.p.view.Head())
+}

@@ -5,7 +5,7 @@
 // orders it, and holds the results back until they commit. When a block arrives,
 // its frames and outcomes are compared with those foreseen. They differ only if
 // the ledger placed something unasked, a transaction expired, or an account was named
-// in the block that opened it. Then the preview is rebuilt from the posted state, in the
+// in the block that opened it. With the ledger's clock they differ only after a miss. Then the preview is rebuilt from the posted state, in the
 // background: the leader goes on measuring work on the old one, since a wrong
 // estimate can change an outcome and never a promise.
 package preview
@@ -39,6 +39,7 @@ type Preview struct {
 	view     *posted.View
 	replica  *backlog.Replica
 	rebuilds atomic.Uint64
+	misses   atomic.Uint64
 	copier   sync.Mutex // taken before rules by readers of [Books], so that at most one of them is ahead of the preview itself
 
 	// A leader changes the state of run under rules, and all else of it later, under mu. See [Preview.still].
@@ -64,6 +65,9 @@ func New(chain frame.ChainID, view *posted.View, replica *backlog.Replica) *Prev
 
 // Rebuilds returns how often the preview has been built.
 func (p *Preview) Rebuilds() uint64 { return p.rebuilds.Load() }
+
+// Misses returns how often a block has given a frame that had a stamp other tags, another place or other outcomes than were foreseen.
+func (p *Preview) Misses() uint64 { return p.misses.Load() }
 
 // Run keeps the preview in step with the log and the ledger until ctx ends.
 func (p *Preview) Run(ctx context.Context) {
@@ -104,6 +108,7 @@ func (p *Preview) advance(ran uint64) bool {
 		return false
 	}
 	r.stale = r.stale || r.logID != log.ID
+	p.Feed.withhold(r.doubts(p.view.Head(), p.view.Genesis.BlockTime()), false)
 	for ; len(p.ahead) > 0 && p.ahead[0].position < log.End(); p.ahead = p.ahead[1:] {
 		h := &p.ahead[0]
 		committed := log.At(h.position)
@@ -115,7 +120,10 @@ func (p *Preview) advance(ran uint64) bool {
 	if !p.leading && !r.stale {
 		p.catchUp(r, log)
 	}
-	r.confirm(p.view.Recent(), ran, log)
+	if r.confirm(p.view.Recent(), ran, log) {
+		p.misses.Add(1)
+	}
+	p.Feed.withhold(r.doubts(p.view.Head(), p.view.Genesis.BlockTime()), !r.stale)
 	p.Feed.setChecked(r.height)
 	if r.stale && !p.leading {
 		p.replace(nil)
@@ -125,7 +133,7 @@ func (p *Preview) advance(ran uint64) bool {
 }
 
 func sameStep(a, b backlog.Step) bool {
-	return a.Ticket == b.Ticket && a.Inbox == b.Inbox && bytes.Equal(a.Frame, b.Frame) && (a.Join == nil) == (b.Join == nil)
+	return a.Ticket == b.Ticket && a.Inbox == b.Inbox && a.Stamp == b.Stamp && bytes.Equal(a.Frame, b.Frame) && (a.Join == nil) == (b.Join == nil)
 }
 
 // catchUp runs and publishes the committed steps that r has not seen.
@@ -169,7 +177,7 @@ func (p *Preview) rebuild() {
 		return
 	}
 	r := &run{Runner: posted.NewRunner(store), chain: p.chain, logID: log.ID, position: position,
-		forkedAt: head.Height, height: head.Height, inboxPlaced: head.InboxPlaced, feed: &p.Feed}
+		forkedAt: head.Height, clock: head.Clock, height: head.Height, inboxPlaced: head.InboxPlaced, feed: &p.Feed}
 	ticket := log.Tickets + 1
 	if position < log.End() {
 		ticket = log.At(position)[0].Ticket

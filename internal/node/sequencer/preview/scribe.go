@@ -38,15 +38,15 @@ func (s Scribe) Work(work []uint32, t *Trial) []uint32 {
 func (s Scribe) Frame(step backlog.Step, t *Trial, first, end int) {
 	txs := t.Record.Txs[first:end]
 	fingerprint, record := posted.FingerprintOf(step.Frame, &t.Record, txs), newRecord(step, &t.Record, txs)
-	s.hold(step, record, func(r *run) { r.prints = append(r.prints, fingerprint) })
+	s.hold(step, record, func(r *run) { r.prints = append(r.prints, foreseen{fingerprint, tagsOf(step.Stamp)}) })
 }
 
 // Join says that the last frames will be posted as one.
 func (s Scribe) Join(step backlog.Step) { s.hold(step, nil, func(r *run) { r.join(step.Join) }) }
 
 // Marker says that a marker follows the frames so far, and comes before that ticket.
-func (s Scribe) Marker(m Marker, ticket uint64) {
-	s.hold(backlog.Step{Inbox: m.through, Ticket: ticket}, m.record, func(r *run) {
+func (s Scribe) Marker(m Marker, stamp backlog.Stamp, ticket uint64) {
+	s.hold(backlog.Step{Inbox: m.through, Stamp: stamp, Ticket: ticket}, m.record, func(r *run) {
 		r.prints, r.stale = append(r.prints, m.prints...), r.stale || !m.inHand
 	})
 }

@@ -1,0 +1,40 @@
+# The clock
+
+## The problem
+
+A leader ran each transaction as if the next block took it, and a later one often did. Three of a frame's tags were the block's: its height, the payout cursor, and whether it came first.
+So a stranger could reverse others' provisional fills with a deadline, or by paying an account that was not posted yet ([SQ801](bugs/SQ801-a-fill-can-still-be-reversed.md)).
+An answer that one could hedge on took as long as posting.
+
+## The design
+
+A chunk names a basis and a lead, and [the ledger derives the tags from those](../docs/contributors/ledger-rules.md#the-clock). The guest only reads tags, so it changed in one place, for young keys.
+
+| option | why not |
+| --- | --- |
+| a clock that lags the ledger | An order could trade after its last block, and a payer who paid again after one could pay twice. |
+| a fixed lead of 10 | In a model, switches of 4, 5 and 9 blocks tripped at once. With 3 none did. |
+| refusing a late chunk | A lone sequencer could never post its backlog. |
+| new fields in the chunk | Labels have 196 bytes in receipts, in stored chunks, in blocks and in backups, and each reader would need both sizes for ever. The marker had 24 bits to spare. |
+| a first frame only at a block's start | A leader cannot know which chunk that will be. |
+| followers that work out the tags | A follower can lack the basis when the step commits. So the log has the tags, in 19 bytes for each stamp. |
+| one stamp for a batch | Gas is known only once it has run, and a batch can be three blocks' worth. So the lead is chosen for each frame, and a chunk is cut when it rises. |
+| adding the lead to the blocks in which cancels go first | Not needed: a cancel that is forced in the first half of those is due before they end, and the clock cannot pass its due block. |
+
+A leader keeps no record of where its first frames went. The next step has one exactly if the last step's basis is below the block of the last first frame that is posted. A new leader reads both from the log and the ledger.
+
+## What else had assumed one tag for a block
+
+- A first frame can follow a key in the same block. The verifier's engine allowed for that already. Its mending, the followers' replica, the sequencer's posted state and the audit checked a whole block's signatures against the state before it, and would have skipped a frame that the guest runs.
+- Two first frames can follow a key within its block and the next, so keys stay young for one more. The upgrade's own frame must age keys as edition 3 does: a waiting frame has paid for no more, and a verifier checks no fewer.
+- A hollow block kept one set of tags.
+- The idle chain's frame went ahead of every chunk, at a height that anybody could work out. It now waits for a marker.
+
+## The brake
+
+A backlog is counted in blocks at the safe limit, less a chunk for what a block wastes, and a full one must fit the longest lead. At the default caps that takes 30% from the frames that may wait, and nothing from the gas.
+If the caps are over 1.5 times the safe limit, the leader admits less than four blocks of them, and names a longer lead for the same traffic.
+
+## What it costs
+
+A last block ends things two blocks early, and one more for each whole block of backlog. A four-block switch still lets a quote trade, but with a block of backlog only if it was read from the leader's own last block.
