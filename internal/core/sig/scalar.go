@@ -67,6 +67,9 @@ func mulAdd(a, b, c, d uint64) (high, low uint64) {
 func (x *wide) addProduct(f factor, n *[8]uint64) {
 	var over uint64
 	for i, a := range f {
+		if a|over == 0 { // a whole signature's factor is one word
+			continue
+		}
 		row := (*[9]uint64)(x[i:])
 		var carry uint64
 		carry, row[0] = mulAdd(a, n[0], row[0], carry)

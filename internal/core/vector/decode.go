@@ -10,7 +10,7 @@ const maxPoints = 1<<25 - 1
 
 // Curve is a table of points, and working memory for sums of their multiples.
 type Curve struct {
-	// Pause is called after each bundle that is decoded, and each window of a sum.
+	// Pause is called after each bundle that is decoded, and every few thousand additions of a sum.
 	Pause func()
 
 	decoder decoder

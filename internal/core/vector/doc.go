@@ -5,7 +5,7 @@
 // Each 64-bit lane of a vector works on a different value. A field element is
 // five limbs of 51 bits, so five vectors hold eight elements. No lane ever needs
 // another's result, so the Go code here mostly arranges independent work: 32
-// points to decode together, or eight buckets of similar size to add up.
+// points to decode together, or eight windows of a sum to add up.
 //
 // That code is the same for every processor, and only the [Kernels] under it
 // differ. With AVX-512 a limb is an integer, and IFMA's 52-bit multiply-add

@@ -121,17 +121,28 @@ func checkAddition(t *testing.T, k *Kernels, rng *rand.Rand) {
 	var p, q bundle
 	f.fill(rng, &p)
 	f.fill(rng, &q)
-	table, indexes := make([]niels, lanes), make([]uint32, lanes+prefetchIndexes)
+	table, indexes := make([]niels, lanes), make([]uint32, lanes*(1+prefetchRows))
 	for lane := range table {
 		table[lane].set(&q[0], &q[1], &q[2], lane)
 		indexes[lane] = uint32(lane)<<nielsShift | rng.Uint32N(2)
 	}
-	added, accumulated := p, p
+	added, trail, chained := p, [2]bundle{p}, p
 	k.addPoints(added.base(), q.base(), k.twiceD.base())
-	k.accumulate(accumulated.base(), &table[0][0], &indexes[0], 1)
+	k.accumulate(trail[0].base(), &table[0][0], &indexes[0], 1)
+	accumulated := trail[1]
+	k.addPoints(chained.base(), accumulated.base(), k.twiceD.base())
+	products := f
+	if k.Name == "avx512" {
+		products.most = 1 << 61
+	}
 
 	for lane := range lanes {
-		of := func(x *bundle, i int) *big.Int { return f.value(t, &x[i], lane) }
+		of := func(x *bundle, i int) *big.Int {
+			if x == &accumulated { // which alone need not be carried
+				return products.value(t, &x[i], lane)
+			}
+			return f.value(t, &x[i], lane)
+		}
 		check := func(name string, got *bundle, plus, minus, t2d, z *big.Int) {
 			a, b := mul(sub(of(&p, 1), of(&p, 0)), minus), mul(add(of(&p, 1), of(&p, 0)), plus)
 			c, d := mul(of(&p, 3), t2d), mul(of(&p, 2), add(z, z))
@@ -142,7 +153,9 @@ func checkAddition(t *testing.T, k *Kernels, rng *rand.Rand) {
 				}
 			}
 		}
-		check("addPoints", &added, add(of(&q, 1), of(&q, 0)), sub(of(&q, 1), of(&q, 0)), mul(of(&q, 3), of(k.twiceD, 0)), of(&q, 2))
+		for got, q := range map[*bundle]*bundle{&added: &q, &chained: &accumulated} {
+			check("addPoints", got, add(of(q, 1), of(q, 0)), sub(of(q, 1), of(q, 0)), mul(of(q, 3), of(k.twiceD, 0)), of(q, 2))
+		}
 		if indexes[lane]&1 == 0 {
 			check("accumulate", &accumulated, of(&q, 0), of(&q, 1), of(&q, 2), big.NewInt(1))
 		} else {

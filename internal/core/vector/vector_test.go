@@ -199,7 +199,7 @@ func benchmarkWindows(b *testing.B, c *Curve) {
 			}
 		}
 		c.Decode(make([]bool, count), encodings, nil)
-		for _, cost := range []float64{2, 4, 6, 8} {
+		for _, cost := range []float64{1, 2, 3, 4} {
 			b.Run(fmt.Sprintf("%d-terms/cost-%g", count, cost), func(b *testing.B) {
 				for b.Loop() {
 					c.sum(terms, cost)
@@ -220,7 +220,7 @@ func BenchmarkKernels(b *testing.B) {
 			messages[i] = encodings[i][:]
 		}
 		c.Decode(onCurve, encodings, nil)
-		d, s, indexes := &c.decoder, &c.summer, make([]uint32, 1024+prefetchIndexes)
+		d, s, indexes := &c.decoder, &c.summer, make([]uint32, lanes*(trailRows+prefetchRows))
 		for _, job := range []struct {
 			name  string
 			items int
@@ -228,8 +228,8 @@ func BenchmarkKernels(b *testing.B) {
 		}{
 			{"square", 100 * bundleLanes, func() { k.square(&d.x, 100) }},
 			{"mul", bundleLanes, func() { k.mul(&d.x, &d.y, &d.u) }},
-			{"accumulate", 1024, func() { k.accumulate(s.filling.base(), &c.table[0][0], &indexes[0], 1024/lanes) }},
-			{"addPoints", lanes, func() { k.addPoints(s.total.base(), s.filling.base(), k.twiceD.base()) }},
+			{"accumulate", lanes * trailRows, func() { k.accumulate(s.trail[0].base(), &c.table[0][0], &indexes[0], trailRows) }},
+			{"addPoints", lanes, func() { k.addPoints(s.total.base(), s.trail[0].base(), k.twiceD.base()) }},
 			{"decode", 1024, func() { c.Decode(onCurve, encodings, nil) }},
 			{"sha512", 1024, func() { hasher.Sum(digests, messages) }},
 		} {
@@ -247,7 +247,7 @@ func BenchmarkKernels(b *testing.B) {
 func TestVectorsAreAligned(t *testing.T) {
 	eachKernels(t, func(t *testing.T, k *Kernels) {
 		c := k.NewCurve()
-		for _, p := range []any{c.decoder.decoderVectors, c.summer.summerVectors, k.NewSHA512().state, k.twiceD} {
+		for _, p := range []any{c.decoder.decoderVectors, c.summer.summerVectors, k.NewSHA512().state, k.twiceD, resize[points](nil, 1), resize[points](nil, 16), resize[points](nil, 128)} {
 			if address := reflect.ValueOf(p).Pointer(); address%64 != 0 {
 				t.Errorf("a %T is at %#x", p, address)
 			}

@@ -3,18 +3,16 @@ package vector
 import "math/bits"
 
 const (
-	// A window has at least one bucket for each lane, and its digits fit 16 bits with their sign.
-	minWidth, maxWidth = 4, 13
+	// A window's digits fit 16 bits with their sign.
+	maxWidth = 13
 	// windowCost is what it costs to join a window to the others, in additions of one term.
 	windowCost = 12
-	// bucketCost is what it costs to weigh a bucket, likewise. BenchmarkWindows compares values.
-	bucketCost = 4
+	// bucketCost is what it costs to note a size of digit, likewise. BenchmarkWindows compares values.
+	bucketCost = 2
 )
 
-// reaches are the bits that scalars commonly need, with one more for a sign: a
-// weight, a coefficient, their product, and any. Windows end there, because one that
-// held only a scalar's last bit or two would put most points into a few buckets,
-// and so into a few lanes. Any other length is summed rightly too.
+// reaches are the bits that scalars commonly need, with one more for a sign: a weight, a coefficient, their product,
+// and any. Windows end there, so that the shorter terms can be left out of the rest. Any other length is summed rightly too.
 var reaches = [...]int{64, 129, 192, 254}
 
 // window is some bits of the first few terms. The later terms are too short to reach it.
@@ -22,7 +20,7 @@ type window struct{ bit, width, terms int }
 
 func (w window) buckets() int { return 1 << (w.width - 1) }
 
-// planWindows appends windows that cover every scalar, from the lowest bit up.
+// planWindows appends windows that cover every scalar, from the lowest bit up. Each eight have the same terms, and their first is the widest.
 func planWindows(windows []window, terms []Term, bucketCost float64) []window {
 	for i, bit := 0, 0; i < len(reaches) && len(terms) > 0; i++ {
 		longer := len(terms)
@@ -41,17 +39,19 @@ func planWindows(windows []window, terms []Term, bucketCost float64) []window {
 }
 
 // cheapestCount says into how many windows to cut a span of bits. With more, each
-// term is added more often. With fewer, there are many more buckets to weigh.
+// term is added more often. With fewer, there are many more buckets to note.
 func cheapestCount(span, terms int, bucketCost float64) (best int) {
 	least := 0.0
-	for count := (span + maxWidth - 1) / maxWidth; count <= span/minWidth; count++ {
-		buckets := (count + span%count) << (span/count - 1)
+	for count := wholeVectors((span + maxWidth - 1) / maxWidth); count <= span; count += lanes {
+		buckets := (count + wholeVectors(span%count)) << (span/count - 1)
 		if cost := float64(count*(terms+windowCost)) + bucketCost*float64(buckets); best == 0 || cost < least {
 			best, least = count, cost
 		}
 	}
 	return best
 }
+
+func wholeVectors(count int) int { return (count + lanes - 1) / lanes * lanes }
 
 func (t *Term) bitLen() int {
 	word := len(t.Scalar) - 1

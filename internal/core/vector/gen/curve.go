@@ -14,7 +14,7 @@ const (
 
 // field is arithmetic modulo p = 2^255 − 19, on elements of type E, which have
 // five limbs in a form of the field's choosing. A factor must be "carried", as
-// must whatever a kernel leaves in its arguments.
+// must whatever a kernel leaves in its arguments, unless it says otherwise.
 type field[E any] interface {
 	load(m operand.Mem) E
 	store(m operand.Mem, x E)
@@ -130,8 +130,8 @@ const (
 
 // addition adds a point that is given as Y+X, Y−X and 2·d·T to p, by the complete
 // formula of Hisil, Wong, Carter and Dawson, and in their letters. Both Zs must
-// have been multiplied into p's. It leaves p uncarried.
-func addition[E any](f field[E], p, addend operand.Mem) {
+// have been multiplied into p's. Neither p nor the sum is carried, and they may be one.
+func addition[E any](f field[E], sum, p, addend operand.Mem) {
 	tmp := scratch(7 * feSize)
 	slots := 0
 	keep := func(x E) func() E {
@@ -151,10 +151,10 @@ func addition[E any](f field[E], p, addend operand.Mem) {
 	d := f.add(z, z)
 	ff := keep(f.carry(f.sub(d, c())))
 	g := keep(f.carry(f.add(d, c())))
-	f.store(p.Offset(atT), f.mul(e(), h()))
-	f.store(p.Offset(atX), f.mul(e(), ff()))
-	f.store(p.Offset(atY), f.mul(g(), h()))
-	f.store(p.Offset(atZ), f.mul(ff(), g()))
+	f.store(sum.Offset(atT), f.mul(e(), h()))
+	f.store(sum.Offset(atX), f.mul(e(), ff()))
+	f.store(sum.Offset(atY), f.mul(g(), h()))
+	f.store(sum.Offset(atZ), f.mul(ff(), g()))
 }
 
 func carryPoint[E any](f field[E], p operand.Mem) {
@@ -163,23 +163,24 @@ func carryPoint[E any](f field[E], p operand.Mem) {
 	}
 }
 
-// addPoints adds eight points to eight others.
+// addPoints adds eight points q, which need not be carried, to eight others.
 func addPoints[E any](f field[E]) {
 	p, q, twiceD, addend := ptr("p"), ptr("q"), ptr("twiceD"), scratch(3*feSize)
 	of := func(m operand.Mem, at int) E { return f.load(m.Offset(at)) }
 	allLanes(func() {
 		f.store(addend.Offset(atPlus), f.carry(f.add(of(q, atY), of(q, atX))))
 		f.store(addend.Offset(atMinus), f.carry(f.sub(of(q, atY), of(q, atX))))
-		f.store(addend.Offset(atT2d), f.carry(f.mul(of(q, atT), f.load(twiceD))))
-		f.store(p.Offset(atZ), f.mul(of(p, atZ), of(q, atZ)))
-		addition(f, p, addend)
+		f.store(addend.Offset(atT2d), f.carry(f.mul(f.carry(of(q, atT)), f.load(twiceD))))
+		f.store(p.Offset(atZ), f.mul(of(p, atZ), f.carry(of(q, atZ))))
+		addition(f, p, p, addend)
 		carryPoint(f, p)
 	}, p, q)
 }
 
-// accumulate adds rows of eight table points to eight running sums. An index
-// is the point's byte offset in the table, plus 1 to subtract it. The row two
-// ahead is prefetched, so idx needs two spare rows.
+// accumulate adds rows of eight table points to eight running sums. Each row's sums
+// are written after the last, and are not carried. An index is the point's byte offset
+// in the table, plus 1 to subtract it. The row two ahead is prefetched,
+// so idx needs two spare rows.
 func accumulate[E any](f field[E]) {
 	p, table, idx, addend := ptr("p"), ptr("table"), ptr("idx"), scratch(3*feSize)
 	repeat(number("rows"), func() {
@@ -190,11 +191,11 @@ func accumulate[E any](f field[E]) {
 				asm.PREFETCHT0(ahead.Offset(64))
 			}
 			f.gather(addend, table, idx)
-			addition(f, p, addend)
+			addition(f, p.Offset(pointSize), p, addend)
 			advance(4*cpu.lanes, idx)
 		}, p)
+		advance(pointSize, p)
 	})
-	allLanes(func() { carryPoint(f, p) }, p)
 }
 
 // entry returns the address of the table point that the i-th index names.
