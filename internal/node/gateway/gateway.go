@@ -30,6 +30,7 @@ import (
 	"github.com/tidewell/quayside/api/apiconnect"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/hint"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/forward"
 	"github.com/tidewell/quayside/internal/node/sequencer/front"
@@ -249,6 +250,11 @@ func (n *node) Signers(txs []job.Tx, signers []intake.Signer) {
 			return refusal
 		}
 		return job.CatchingUp
+	}
+	for i := range txs {
+		if index := txs[i].Key; index < uint64(len(o.keys)) {
+			hint.WillRead(o.keys[index:][:1])
+		}
 	}
 	for i := range txs {
 		switch {

@@ -47,6 +47,8 @@ func (n *node) problems() (problems []string, ready bool) {
 	switch {
 	case n.gate.LeaderIsSlow():
 		note("overloaded, since %s cannot order all that it is offered: the heaviest senders are refused, and more gateways would not help", leader)
+	case n.gate.Unchecked() > 0.5 && n.notaries.Crowded():
+		note("overloaded, since the sequencers cannot check all the signatures: the heaviest senders are refused, so give them more cores")
 	case n.gate.Unchecked() > 0.5:
 		note("overloaded, with more than it can check: the heaviest senders are refused, so add a gateway")
 	}

@@ -57,7 +57,7 @@ func (n *node) serveGateway(_ context.Context, conn net.Conn) {
 	}
 	ctx, stop := context.WithCancel(s.ctx)
 	defer stop()
-	forward.Serve(ctx, conn, forward.Screen(ctx, s.orderer, n.gate.Recheck), n.seals.Inspector())
+	forward.Serve(ctx, conn, forward.Screen(ctx, s.orderer, n.gate.Rechecker(peer.KeyOf(conn)).Recheck), n.seals.Inspector())
 }
 
 // cannotVouch keeps a follower's cores for the rules when it is behind. A leader would only have to check the same batch later.

@@ -5,7 +5,9 @@ import (
 	"bytes"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -120,4 +122,18 @@ func TestALeaderOfRelease040IsSentNoVoucher(t *testing.T) {
 		require.Equal(t, want, id)
 		require.Equal(t, j.Txs, got.Txs)
 	}
+}
+
+func TestAGatewayIsNotReadFasterThanItIsJudged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var taken atomic.Int64
+		screen := Screen(t.Context(), new(stub), func([]*job.Job) { <-t.Context().Done() })
+		go func() {
+			for screen.Order(&job.Job{Done: func(bool) {}}) {
+				taken.Add(1)
+			}
+		}()
+		synctest.Wait()
+		require.LessOrEqual(t, taken.Load(), int64(1+2*maxScreening))
+	})
 }

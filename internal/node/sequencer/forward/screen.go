@@ -2,60 +2,54 @@ package forward
 
 import (
 	"context"
-	"sync"
 
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 )
 
+// maxScreening jobs may wait on a gateway's link. Then no more is read from it.
+const maxScreening = 256
+
 // Screen stands between a gateway's link and the leader, and refuses what the gateway should not have passed on.
-// Judge is given all the jobs that are waiting, so that it takes that state's lock once, and sets the
-// answer of each transaction that it refuses. The result takes jobs until ctx ends.
+// Judge is given all the jobs that are waiting, and sets the answer of each transaction that it refuses.
+// The result is for [Serve] under the same ctx: it may block, and when ctx ends it drops what it has.
 func Screen(ctx context.Context, leader job.Orderer, judge func([]*job.Job)) job.Orderer {
-	s := &screen{wake: make(chan struct{}, 1)}
-	go s.run(ctx, leader, judge)
+	s := &screen{make(chan *job.Job, maxScreening), ctx.Done()}
+	go s.run(leader, judge)
 	return s
 }
 
 type screen struct {
-	wake chan struct{}
-
-	mu      sync.Mutex
-	waiting []*job.Job // the gateway's gate bounds them
-	ended   bool
+	waiting chan *job.Job
+	ended   <-chan struct{}
 }
 
 // Order implements [job.Orderer].
 func (s *screen) Order(j *job.Job) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.ended || len(s.waiting) == maxJobs {
+	select {
+	case s.waiting <- j:
+		return true
+	case <-s.ended:
 		return false
 	}
-	s.waiting = append(s.waiting, j)
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-	return true
 }
 
-func (s *screen) run(ctx context.Context, leader job.Orderer, judge func([]*job.Job)) {
-	var jobs []*job.Job
-	for ended := false; !ended; clear(jobs) {
+func (s *screen) run(leader job.Orderer, judge func([]*job.Job)) {
+	for jobs := []*job.Job(nil); ; clear(jobs) {
 		select {
-		case <-s.wake:
-		case <-ctx.Done():
-			ended = true
+		case j := <-s.waiting:
+			jobs = append(jobs[:0], j)
+		case <-s.ended:
+			return
 		}
-		s.mu.Lock()
-		jobs, s.waiting, s.ended = s.waiting, jobs[:0], ended
-		s.mu.Unlock()
+		for range len(s.waiting) {
+			jobs = append(jobs, <-s.waiting)
+		}
 		judge(jobs)
 		for _, j := range jobs {
 			rest := unanswered(j)
 			if len(rest.Txs) == 0 {
 				j.Done(true)
-			} else if ended || !leader.Order(rest) {
+			} else if !leader.Order(rest) {
 				j.Done(false)
 			}
 		}

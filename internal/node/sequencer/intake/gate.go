@@ -110,6 +110,7 @@ type Gate struct {
 	checked                       atomic.Uint64
 	asked                         atomic.Int64 // the weight of the unanswered questions
 	waryUntil                     atomic.Int64 // see [waryTime]
+	rechecking                    sync.Map     // each [Rechecker.cores], by key
 }
 
 // New returns the gate of a chain.
@@ -132,6 +133,9 @@ func (g *Gate) Pace(blockTime time.Duration) {
 
 // Run checks signatures until ctx ends.
 func (g *Gate) Run(ctx context.Context) {
+	if g.Notaries != nil {
+		g.proven.workers = max(g.proven.workers, askingWorkers)
+	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	for _, l := range []*lane{g.proven, g.named, g.fresh, g.suspect} {

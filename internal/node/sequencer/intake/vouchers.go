@@ -12,6 +12,9 @@ import (
 // So forgers can waste only a few of the notaries' checks a second.
 const waryTime = time.Second
 
+// askingWorkers keep a gateway with few cores busy, though each waits for a notary most of the time.
+const askingWorkers = 8
+
 // Notaries is a gateway's way to vouchers. See package vouch.
 type Notaries interface {
 	// Worth reports whether to ask for that many signatures.
@@ -30,13 +33,12 @@ func (l *lane) vouchFirst(c *checker, batch []*Request) (done bool) {
 
 // vouchLast is for a batch that the gateway has checked.
 func (l *lane) vouchLast(c *checker, batch []*Request) {
-	if l != l.gate.proven {
-		return
-	}
-	if slices.ContainsFunc(batch, func(r *Request) bool { return r.forged > 0 }) {
+	if l == l.gate.proven && slices.ContainsFunc(batch, func(r *Request) bool { return r.forged > 0 }) {
 		l.gate.waryUntil.Store(time.Now().Add(waryTime).UnixNano())
 	}
-	l.vouch(c, batch)
+	if l != l.gate.suspect { // whose rest would multiply the wait
+		l.vouch(c, batch)
+	}
 }
 
 // vouch asks for a voucher for each request, if that is worth it. Those that get one count as checked.

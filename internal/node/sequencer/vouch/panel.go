@@ -81,6 +81,12 @@ func (p *Panel) Worth(signatures int) bool {
 	return l != nil && (busy || signatures >= max(fewestWorth, int(its.distance/signatureTime)))
 }
 
+// Crowded reports whether every notary keeps a batch waiting.
+func (p *Panel) Crowded() bool {
+	l, its := p.choose(nil)
+	return l != nil && its.wait > leadersHandicap
+}
+
 // Vouch sets the voucher of each job that it can, and reports whether a notary found a forgery.
 // No job may be empty, and hints has one for each of their transactions.
 func (p *Panel) Vouch(jobs []*job.Job, hints []sig.Hint) (forgery bool) {
