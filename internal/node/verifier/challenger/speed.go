@@ -18,7 +18,7 @@ const TooSlow = "this machine is too slow for the chain's caps"
 
 const (
 	// A core of the kind that the caps are stated for takes this long over each sample.
-	sampleSignatures, statedChecking = 128, 330 * time.Microsecond
+	sampleSignatures, statedChecking = 128, 275 * time.Microsecond
 	sampleHashes, statedHashing      = 4096, 420 * time.Microsecond
 	// slowMargin keeps the noise of so short a trial from raising an alert on a machine of the stated size.
 	slowMargin = 0.8
