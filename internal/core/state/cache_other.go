@@ -15,3 +15,19 @@ func prefetch[T any](pointers []*T) {
 	}
 	runtime.KeepAlive(sum)
 }
+
+// Prefetch brings those of some cells that it has into the cache.
+func (d Directory) Prefetch(indexes []uint64) {
+	var sum byte
+	for _, i := range indexes {
+		if c := d.Find(Index(i)); c != nil {
+			sum += c[0]
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+// fold leaves every cell to [Writer.compare].
+func (Directory) fold([]keptCell, []Index, []Cell) int { return 0 }
+
+func settleStores() {}

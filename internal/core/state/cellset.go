@@ -25,10 +25,7 @@ type span struct {
 }
 
 // spreader is secret, so that no one can choose cells that collide.
-var spreader = Secret()
-
-// Secret draws an odd multiplier for a hash on which no result depends.
-func Secret() uint64 { return rand.Uint64() | 1 }
+var spreader = rand.Uint64() | 1
 
 func newCellSet() cellSet { return cellSet{spans: make([]span, 16)} }
 

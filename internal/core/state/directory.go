@@ -1,52 +1,54 @@
 package state
 
 import (
-	"sync/atomic"
+	"fmt"
+	"runtime"
+	"syscall"
 	"unsafe"
 )
 
 const (
-	shelfBits    = (Depth - chunkLevel) / 2
+	allChunks    = Cells / chunkCells
 	pointerBytes = uint64(unsafe.Sizeof(uintptr(0)))
 )
 
-// Directory finds the cells of the chunks that have a slab, in two loads and with no lock. Every index has a
-// shelf, so it takes no test of bounds. That keeps it within what Go inlines, and it is a tenth of all execution.
-type Directory struct {
-	shelves [1 << shelfBits]unsafe.Pointer // to a shelf
+// Directory finds the cells of the chunks that have a slab, in one load. It is a table with an entry for every chunk that
+// there can be, of which only the pages in use take memory. So it tests no bounds, and Go inlines it.
+type Directory struct{ table unsafe.Pointer }
+
+// slabTable is outside the heap, where it would count for 128 MB.
+type slabTable [allChunks]uintptr
+
+var emptyTable slabTable
+
+// noSlabs finds nothing.
+var noSlabs = Directory{unsafe.Pointer(&emptyTable)}
+
+// listing owns a directory, which lasts while that can be reached. The collector does not read the table, so this holds its slabs.
+type listing struct {
+	Directory
+	slabs []*slab
 }
 
-// shelf has a pointer to each of its chunks' slabs, or nil.
-type shelf [1 << shelfBits]unsafe.Pointer
-
-var (
-	emptyShelf shelf
-	// NoSlabs finds nothing.
-	NoSlabs = newDirectory()
-)
-
-func newDirectory() *Directory {
-	d := new(Directory)
-	for n := range d.shelves {
-		d.shelves[n] = unsafe.Pointer(&emptyShelf)
+// newListing panics if the system has no room, as new does.
+func newListing() *listing {
+	memory, err := syscall.Mmap(-1, 0, int(unsafe.Sizeof(slabTable{})), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
+	if err != nil {
+		panic(fmt.Errorf("state: map a directory of cells: %w", err))
 	}
-	return d
+	refuseHugePages(memory)
+	l := &listing{Directory: Directory{unsafe.Pointer(&memory[0])}}
+	runtime.AddCleanup(l, func(memory []byte) { _ = syscall.Munmap(memory) }, memory) // which fails only on a bad argument
+	return l
 }
 
-// add is for one goroutine at a time.
-func (d *Directory) add(c *chunk) {
-	s := &d.shelves[c.first>>(chunkLevel+shelfBits)]
-	if *s == unsafe.Pointer(&emptyShelf) {
-		atomic.StorePointer(s, unsafe.Pointer(new(shelf)))
-	}
-	atomic.StorePointer(&(*shelf)(*s)[c.first>>chunkLevel%(1<<shelfBits)], unsafe.Pointer(c.slab))
+func (l *listing) add(c *chunk) {
+	(*slabTable)(l.table)[c.first>>chunkLevel], l.slabs = uintptr(unsafe.Pointer(c.slab)), append(l.slabs, c.slab)
 }
 
-// Slab returns where the chunk of a cell starts, or nil. If it indexed the shelf, Go would test that
-// for nil by loading its first byte, and the first bytes of all shelves compete for one set of the cache.
-func (d *Directory) Slab(i uint64) unsafe.Pointer {
-	return atomic.LoadPointer((*unsafe.Pointer)(unsafe.Add(
-		atomic.LoadPointer(&d.shelves[i>>(chunkLevel+shelfBits)%(1<<shelfBits)]), i>>chunkLevel%(1<<shelfBits)*pointerBytes)))
+// Slab returns where the chunk of a cell starts, or nil. If it indexed the table, Go would test that for nil by loading its first byte.
+func (d Directory) Slab(i uint64) unsafe.Pointer {
+	return *(*unsafe.Pointer)(unsafe.Add(d.table, i>>chunkLevel%allChunks*pointerBytes))
 }
 
 // in returns a cell of the chunk that starts at slab.
@@ -55,7 +57,7 @@ func in(slab unsafe.Pointer, i uint64) *Cell {
 }
 
 // Find returns nil for a cell that needs the slow way.
-func (d *Directory) Find(i Index) *Cell {
+func (d Directory) Find(i Index) *Cell {
 	if slab := d.Slab(uint64(i)); slab != nil {
 		return in(slab, uint64(i))
 	}

@@ -62,7 +62,7 @@ func (g *groupHasher) add(cells *group, changed uint8) {
 	n := g.counts[0]
 	for rest := changed; rest != 0; rest, n = rest&(rest-1), n+1 {
 		i := bits.TrailingZeros8(rest) % groupCells
-		copyCell(&g.cells[uint8(n)], &cells[i])
+		g.cells[uint8(n)].CopyFrom(&cells[i])
 		g.latest[0][i] = uint8(n)
 	}
 	g.counts[0] = n

@@ -21,3 +21,6 @@ func advise(memory unsafe.Pointer, size, advice uintptr) {
 	end := (uintptr(memory) + size + hugePageBytes - 1) &^ (hugePageBytes - 1)
 	_, _, _ = syscall.Syscall(syscall.SYS_MADVISE, start, end-start, advice)
 }
+
+// refuseHugePages is for a mapping of which little is used.
+func refuseHugePages(memory []byte) { _ = syscall.Madvise(memory, syscall.MADV_NOHUGEPAGE) }

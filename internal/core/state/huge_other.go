@@ -7,3 +7,5 @@ import "unsafe"
 func adviseHugePages(unsafe.Pointer, uintptr) {}
 
 func collapseHugePages(unsafe.Pointer, uintptr) {}
+
+func refuseHugePages([]byte) {}

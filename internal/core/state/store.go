@@ -45,36 +45,22 @@ func (s *Store) Get(i Index) *Cell {
 // Load copies out the cell at i. Execution calls it dozens of times for an operation, so it usually calls nothing.
 func (s *Store) Load(i Index, to *Cell) {
 	if c := s.chunkAt(i); c != nil && s.watch == nil {
-		copyCell(to, c.at(uint16(i)))
+		to.CopyFrom(c.at(uint16(i)))
 	} else if s.via != nil {
-		copyCell(to, s.via.Get(i))
+		to.CopyFrom(s.via.Get(i))
 	} else {
 		*to = *s.Get(i)
 	}
 }
 
-// copyCell is *to = *from, for which Go would call a function in case the two overlap.
-func copyCell(to, from *Cell) {
-	t, f := (*[4][16]byte)(unsafe.Pointer(to)), (*[4][16]byte)(unsafe.Pointer(from))
+// CopyFrom is *c = *from, for which Go would call a function in case the two overlap.
+func (c *Cell) CopyFrom(from *Cell) {
+	t, f := (*[4][16]byte)(unsafe.Pointer(c)), (*[4][16]byte)(unsafe.Pointer(from))
 	t[0] = f[0]
 	t[1] = f[1]
 	t[2] = f[2]
 	t[3] = f[3]
 }
-
-// Locate is Get that also returns the other memory that a Set of the cell would
-// wait for. A caller can load both for many cells at once, ahead of their use.
-func (s *Store) Locate(i Index) (*Cell, *uint64) {
-	if c := s.chunkAt(i); c != nil && c.slab != nil && s.watch == nil {
-		if c.unmarked {
-			return c.at(uint16(i)), &noMarks
-		}
-		return c.at(uint16(i)), &c.dirty[uint16(i)/64]
-	}
-	return s.Get(i), &noMarks
-}
-
-var noMarks uint64
 
 func (s *Store) cell(i Index) *Cell {
 	c := s.chunkAt(i)
@@ -119,7 +105,7 @@ func (s *Store) Edit(i Index) *Cell {
 func (s *Store) Set(i Index, value *Cell) {
 	if s.via != nil {
 		s.via.Set(i, value)
-	} else if copyCell(s.Edit(i), value); i >= Outbox && s.trial == nil {
+	} else if s.Edit(i).CopyFrom(value); i >= Outbox && s.trial == nil {
 		s.chunkAt(i).reclaim(i)
 	}
 }

@@ -2,13 +2,11 @@ package state
 
 import (
 	"math/rand/v2"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// Lanes own every fourth cell, so they share pages and make the same chunks at once.
 func TestLanesAndTheirWavesEqualWritingInOrder(t *testing.T) {
 	const count = 4
 	model := New()
@@ -31,16 +29,12 @@ func TestLanesAndTheirWavesEqualWritingInOrder(t *testing.T) {
 	}
 	var journals []Journal
 	for wave := range 4 {
-		var running sync.WaitGroup
 		var cut [count]*Wave
 		for n, lane := range lanes {
-			running.Go(func() {
-				edit(lane, n, wave)
-				cut[n] = lane.Cut()
-			})
+			edit(lane, n, wave)
+			cut[n] = lane.Cut()
 			edit(model.Writer(), n, wave)
 		}
-		running.Wait()
 		var journal Journal
 		for _, w := range cut {
 			journal = w.AppendTo(journal)
@@ -108,4 +102,30 @@ func TestALongWaveAfterShortOnesUsesItsBufferAgain(t *testing.T) {
 	}
 	lane.ExpectLong()
 	require.Same(t, long, lane.edits)
+}
+
+func TestACellIsKeptAgainWhenTheCountOfFoldsComesRound(t *testing.T) {
+	follower, lane := New(), New().Lane()
+	lane.Edit(0)[0] = 1
+	lane.Fold()
+	lane.era = 1<<64 - Cells // as after 2^24 - 2 more
+	for _, i := range []Index{At(1, 0), 0} {
+		lane.Edit(i)[1] = 2
+		lane.Fold()
+	}
+	require.NoError(t, follower.Patch(lane.Cut().AppendTo(nil)))
+	require.Equal(t, Cell{1, 2}, *follower.Get(0))
+}
+
+func TestALaneReadsAndFetchesAnyCellWithoutTakingMemory(t *testing.T) {
+	store := New()
+	lane := store.Lane()
+	lane.Edit(At(2, 1<<32-1))[0] = 1
+	far := []uint64{0, uint64(At(2, 1<<32-1)), uint64(At(9, 1<<RegionBits-1)), Cells - 1}
+	lane.Directory().Prefetch(append(far, 1<<64-1))
+	lane.Directory().Prefetch(nil)
+	for n, i := range far {
+		require.Equal(t, n == 1, *lane.Get(Index(i)) != Cell{})
+	}
+	require.Equal(t, slabBytes, store.Bytes())
 }

@@ -15,6 +15,7 @@ const keyWork, referenceWork = 32, 16
 // longOp is an operation that does not pack, with the costly part of its work that needs no state.
 type longOp struct {
 	frame.Op
+	brief     Brief
 	found     bool // or else the rules work it out
 	usable    bool
 	low, high uint64 // of its reference's name
@@ -42,10 +43,10 @@ func (f *Frame) find(first int, work uint32) uint32 {
 }
 
 func (f *Frame) foundAt(n uint32) *longOp {
-	if n >= f.Ops() || f.ops[n].kind != 0 || !f.long[f.ops[n].id].found {
+	if n >= f.Ops() || f.ops[n].Kind != 0 || !f.long[f.ops[n].ID].found {
 		return nil
 	}
-	return &f.long[f.ops[n].id]
+	return &f.long[f.ops[n].ID]
 }
 
 // UsableKey returns the verdict on a key, if that is the nth operation's and has been checked.
@@ -54,6 +55,14 @@ func (f *Frame) UsableKey(n uint32, key *[32]byte) (usable, found bool) {
 		return op.usable, true
 	}
 	return false, false
+}
+
+// NameStart returns the low half of the name of the nth operation's reference, if it has one that has been hashed.
+func (f *Frame) NameStart(n uint32) (low uint64, found bool) {
+	if op := f.foundAt(n); op != nil {
+		return op.low, true
+	}
+	return 0, false
 }
 
 // Name returns that of a reference, if that is the nth operation's and has been hashed.

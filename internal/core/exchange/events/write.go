@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/hint"
 )
 
 // The rules write a record through these. A nil recorder ignores them all.
@@ -21,6 +22,9 @@ func (r *Recorder) EndFrame(verdict Verdict) {
 // EndTx closes the transaction that the outcomes and events since the last belong to.
 func (r *Recorder) EndTx(tx *frame.Entry, account uint32, status Status, work uint32) {
 	if r != nil {
+		if len(r.Txs)%writtenAhead == 0 {
+			willWrite(r.Txs)
+		}
 		t := extend(&r.Txs)
 		t.Key, t.Sequence, t.Account, t.Status, t.Work = tx.Key, tx.Sequence, uint64(account), status, work
 		t.Start, t.End = tx.Start, tx.End
@@ -62,6 +66,9 @@ func (r *Recorder) EndUnpaid(count int) {
 func (r *Recorder) Add(kind EventKind, account uint32, amount, after uint64) *Event {
 	if r == nil || r.NoEvents {
 		return nil
+	}
+	if len(r.Events)%writtenAhead == 0 {
+		willWrite(r.Events)
 	}
 	e := extend(&r.Events)
 	*e = Event{}
@@ -105,4 +112,15 @@ func extend[T any](items *[]T) *T {
 	}
 	*items = (*items)[:n+1]
 	return &(*items)[n]
+}
+
+// writtenAhead items are fetched at a time. A block's record is far larger than the cache, and
+// among so many other misses the processor loses track of it. Each store would then hold up all that follow.
+const writtenAhead = 4
+
+//go:noinline
+func willWrite[T any](items []T) {
+	if first := len(items) + 2*writtenAhead; first+writtenAhead <= cap(items) {
+		hint.WillRead(items[first : first+writtenAhead])
+	}
 }

@@ -9,7 +9,7 @@ import (
 
 // The guest keeps no record, and has no cache to warm.
 
-func (*Host) prefetch(*Scratch)                                                       {}
+func (*Host) prefetch(*Scratch, uint32, Prices)                                       {}
 func (*Host) prefetchSpares(*market)                                                  {}
 func (*Host) prefetchOwners(*market)                                                  {}
 func (*Host) prefetchMakers(*market, frame.Side)                                      {}

@@ -6,7 +6,6 @@ import (
 	"math/bits"
 
 	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/core/state"
 )
 
 // scout fetches cells ahead of their use. Execution would wait for each cache miss in turn, which takes 20 times as long as
@@ -15,15 +14,17 @@ import (
 //
 // It only reads, so a wrong guess costs nothing but time.
 type scout struct {
-	wanted [fetchGroup]*state.Cell
+	wanted [1024]uint64 // more than is asked for between two calls of pace, or else some are lost
 	count  uint
 
 	walks     []walk
+	purses    []purseSearch
 	holdings  []holdingSearch
 	next, now [goals][]search
 	pending   uint32 // a bit for each list of next that has any
 
 	height uint64 // of the frame
+	prices Prices
 	assets uint16 // the founding ones
 
 	// These bound what a frame's cancel-alls and takers spread into, by the work that could follow them.
@@ -56,8 +57,7 @@ const (
 	toFronts   // the same, and its best prices
 	toFront    // a side's best queue: its first orders, if they are within the limit
 	toMaker    // an order: all that its fill writes, and the next if lots are left
-	toPurse    // an account: its balances of the two assets in the key
-	toWallet   // the table of its other balances: the same
+	toWallet   // the table of an account's other balances: those of the two assets in the key
 	toOwner    // an account: the orders that a cancel-all removes
 	toPresence // its other bits of presence: the same
 	toAnnex    // an account's: the root of its index of references
@@ -67,82 +67,73 @@ const (
 
 // search is at a cell that has been asked for. Its goal says which fields it needs.
 type search struct {
-	at      *state.Cell
+	at      uint64
 	key     uint64 // in a trie, or lots
 	account uint32
 	link    link // that led here, or a limit's rank
 	market  uint16
 	count   uint16 // orders
 	side    uint8
+	sure    bool  // it is for a fill under way, and no guess
 	bits    uint8 // in which the keys of the orders that it wants can differ
 }
 
-// walk follows a key down a trie. It is at a fork that has been asked for, or at a cell of roots.
+// walk follows a key down a trie. It is at a fork that has been asked for, or at a cell of roots. Go keeps four fields in registers.
 type walk struct {
-	at        *fork
+	slot      uint64 // a cell's index, and then 4 bits for its entry
 	key, part uint64
-	market    uint16
-	entry     uint8
-	goal      goal
-	atRoot    bool
+	errand
 }
 
-// look returns a cell that is likely to be in the cache.
-func (h *Host) look(index uint64) *state.Cell {
-	if c := h.Find(index); c != nil {
-		return c
-	}
-	return h.Peek(index)
+type errand struct {
+	market uint16
+	goal   goal
+	atRoot bool
 }
 
 // fetch asks for a cell, which should not be read before the next round.
-func (h *Host) fetch(index uint64) *state.Cell {
-	c := h.Find(index)
-	if c == nil {
-		c = h.Peek(index)
-	}
-	if s := &h.scout; s.want(c) {
-		s.flush()
-	}
-	return c
-}
-
-func (s *scout) want(c *state.Cell) (full bool) {
-	s.wanted[s.count%fetchGroup] = c
+func (h *Host) fetch(index uint64) {
+	s := &h.scout
+	s.wanted[s.count%uint(len(s.wanted))] = index
 	s.count++
-	return s.count == fetchGroup
 }
 
-func (s *scout) flush() {
-	state.Prefetch(s.wanted[:s.count])
+// pace passes on what has been asked for, once that is a group.
+func (h *Host) pace() {
+	if h.scout.count >= fetchGroup {
+		h.flush()
+	}
+}
+
+//go:noinline
+func (h *Host) flush() {
+	s := &h.scout
+	h.Prefetch(s.wanted[:min(s.count, uint(len(s.wanted)))])
 	s.count = 0
 }
 
 // search returns one for the caller to fill in, before it starts another.
 func (h *Host) search(g goal, index uint64, market uint16) *search {
-	return h.scout.add(g, h.fetch(index), market)
-}
-
-func (s *scout) add(g goal, at *state.Cell, market uint16) *search {
-	s.pending |= 1 << g
-	s.next[g] = append(s.next[g], search{})
-	added := &s.next[g][len(s.next[g])-1]
-	added.at, added.market = at, market
+	h.fetch(index)
+	s := &h.scout
+	s.pending |= 1 << (g % 32)
+	list := &s.next[g]
+	*list = append(*list, search{})
+	added := &(*list)[len(*list)-1]
+	added.at, added.market = index, market
 	return added
 }
 
 func (h *Host) walk(g goal, at *site, root slot, key uint64) {
-	s := &h.scout
-	s.walks = append(s.walks, walk{})
-	w := &s.walks[len(s.walks)-1]
-	w.at, w.key, w.part, w.market = as[fork](h.fetch(at.at(root.cell))), key, at.first, at.number
-	w.entry, w.goal, w.atRoot = root.entry, g, true
+	index := at.at(root.cell)
+	h.fetch(index)
+	h.scout.walks = append(h.scout.walks, walk{index<<4 | uint64(root.entry), key, at.first, errand{at.number, g, true}})
 }
 
 // finishScouting takes every search to its end.
 func (h *Host) finishScouting() {
 	s := &h.scout
-	for s.flush(); int(s.pending)+len(s.walks)+len(s.holdings) > 0; s.flush() {
+	for h.flush(); int(s.pending)+len(s.walks)+len(s.purses)+len(s.holdings) > 0; h.flush() {
 		due := s.pending
 		for left := due; left != 0; left &= left - 1 {
 			g := bits.TrailingZeros32(left)
@@ -150,46 +141,38 @@ func (h *Host) finishScouting() {
 		}
 		s.pending = 0
 		h.stepWalks()
+		h.stepPurses()
 		h.stepHoldings()
 		for ; due != 0; due &= due - 1 {
-			g := goal(bits.TrailingZeros32(due))
-			for i := range s.now[g] {
-				h.advance(g, &s.now[g][i])
-			}
+			h.advance(goal(bits.TrailingZeros32(due)))
 		}
 	}
 }
 
 // stepWalks is most of the scout's work, so it makes few calls.
 func (h *Host) stepWalks() {
-	s, left := &h.scout, 0
-	walks := s.walks
+	walks, left := h.scout.walks, 0
 	for i := range walks {
 		w := &walks[i]
-		l := w.at[w.entry&15]
-		if l == 0 {
-			if !w.atRoot && (w.goal == toName || w.goal == toQueue) { // an insertion needs some key from below
-				h.followFirst(w.at, w.market)
-			}
-			continue
-		}
-		c := h.Find(l.ref().in(w.part))
-		if c == nil {
-			c = h.Peek(l.ref().in(w.part))
-		}
-		if s.want(c) {
-			s.flush()
-		}
-		if l.isFork() {
-			to := &walks[left]
-			to.at, to.key, to.part, to.market = as[fork](c), w.key, w.part, w.market
-			to.entry, to.goal, to.atRoot = l.digit(w.key), w.goal, false
+		f := as[fork](h.Peek(w.slot >> 4))
+		switch l := f[w.slot&15]; {
+		case l.isFork():
+			next, to := l.ref().in(w.part), &walks[left]
+			h.fetch(next)
+			to.slot, to.key, to.part, to.errand = next<<4|uint64(l.digit(w.key)), w.key, w.part, errand{w.market, w.goal, false}
 			left++
-		} else if w.goal > toName {
-			s.add(w.goal, c, w.market)
+		case l == 0:
+			if !w.atRoot && (w.goal == toName || w.goal == toQueue) { // an insertion needs some key from below
+				h.followFirst(f, w.market)
+			}
+		case w.goal > toName:
+			h.search(w.goal, ref(l).in(w.part), w.market)
+		default:
+			h.fetch(ref(l).in(w.part))
 		}
+		h.pace()
 	}
-	s.walks = walks[:left]
+	h.scout.walks = h.scout.walks[:left]
 }
 
 func (h *Host) followFirst(f *fork, market uint16) {
@@ -200,43 +183,45 @@ func (h *Host) followFirst(f *fork, market uint16) {
 	}
 }
 
-func (h *Host) advance(g goal, s *search) {
-	switch g {
-	case toQueue:
-		h.fetch(as[queueCell](s.at).newest.in(h.partOf(s.market)))
-	case toCancel:
-		h.scoutRemoval(s.market, as[restingCell](s.at))
-	case toOwned:
-		h.advanceAtOwned(s)
-	case toFirst:
-		h.followFirst(as[fork](s.at), s.market)
-	case toSpread:
-		h.spread(s)
-	case toEmptied:
-		h.scoutEmptied(s.market, s.side, as[queueCell](s.at))
-	case toStakes:
-		h.scoutBalances(uint64(s.account), as[marketCell](s.at).base(), as[marketCell](s.at).quote())
-	case toFronts:
-		h.advanceAtMarket(s)
-	case toFront:
-		h.advanceAtFront(s)
-	case toMaker:
-		h.advanceAtMaker(s)
-	case toPurse:
-		if owner := as[accountCell](s.at); owner.keepsInWallet(uint16(s.key>>16)) || owner.keepsInWallet(uint16(s.key)) {
-			h.search(toWallet, owner.wallet.in(walletRegion), 0).key = s.key
+// advance takes the searches of one goal a step on.
+func (h *Host) advance(g goal) {
+	list := h.scout.now[g]
+	for i := range list {
+		s := &list[i]
+		switch c := h.Peek(s.at); g {
+		case toQueue:
+			h.fetch(as[queueCell](c).newest.in(h.partOf(s.market)))
+		case toCancel:
+			h.scoutRemoval(s.market, as[restingCell](c))
+		case toOwned:
+			h.advanceAtOwned(s, as[restingCell](c))
+		case toFirst:
+			h.followFirst(as[fork](c), s.market)
+		case toSpread:
+			h.spread(s, as[fork](c))
+		case toEmptied:
+			h.scoutEmptied(s.market, s.side, as[queueCell](c))
+		case toStakes:
+			h.scoutBalances(uint64(s.account), as[marketCell](c).base(), as[marketCell](c).quote())
+		case toFronts:
+			h.advanceAtMarket(s, as[marketCell](c))
+		case toFront:
+			h.advanceAtFront(s, as[queueCell](c))
+		case toMaker:
+			h.advanceAtMaker(s, as[restingCell](c))
+		case toWallet:
+			h.fetch(as[table](c)[s.key>>16/4%16].in(walletRegion))
+			h.fetch(as[table](c)[s.key/4%16].in(walletRegion))
+		case toOwner:
+			h.advanceAtOwner(s, as[accountCell](c))
+		case toPresence:
+			h.scoutPresent(s, as[presenceCell](c))
+		case toAnnex:
+			h.followReference(as[annexCell](c)[s.account%annexesPerCell].references, s.key)
+		case toNode:
+			h.followReference(as[indexCell](c).children[s.key&3], s.key>>2)
 		}
-	case toWallet:
-		h.fetch(as[table](s.at)[s.key>>16/4%16].in(walletRegion))
-		h.fetch(as[table](s.at)[s.key/4%16].in(walletRegion))
-	case toOwner:
-		h.advanceAtOwner(s)
-	case toPresence:
-		h.advanceAtPresence(s)
-	case toAnnex:
-		h.followReference(as[annexCell](s.at)[s.account%annexesPerCell].references, s.key)
-	case toNode:
-		h.followReference(as[indexCell](s.at).children[s.key&3], s.key>>2)
+		h.pace()
 	}
 }
 
@@ -258,7 +243,7 @@ func (h *Host) descend(leaves int, account uint32, market uint16) []branch {
 				s.below = append(s.below, b)
 			} else {
 				at := h.site(b.market)
-				children := as[fork](h.look(at.at(b.link.ref())))[:]
+				children := as[fork](h.Peek(at.at(b.link.ref())))[:]
 				if b.link.shift() >= at.bitsWithin(market) {
 					children = children[b.link.digit(at.orderKey(account, 0)):][:1]
 				}
@@ -269,7 +254,7 @@ func (h *Host) descend(leaves int, account uint32, market uint16) []branch {
 					}
 				}
 			}
-			if len(s.below) >= leaves {
+			if h.pace(); len(s.below) >= leaves {
 				break
 			}
 		}

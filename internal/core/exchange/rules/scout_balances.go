@@ -2,10 +2,7 @@
 
 package rules
 
-import (
-	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/core/state"
-)
+import "github.com/tidewell/quayside/internal/core/frame"
 
 func marketIndex(market uint16) uint64 { return marketsStart + uint64(market%frame.MaxMarkets) }
 
@@ -16,7 +13,7 @@ func (h *Host) scoutStakes(market uint16, account uint32) {
 		h.search(toStakes, marketIndex(market), market).account = account
 		return
 	}
-	m := as[marketCell](h.look(marketIndex(market)))
+	m := as[marketCell](h.Peek(marketIndex(market)))
 	h.scoutBalances(uint64(account), m.base(), m.quote())
 }
 
@@ -38,9 +35,25 @@ func (h *Host) scoutBalances(account uint64, one, other uint16) {
 		h.searchHolding(uint32(account), other)
 		other = 0
 	}
-	if owner := h.fetch(accountIndex(account)); one|other != 0 {
-		h.scout.add(toPurse, owner, 0).key = uint64(one)<<16 | uint64(other)
+	if h.fetch(accountIndex(account)); one|other != 0 {
+		h.scout.purses = append(h.scout.purses, purseSearch{uint32(min(account, MaxAccountNumber)), one, other})
 	}
+}
+
+// purseSearch is at an account that has been asked for, and wants its balances of two founding assets.
+type purseSearch struct {
+	account    uint32
+	one, other uint16
+}
+
+func (h *Host) stepPurses() {
+	for _, p := range h.scout.purses {
+		if owner := as[accountCell](h.Peek(accountRegion | uint64(p.account))); owner.keepsInWallet(p.one) || owner.keepsInWallet(p.other) {
+			h.search(toWallet, owner.wallet.in(walletRegion), 0).key = uint64(p.one)<<16 | uint64(p.other)
+			h.pace()
+		}
+	}
+	h.scout.purses = h.scout.purses[:0]
 }
 
 func (a *accountCell) keepsInWallet(asset uint16) bool {
@@ -49,48 +62,37 @@ func (a *accountCell) keepsInWallet(asset uint16) bool {
 
 // holdingSearch is at a cell that has been asked for: first an account's annex, and then one of its index.
 type holdingSearch struct {
-	cell          *state.Cell
 	account       uint32
 	at            ref // 0 at the annex
 	asset, digits uint16
 }
 
 func (h *Host) searchHolding(account uint32, asset uint16) {
-	s := &h.scout
-	s.holdings = append(s.holdings, holdingSearch{})
-	at := &s.holdings[len(s.holdings)-1]
-	at.cell, at.account, at.asset, at.digits = h.fetch(annexIndex(account)), account, asset, asset
+	h.fetch(annexIndex(account))
+	h.scout.holdings = append(h.scout.holdings, holdingSearch{account, 0, asset, asset})
 }
 
 // stepHoldings takes each of those searches to its next cell.
 func (h *Host) stepHoldings() {
 	s, left := &h.scout, 0
 	holdings := s.holdings
-	for i := range holdings {
-		at := &holdings[i]
-		next, digits := ref(0), at.digits
-		if holding := as[holdingCell](at.cell); at.at == 0 {
-			next = *holdingsOf(as[annexCell](at.cell), at.account)
-		} else if holding.name.low == uint64(at.asset) {
+	for _, at := range holdings {
+		if at.at == 0 {
+			at.at = *holdingsOf(as[annexCell](h.Peek(annexIndex(at.account))), at.account)
+		} else if holding := as[holdingCell](h.Peek(at.at.in(holdingRegion))); holding.name.low == uint64(at.asset) {
 			*s.holdingFound(at.account, at.asset) = at.at
-		} else {
-			next, digits = holding.children[digits&3], digits>>2
-		}
-		if next == 0 {
 			continue
+		} else {
+			at.at, at.digits = holding.children[at.digits&3], at.digits>>2
 		}
-		c := h.Find(next.in(holdingRegion))
-		if c == nil {
-			c = h.Peek(next.in(holdingRegion))
-		}
-		to := &holdings[left]
-		to.cell, to.account, to.at, to.asset, to.digits = c, at.account, next, at.asset, digits
-		left++
-		if s.want(c) {
-			s.flush()
+		if at.at != 0 {
+			holdings[left] = at
+			left++
+			h.fetch(at.at.in(holdingRegion))
+			h.pace()
 		}
 	}
-	s.holdings = holdings[:left]
+	s.holdings = s.holdings[:left]
 }
 
 func (s *scout) holdingFound(account uint32, asset uint16) *ref {
@@ -108,8 +110,8 @@ func (h *Host) foundHolding(account uint32, asset uint16) uint64 {
 }
 
 // scoutReference starts the search for the place of the nth operation's reference, if the decoder has named it.
-func (h *Host) scoutReference(s *Scratch, n, account uint32, r *frame.Reference) {
-	if low, _, found := s.Name(n, r); found {
+func (h *Host) scoutReference(s *Scratch, n, account uint32) {
+	if low, found := s.NameStart(n); found {
 		to := h.search(toAnnex, annexIndex(account), 0)
 		to.account, to.key = account, low
 	}
@@ -134,6 +136,7 @@ func (h *Host) prefetchOwners(m *market) {
 func (h *Host) scoutOwners(m *market) {
 	for i := range m.count {
 		h.scoutBalances(uint64(m.changes[i].account), m.base(), m.quote())
+		h.pace()
 	}
 	h.finishScouting()
 }
@@ -141,6 +144,7 @@ func (h *Host) scoutOwners(m *market) {
 func (h *Host) prefetchDraws(draws []draw) {
 	for i := range draws {
 		h.scoutBalances(uint64(draws[i].account), draws[i].assets[1], draws[i].assets[2])
+		h.pace()
 	}
 	h.finishScouting()
 }

@@ -28,8 +28,7 @@ type makerScout struct {
 	searches [1 << guessBits]uint16 // the place of the search that starts at an order
 	runs     [1 << guessBits]fillRun
 
-	guessing bool // and not fetching for a fill
-	fills    uint32
+	fills uint32
 }
 
 // fillRun is the recent fills on one side of a book.
@@ -45,8 +44,7 @@ func guessAt(index uint64) uint64 {
 }
 
 // advanceAtFront adds a taker to the search for a queue's first makers.
-func (h *Host) advanceAtFront(s *search) {
-	queue := as[queueCell](s.at)
+func (h *Host) advanceAtFront(s *search, queue *queueCell) {
 	if queue.rank > uint64(s.link) || s.key == 0 {
 		return
 	}
@@ -61,9 +59,9 @@ func (h *Host) advanceAtFront(s *search) {
 	first.key, first.count = first.key+s.key, uint16(min(uint32(first.count)+makersEach, queue.orders, makersAhead))
 }
 
-func (h *Host) advanceAtMaker(s *search) {
-	order, part, ahead := as[restingCell](s.at), h.partOf(s.market), &h.scout
-	if ahead.makers.guessing {
+func (h *Host) advanceAtMaker(s *search, order *restingCell) {
+	part, ahead := h.partOf(s.market), &h.scout
+	if !s.sure {
 		if ahead.fills <= 0 {
 			return
 		}
@@ -72,7 +70,7 @@ func (h *Host) advanceAtMaker(s *search) {
 	}
 	if s.count > 1 && s.key > order.lots {
 		next := h.search(toMaker, order.newer.in(part), s.market)
-		next.link, next.key, next.count = link(order.newer), s.key-order.lots, s.count-1
+		next.link, next.key, next.count, next.sure = link(order.newer), s.key-order.lots, s.count-1, s.sure
 	}
 	h.scoutOrder(toLeaf, s.market, order.account(), order.id)
 	h.scoutStakes(s.market, order.account())
@@ -85,7 +83,7 @@ func (h *Host) prefetchMakers(m *market, side frame.Side) {
 	s := &h.scout.makers
 	s.fills++
 	best := m.front[side&1]
-	index := m.at(as[queueCell](h.look(m.at(best))).oldest)
+	index := m.at(as[queueCell](h.Peek(m.at(best))).oldest)
 	if seen := &s.foreseen[guessAt(index)]; *seen == uint32(index) {
 		return
 	}
@@ -106,13 +104,13 @@ func (h *Host) prefetchMakers(m *market, side frame.Side) {
 func (h *Host) scoutMakers(m *market, side frame.Side, orders uint32) {
 	s, best := &h.scout, m.front[side&1]
 	s.layer = append(s.layer[:0], branch{link(best), m.number})
-	if as[queueCell](h.look(m.at(best))).orders < orders {
-		s.layer[0].link = as[fork](h.look(m.at(m.roots)))[side&1]
+	if as[queueCell](h.Peek(m.at(best))).orders < orders {
+		s.layer[0].link = as[fork](h.Peek(m.at(m.roots)))[side&1]
 	}
 	for _, b := range h.descend(int(orders), 0, m.number) {
-		queue := as[queueCell](h.look(m.at(b.link.ref())))
+		queue := as[queueCell](h.Peek(m.at(b.link.ref())))
 		first := h.search(toMaker, m.at(queue.oldest), m.number)
-		first.key, first.count = math.MaxUint64, uint16(min(queue.orders, orders))
+		first.key, first.count, first.sure = math.MaxUint64, uint16(min(queue.orders, orders)), true
 		if orders -= uint32(first.count); orders == 0 {
 			break
 		}

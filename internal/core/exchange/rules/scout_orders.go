@@ -2,42 +2,49 @@
 
 package rules
 
-import "github.com/tidewell/quayside/internal/core/frame"
+import (
+	"github.com/tidewell/quayside/internal/core/exchange/decoded"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
 
 // scoutPlacement starts the searches of an order or a replacement.
-func (h *Host) scoutPlacement(account uint32, op *frame.Op) {
-	at, name := h.site(op.Market), toName
+func (h *Host) scoutPlacement(account uint32, op *decoded.Brief) {
+	var at site
+	at.locate(op.Where, h.founded)
+	name, side, lots := toName, op.Side(), op.Size
 	if op.Kind == frame.Replace {
 		name = toCancel
 	}
-	h.walk(name, &at, ordersOf(account), at.orderKey(account, op.OrderID))
-	if op.Kind == frame.Replace || op.TimeInForce.Rests() {
+	h.walk(name, &at, ordersOf(account), at.orderKey(account, op.ID))
+	if op.Kind == frame.Replace || op.TimeInForce().Rests() {
 		h.fetch(sweepIndex(account))
-		h.walk(toQueue, &at, at.pricesOf(op.Side), uint64(rank(op.Side, uint32(op.Price))))
+		h.walk(toQueue, &at, at.pricesOf(side), uint64(rank(side, uint32(op.Target))))
 	}
-	h.fetchPresence(op.Market, account)
-	var founding search
-	s := &founding
+	if op.TimeInForce() == frame.PostOnly {
+		lots = 0
+	}
+	h.fetchPresence(op.Where, account)
+	other, limit := uint8(side.Opposite()), link(rank(side.Opposite(), uint32(op.Target)))
 	if at.isListed {
-		s = h.search(toFronts, marketIndex(op.Market), op.Market)
+		s := h.search(toFronts, marketIndex(op.Where), op.Where)
+		s.account, s.side, s.link, s.key = account, other, limit, lots
+		return
 	}
-	s.account, s.side, s.link, s.key = account, uint8(op.Side.Opposite()), link(rank(op.Side.Opposite(), uint32(op.Price))), op.Lots
-	if op.TimeInForce == frame.PostOnly {
-		s.key = 0
-	}
-	if !at.isListed {
-		s.at, s.market = h.look(marketIndex(op.Market)), op.Market
-		h.advanceAtMarket(s)
+	// The founding markets are few, so their best prices are in the cache.
+	m := as[marketCell](h.Peek(marketIndex(op.Where)))
+	h.scoutBalances(uint64(account), m.base(), m.quote())
+	if front := m.front[other&1]; lots != 0 && front != 0 {
+		if queue := as[queueCell](h.Peek(at.at(front))); queue.rank <= uint64(limit) {
+			h.advanceAtFront(&search{market: op.Where, side: other, link: limit, key: lots}, queue)
+		}
 	}
 }
 
-// advanceAtMarket is for an order that could take so many lots of a side.
-func (h *Host) advanceAtMarket(s *search) {
-	m, part := as[marketCell](s.at), h.partOf(s.market)
+// advanceAtMarket is for an order that could take so many lots of a listed market's side.
+func (h *Host) advanceAtMarket(s *search, m *marketCell) {
+	part := h.partOf(s.market)
 	h.scoutBalances(uint64(s.account), m.base(), m.quote())
-	if s.market >= h.founded {
-		h.fetch(m.front[(s.side+1)&1].in(part))
-	}
+	h.fetch(m.front[(s.side+1)&1].in(part))
 	if front := m.front[s.side&1]; front != 0 {
 		to := h.search(toFront, front.in(part), s.market)
 		to.side, to.link, to.key = s.side, s.link, s.key
@@ -46,7 +53,8 @@ func (h *Host) advanceAtMarket(s *search) {
 
 // scoutOrder starts the walk to an order by its name.
 func (h *Host) scoutOrder(g goal, market uint16, account, id uint32) {
-	at := h.site(market)
+	var at site
+	at.locate(market, h.founded)
 	h.walk(g, &at, ordersOf(account), at.orderKey(account, id))
 }
 
@@ -84,10 +92,10 @@ func (h *Host) prefetchSpares(m *market) {
 	if m.spare == 0 {
 		return
 	}
-	list := as[spareCell](h.look(m.at(m.spare)))
+	list := as[spareCell](h.Peek(m.at(m.spare)))
 	for _, r := range list.cells {
 		h.fetch(m.at(r))
 	}
 	h.fetch(m.at(list.next))
-	h.finishScouting()
+	h.flush()
 }

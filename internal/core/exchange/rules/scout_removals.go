@@ -27,20 +27,18 @@ func (h *Host) scoutCancelAll(market uint16, account uint32) {
 	h.search(toOwner, accountRegion|uint64(account), market).account = account
 }
 
-func (h *Host) advanceAtOwner(s *search) {
-	owner, to := as[accountCell](s.at), search{account: s.account, market: s.market}
+func (h *Host) advanceAtOwner(s *search, owner *accountCell) {
+	to := search{account: s.account, market: s.market}
 	to.key, to.count = uint64(owner.orders), owner.openOrders
 	switch {
 	case owner.openOrders == 0:
 	case h.bitOf(s.market) < marketsPerWord, s.market == frame.AllMarkets && bits.OnesCount64(to.key) == int(to.count):
 		h.scoutPresent(&to, &presenceCell{})
 	default:
-		to.at = h.fetch(presenceIndex(s.account))
-		*h.scout.add(toPresence, nil, 0) = to
+		to.at = presenceIndex(s.account)
+		*h.search(toPresence, to.at, 0) = to
 	}
 }
-
-func (h *Host) advanceAtPresence(s *search) { h.scoutPresent(s, as[presenceCell](s.at)) }
 
 // scoutPresent is given the account's first word of presence, and its count of orders.
 func (h *Host) scoutPresent(s *search, others *presenceCell) {
@@ -97,8 +95,8 @@ func (h *Host) scoutOwned(market uint16, account uint32, ownBits uint, count uin
 }
 
 // spread is at a fork, or with no link at a cell of roots.
-func (h *Host) spread(s *search) {
-	switch f := as[fork](s.at); {
+func (h *Host) spread(s *search, f *fork) {
+	switch {
 	case s.link == 0:
 		h.spreadTo(s, f[ordersOf(s.account).entry])
 	case s.link.shift() >= uint(s.bits):
@@ -128,8 +126,8 @@ func (h *Host) spreadTo(from *search, l link) {
 }
 
 // advanceAtOwned learns from an order which market of its part it is in.
-func (h *Host) advanceAtOwned(s *search) {
-	order, at := as[restingCell](s.at), h.site(s.market)
+func (h *Host) advanceAtOwned(s *search, order *restingCell) {
+	at := h.site(s.market)
 	if order.account() != s.account {
 		return
 	}
@@ -146,7 +144,7 @@ func (x *exchange) expectRemovals(market uint16) {
 	r := &h.scout.removals
 	r.market, r.left = market, math.MaxInt
 	switch {
-	case as[accountCell](h.look(accountRegion|uint64(x.account))).openOrders <= fewOrders && h.scout.branches > 0:
+	case as[accountCell](h.Peek(accountRegion|uint64(x.account))).openOrders <= fewOrders && h.scout.branches > 0:
 	case market == frame.AllMarkets:
 		x.scoutRemovals()
 	default:
@@ -166,13 +164,13 @@ func (x *exchange) prefetchRemovals(last bool) {
 func (x *exchange) scoutRemovals() {
 	h := x.host
 	s, r := &h.scout, &h.scout.removals
-	affordable := min(x.work.spare, frame.TxWork-min(x.work.used+x.work.setAside, frame.TxWork)) / CancelWork
+	affordable := min(x.work.spare/x.work.removalPrice(), (frame.TxWork-min(x.work.used+x.work.setAside, frame.TxWork))/CancelWork)
 	if r.left = int(min(affordable, removalsAhead)); r.left == 0 {
 		return
 	}
-	first, root := as[accountCell](h.look(accountRegion|uint64(x.account))).orders, ordersOf(x.account)
+	first, root := as[accountCell](h.Peek(accountRegion|uint64(x.account))).orders, ordersOf(x.account)
 	r.markets, s.layer = r.markets[:0], s.layer[:0]
-	for market := range h.presentIn(r.market, uint32(first), &as[presenceCell](h.look(presenceIndex(x.account)))[x.account%2]) {
+	for market := range h.presentIn(r.market, uint32(first), &as[presenceCell](h.Peek(presenceIndex(x.account)))[x.account%2]) {
 		h.fetch(root.cell.in(h.partOf(market)))
 		if r.markets = append(r.markets, market); len(r.markets) == r.left {
 			break
@@ -180,7 +178,7 @@ func (x *exchange) scoutRemovals() {
 	}
 	h.finishScouting()
 	for _, market := range r.markets {
-		if l := as[fork](h.look(root.cell.in(h.partOf(market))))[root.entry]; l != 0 {
+		if l := as[fork](h.Peek(root.cell.in(h.partOf(market))))[root.entry]; l != 0 {
 			h.fetch(l.ref().in(h.partOf(market)))
 			s.layer = append(s.layer, branch{l, market})
 		}
@@ -188,13 +186,14 @@ func (x *exchange) scoutRemovals() {
 	staked := uint16(frame.AllMarkets)
 	for _, b := range h.descend(r.left, x.account, r.market) {
 		at := h.site(b.market)
-		order := as[restingCell](h.look(at.at(b.link.ref())))
+		order := as[restingCell](h.Peek(at.at(b.link.ref())))
 		market := at.marketOf(order.holder)
 		h.scoutRemoval(market, order)
 		if market != staked {
 			h.scoutStakes(market, x.account)
 		}
 		staked = market
+		h.pace()
 	}
 	h.finishScouting()
 }

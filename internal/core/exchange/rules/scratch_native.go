@@ -11,10 +11,9 @@ import (
 type Scratch struct {
 	turnScratch
 	*decoded.Frame
-	scout   *Host // it fetches for the operations from scouted on, when they are reached
-	scouted uint32
-	current uint32  // the operation that was last read
-	ahead   []uint8 // the transactions that the scout has yet to finish
+	scout *Host
+	lookahead
+	current uint32 // the operation that was last read
 }
 
 func (s *Scratch) transactions(frame.Kind, []byte) (entries []frame.Entry, edition uint32, wellFormed bool) {
@@ -45,7 +44,7 @@ func (r *opReader) Next(op *frame.Op) bool {
 	}
 	s := r.frame
 	if r.next >= s.scouted && r.scouts {
-		s.scout.scoutFrom(s, r.next)
+		s.scout.scoutWindow(s, r.next)
 	}
 	s.OpAt(r.next, op)
 	s.current = r.next
