@@ -2,8 +2,6 @@ package sequencer
 
 import (
 	"context"
-	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -237,16 +235,6 @@ func TestAGatewayThatLosesAnswersAndLeadersRefusesNothingThatItPassedOn(t *testi
 	}
 }
 
-// counter reads one of a node's metrics.
-func (c *cluster) counter(node int, name string) (value float64) {
-	response, err := serve.NewClient().Get(serve.URL(c.members[node].cfg.Listen) + "/metrics")
-	check(err)
-	defer response.Body.Close()
-	_, rest, _ := strings.Cut(string(must(io.ReadAll(response.Body))), "\n"+metricPrefix+name+" ")
-	must(fmt.Sscan(rest, &value))
-	return value
-}
-
 func TestFollowersCheckAGatewaysSignaturesForTheLeader(t *testing.T) {
 	t.Parallel()
 	c := startClusterWith(t, steadilyGated)
@@ -268,9 +256,9 @@ func TestFollowersCheckAGatewaysSignaturesForTheLeader(t *testing.T) {
 	}
 	late := frame.Sign(key, c.record.chain, frame.DomainSequenced, accounts, 0, []frame.Op{{Kind: frame.CancelAll}})
 	sparedBy := func(follower int, last []byte, want api.Refusal_Code) bool {
-		checked, vouched := c.counter(leader, "signatures_total"), c.counter(follower, "vouched_total")
+		checked, vouched := c.metric(leader, "rechecked_total"), c.metric(follower, "vouched_total")
 		send(last, want)
-		return c.counter(leader, "signatures_total") == checked && c.counter(follower, "vouched_total") > vouched
+		return c.metric(leader, "rechecked_total") == checked && c.metric(follower, "vouched_total") > vouched
 	}
 	for _, pair := range [][2]int{{a, b}, {b, a}} {
 		c.members[g].toPeer[pair[0]].set(frozen)

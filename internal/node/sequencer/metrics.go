@@ -43,6 +43,7 @@ func (n *node) registerMetrics(registry prometheus.Registerer) prometheus.Regist
 		func() uint64 { return n.replica.Log().Adoptions })
 	gauge("foreign_chunk", "The number of the last such chunk, or 0.", func() float64 { return float64(n.replica.Log().Adopted()) })
 	gauge("lost_histories", "Folders of data that the node set aside when a restore lost blocks.", func() float64 { return float64(n.lookout.SetAsideCount()) })
+	counter("rechecked_total", "Gateways' signatures that came to this node, as the leader, with no voucher.", n.gate.Rechecked)
 	counter("vouched_total", "Signatures that this node has checked for gateways, to spare the leader.", n.notary.Vouched)
 	counter("rebuilds_total", "Times that this node has built its provisional state.", n.preview.Rebuilds)
 	counter("misses_total", "Times that a block ran a stamped chunk otherwise than this node had foreseen.", n.preview.Misses)

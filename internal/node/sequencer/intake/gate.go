@@ -107,7 +107,7 @@ type Gate struct {
 	leader                        leaderNews
 	advice, reconnections         advice
 	queue                         *queue
-	checked                       atomic.Uint64
+	checked, rechecked            atomic.Uint64
 	asked                         atomic.Int64 // the weight of the unanswered questions
 	waryUntil                     atomic.Int64 // see [waryTime]
 	rechecking                    sync.Map     // each [Rechecker.cores], by key
