@@ -94,6 +94,11 @@ func SpanOf(s Spread, txs []frame.Entry, turn frame.Turn) (span, work uint32) {
 	return rules.SpanOf(s, txs, turn)
 }
 
+// PricesOf returns those of a new chain.
+func PricesOf(s Setup) Prices {
+	return rules.PricesOf(s.Edition, uint64(len(s.Markets)), uint64(s.Assets))
+}
+
 // SignerKey finds the public key that a transaction names, before its frame is executed.
 // It returns false if the frame's block may not name that key; the frame is then not authentic.
 func SignerKey(h *Host, first bool, index uint64, public *[32]byte) bool {

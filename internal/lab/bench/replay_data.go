@@ -48,7 +48,11 @@ func newPostedData(ctx context.Context, cfg ReplayConfig) (*postedData, error) {
 	if cfg.Hostile.Attack != "" {
 		return d, d.addAttack(ctx, cfg)
 	}
-	generator, err := d.population.NewGenerator(workload.Config{Chain: d.chain, Mix: cfg.Mix, Skew: cfg.Skew, OpsPerTx: cfg.OpsPerTx})
+	traffic := workload.Config{Chain: d.chain, Mix: cfg.Mix, Skew: cfg.Skew, OpsPerTx: cfg.OpsPerTx}
+	if cfg.Edition >= 4 { // earlier editions all get the same traffic, so that they can be compared
+		traffic.Edition = cfg.Edition
+	}
+	generator, err := d.population.NewGenerator(traffic)
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,7 @@ import (
 var (
 	benchAccounts = flag.Int("accounts", 100_000, "how many accounts the benchmark has")
 	benchCaps     = flag.String("caps", "400k", "the named caps that its blocks fill")
+	benchEdition  = flag.Uint("edition", exchange.Edition, "of the rules")
 	benchSwell    = flag.Int("swell", 0, "the percentage of the state's room that it first uses up")
 	benchWidth    = flag.Uint("width", 0, "the chain's, for the trick turns")
 	benchTricks   = flag.String("tricks", "{}", `in JSON, such as {"turns": 512}`)
@@ -40,7 +41,7 @@ func eachAttack(b *testing.B, run func(*testing.B, arena)) {
 	limits := genesis.DefaultLimits()
 	limits.UseSize(size)
 	cfg := Config{Population: workload.NewPopulation(1, *benchAccounts), Setup: workload.Setup(), Resting: math.MaxInt, Swell: *benchSwell, Seed: 1}
-	cfg.Setup.Width, cfg.ForgedEvery = uint32(*benchWidth), 16
+	cfg.Setup.Edition, cfg.Setup.Width, cfg.ForgedEvery = uint32(*benchEdition), uint32(*benchWidth), 16
 	require.NoError(b, json.Unmarshal([]byte(*benchTricks), &cfg.Tricks))
 	for _, cfg.Attack = range Attacks() {
 		b.Run(string(cfg.Attack), func(b *testing.B) {

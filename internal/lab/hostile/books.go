@@ -117,7 +117,11 @@ func (o *Operator) bookTx(attack Attack) tx {
 	t := o.quotes(attack, o.move(&m.free, &m.quoted), op)
 	m.resting += len(t.ops)
 	if !attack.isNear() {
-		t.extra = len(t.ops) * exchange.FillWork
+		t.far = len(t.ops)
+	}
+	// Each id is behind one more fork than the last, and another account's orders may add one.
+	if t.deep = max(len(t.ops)-1-exchange.ShallowForks, 0); attack.usesGrants() {
+		t.granted = len(t.ops)
 	}
 	return t
 }
@@ -136,7 +140,7 @@ func (o *Operator) empty(attack Attack, m *market, op frame.Op) tx {
 		looks := min(sweepLots, m.resting)
 		op.Kind, op.Side, op.TimeInForce = frame.PlaceOrder, frame.Buy, frame.FillOrKill
 		op.Price, op.Lots = 1<<(4*sweptDigits), uint64(looks+1)
-		return tx{o.dealers[0], []frame.Op{op}, looks * exchange.FillWork}
+		return tx{o.dealers[0], []frame.Op{op}, counted{fills: looks}}
 	}
 	if attack.buys() {
 		return o.buy(m, op)
@@ -146,16 +150,16 @@ func (o *Operator) empty(attack Attack, m *market, op frame.Op) tx {
 	switch attack {
 	case Singles:
 		op.Kind, op.OrderID = frame.Cancel, 1
-		return tx{o.move(&m.quoted, &m.free), []frame.Op{op}, 0}
+		return tx{o.move(&m.quoted, &m.free), []frame.Op{op}, counted{}}
 	case Removals:
 		op.Kind, op.Account = frame.RemoveEnded, o.accountOf(o.move(&m.ended, &m.free))
 		return o.quotes(attack, o.anyone(), op)
 	case Ended:
 		key := o.move(&m.ended, &m.free)
-		return tx{key, []frame.Op{{Kind: frame.Sweep, Key: key}}, orders * exchange.FillWork}
+		return tx{key, []frame.Op{{Kind: frame.Sweep, Key: key}}, counted{fills: orders}}
 	}
 	op.Kind = frame.CancelAll
-	t := tx{o.move(&m.quoted, &m.free), []frame.Op{op}, orders * exchange.CancelWork}
+	t := tx{o.move(&m.quoted, &m.free), []frame.Op{op}, counted{removals: orders}}
 	if o.Echoes {
 		t.ops = slices.Repeat(t.ops, 3)
 	}
@@ -171,13 +175,16 @@ func (o *Operator) buy(m *market, op frame.Op) tx {
 	}
 	op.Kind, op.Side, op.TimeInForce = frame.PlaceOrder, frame.Buy, frame.ImmediateOrCancel
 	op.OrderID, op.Price, op.Lots = 3, 1<<(4*sweptDigits), uint64(lots)
-	return tx{o.dealer(), []frame.Op{op}, lots * exchange.FillWork}
+	return tx{o.dealer(), []frame.Op{op}, counted{fills: lots}}
 }
 
 // grant gives a trading key more than it can use.
 func (o *Operator) grant(key uint64, op frame.Op) tx {
 	op.Kind, op.Key, op.Price, op.Lots, op.Amount = frame.Grant, key, 1, 1<<27, 1<<34
-	return tx{o.accountOf(key), []frame.Op{op}, 0}
+	if o.Attack.listsQuotes() { // so crowd fees have their own limit
+		op.MaxFee = ample - 1
+	}
+	return tx{o.accountOf(key), []frame.Op{op}, counted{}}
 }
 
 // anchor opens a market's next near prices.
@@ -187,7 +194,7 @@ func (o *Operator) anchor(m *market, op frame.Op) tx {
 		m.anchors++
 		return op
 	})
-	t.extra = len(t.ops) * exchange.FillWork
+	t.far = len(t.ops)
 	return t
 }
 

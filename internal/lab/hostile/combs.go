@@ -63,7 +63,7 @@ func (o *Operator) combTx() tx {
 		kind = frame.Cancel
 	}
 	near, nth := uint64(o.nearPrices()), 0
-	return o.repeat(o.comber(dealer), each, func() frame.Op {
+	t := o.repeat(o.comber(dealer), each, func() frame.Op {
 		op := inMarket(first + nth%markets)
 		op.Kind, op.OrderID, op.Price = kind, uint32(nth/markets)<<(4*(digits-1))|tooth, nearFrom+o.rng.Uint64N(near)
 		if o.Attack.isInLanes() {
@@ -75,27 +75,8 @@ func (o *Operator) combTx() tx {
 		nth++
 		return op
 	})
-}
-
-// hogTx leaves each turn's first market to the combs. In the others one dealer keeps replacing its oldest order, so its shard has most letters.
-func (o *Operator) hogTx() tx {
-	markets := len(o.books.markets)
-	if len(o.drafts) == 0 || o.ended || len(o.drafts[len(o.drafts)-1].bodies)%max(o.round(), 2) == 0 || o.books.markets[markets-1].anchors < o.nearPrices() {
-		return o.combTx()
+	if kind == frame.PlaceOrder && step > exchange.ShallowForks {
+		t.deep = each
 	}
-	const spreadIDs = 2654435761
-	_, each := o.combShape()
-	market, kept := o.anyMarket(), min(5000, o.room()/60)&^1 // which fit beside the combs, and in one account
-	return o.repeat(o.dealers[len(o.dealers)-1], each/markets, func() frame.Op {
-		op, nth := inMarket(market), o.swaps[market]
-		o.swaps[market]++
-		op.Kind, op.Price = frame.PlaceOrder, nearFrom+o.rng.Uint64N(uint64(o.nearPrices()))
-		if nth >= kept && nth%2 == 0 {
-			op.Kind, nth = frame.Cancel, (nth-kept)/2
-		} else if nth >= kept {
-			nth = kept + (nth-kept)/2
-		}
-		op.OrderID = uint32(nth+1) * spreadIDs
-		return op
-	})
+	return t
 }

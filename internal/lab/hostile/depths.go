@@ -9,7 +9,7 @@ import (
 func (p preparer) deepenPrices() {
 	const forked, each = 2, 3 // digits
 	for n := range (digits - forked) / each {
-		account := p.partner(1 + n)
+		account := p.dealers[1] ^ uint64(1+n)
 		deposits := []frame.Placed{deposit(account, exchange.FeeAsset, ample)}
 		for lane := lanesEach; lane < p.lanes(); lane++ {
 			deposits = append(deposits, deposit(account, lane, each))
@@ -22,7 +22,7 @@ func (p preparer) deepenPrices() {
 				digit++
 				return op
 			})
-			t.extra = each * exchange.FillWork
+			t.far = each
 			return t
 		})
 	}
@@ -38,7 +38,6 @@ func (p preparer) hireCombers() {
 		nth := 0
 		return p.repeat(p.holders[dealer], each, func() frame.Op {
 			op := p.grant(p.comber(dealer), inMarket(p.laneOf(dealer, nth))).ops[0]
-			op.MaxFee = ample - 1
 			nth++
 			return op
 		})

@@ -39,7 +39,7 @@ func (p preparer) restBait() {
 			nth++
 			return frame.Op{Kind: frame.PlaceOrder, Market: uint16(p.baitLane(dealer, nth-1)), Side: frame.Buy, Price: price, Lots: 1}
 		})
-		t.extra = len(t.ops) * exchange.FillWork
+		t.far = len(t.ops)
 		return t
 	})
 }

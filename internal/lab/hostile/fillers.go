@@ -21,7 +21,7 @@ const (
 	paddingSize = 2
 	// fillerSize is the most that a transaction takes in a frame, apart from its operations: a key, a number, a last block and a point.
 	fillerSize = 4 + 2 + 2 + frame.PointSize
-	// longAgo is a last block that has always passed. From edition 2, only an expired transaction may declare no work.
+	// longAgo is a last block that has always passed. In editions 2 and 3, only an expired transaction may declare no work.
 	longAgo = 1
 )
 
@@ -64,13 +64,14 @@ func (o *Operator) addFiller(forged, young bool, count int, ops []frame.Op, work
 	if o.Setup.Edition >= 2 {
 		last = longAgo
 	}
+	runs := !forged && o.Setup.Edition < 4
 	if young && o.fresh != 0 {
 		o.add(o.fresh, frame.AppendExpiringBody(nil, o.fresh, 0, last, ops), workEach)
 		count--
 	}
 	for range count {
 		key := o.nextIdle()
-		o.add(key, o.body(key, last, ops, !forged), workEach)
+		o.add(key, o.body(key, last, ops, runs), workEach)
 	}
 }
 
@@ -94,6 +95,9 @@ func (o *Operator) addDecoys(busy uint64, work uint32, bytes int) {
 	if key := o.nextIdle(); key != busy && bytes >= size {
 		o.add(key, o.body(key, 0, []frame.Op{cheapest}, true), exchange.BaseWork)
 		o.add(o.dealers[0], frame.AppendBody(nil, o.dealers[0], math.MaxUint32, all), exchange.BaseWork)
+	}
+	if o.Setup.Edition >= 4 { // what has expired pays for all that is fetched for it
+		return
 	}
 	for range min(bytes/size-1, decoys, int(work)*frame.MaxSignatures/decoyWork+1) {
 		if key := o.nextIdle(); key != busy {

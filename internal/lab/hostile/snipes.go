@@ -3,7 +3,6 @@ package hostile
 import (
 	"slices"
 
-	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 )
 
@@ -56,14 +55,14 @@ func (o *Operator) snipeTx() tx {
 		s.due, s.taken[dealer] = s.due[1:], nil
 		return o.repeat(o.dealers[1+dealer], len(combs), func() frame.Op { n++; return place(dealer, combs[n], teeth-1) })
 	}
-	extra := 0
+	fills := 0
 	t := o.repeat(o.dealers[0], min(takes, s.ready), func() frame.Op {
 		lane := 0
 		for len(s.queues[lane]) < 2 { // the price stays open
 			lane = lanesEach + o.rng.IntN(o.lanes()-lanesEach)
 		}
-		if extra += exchange.FillWork; !s.warm[lane] {
-			extra, s.warm[lane] = extra+exchange.FillWork, true
+		if fills++; !s.warm[lane] {
+			fills, s.warm[lane] = fills+1, true
 		}
 		s.ready--
 		met := s.queues[lane][0]
@@ -73,6 +72,6 @@ func (o *Operator) snipeTx() tx {
 		}
 		return frame.Op{Kind: frame.PlaceOrder, Market: uint16(lane), Side: frame.Buy, TimeInForce: frame.ImmediateOrCancel, OrderID: 99, Price: lanePrices[0], Lots: 1}
 	})
-	t.extra = extra
+	t.fills = fills
 	return t
 }

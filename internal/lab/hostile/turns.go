@@ -13,20 +13,10 @@ func (c Config) Gain() float64 {
 	switch {
 	case c.Turns == 0:
 		return 1
-	case c.Attack == Quartet:
-		return 4.0 * exchange.Groups / (3*exchange.Groups + 1)
 	case c.Attack.isInLanes():
 		return 4 * width / (3*width + 1)
 	}
 	return width
-}
-
-// round returns after how many transactions the attack has given each of its markets the same work.
-func (o *Operator) round() int {
-	if o.Attack == Quartet {
-		return 2 * exchange.Groups
-	}
-	return int(o.Setup.Width)
 }
 
 // anyMarket returns that of the next transaction.
@@ -43,11 +33,11 @@ func (o *Operator) anyMarket() int {
 }
 
 // joinTurn is for the transaction that was last added. If that cannot be in a turn, its frame has none.
-func (o *Operator) joinTurn(extra int) {
+func (o *Operator) joinTurn(extra uint32) {
 	d := &o.drafts[len(o.drafts)-1]
 	tx, err := frame.ParseBody(d.bodies[len(d.bodies)-1])
 	if err == nil && tx.Desk != frame.NoDesk && (tx.Desk.IsMarket() || int(tx.Desk.Number()) < o.Setup.Assets) {
-		tx.Extra = uint32(extra)
+		tx.Extra = extra
 		d.turn = append(d.turn, tx.Entry)
 	}
 	size := frame.MaxExtraSize
@@ -55,7 +45,7 @@ func (o *Operator) joinTurn(extra int) {
 		size += frame.MaxTurnSize
 	}
 	d.size, o.left.bytes = d.size+size, o.left.bytes-size
-	o.ended = float64(d.work) >= float64(o.Turns)*o.Gain() && len(d.bodies)%o.round() == 0
+	o.ended = float64(d.work) >= float64(o.Turns)*o.Gain() && len(d.bodies)%int(o.Setup.Width) == 0
 }
 
 // endTurn has the last frame declare only its span, if that is less.

@@ -192,13 +192,16 @@ func (g *Generator) Next(buffer []byte) Tx {
 func (g *Generator) Frame(count int) []byte {
 	count = min(max(count, 1), frame.MaxSignatures)
 	txs, challenges, scalars := make([][]byte, 0, count), make([]sig.Challenge, 0, count), make([][32]byte, 0, count)
-	size, work := frame.Overhead, uint32(0)
+	size, work, most := frame.Overhead, uint32(0), uint32(frame.MaxFrameWork)
+	if g.config.Edition >= 4 {
+		most = frame.SafeFrameWork
+	}
 	for len(txs) < count {
 		if g.held == nil {
 			g.held = g.Next(nil).Bytes
 		}
 		txWork := ampleWork(g.ops)
-		if size+frame.PostedSize(g.held) > frame.MaxFrameSize || work+txWork > frame.MaxFrameWork {
+		if size+frame.PostedSize(g.held) > frame.MaxFrameSize || work+txWork > most {
 			break
 		}
 		size, work = size+frame.PostedSize(g.held), work+txWork

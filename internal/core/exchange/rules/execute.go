@@ -39,9 +39,7 @@ func (x *exchange) begin(h *Host, first bool) {
 	h.Load(paramsIndex, raw(&x.params))
 	h.Load(listedIndex, raw(&x.wasListed))
 	x.counters, x.listed, h.founded = x.loaded, x.wasListed, uint16(x.params.markets)
-	if x.since(4) {
-		x.prices = x.params.prices()
-	}
+	x.prices = PricesOf(h.edition(), x.params.markets, x.params.assets)
 	if first {
 		x.ageKeys()
 		x.counters.usableAccounts, x.counters.usableKeys = x.counters.accounts, x.counters.keys

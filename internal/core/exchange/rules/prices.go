@@ -44,9 +44,12 @@ const (
 // Prices says which transactions of a chain are plain. With the zero value none is, as before edition 4.
 type Prices struct{ plain frame.Reach }
 
-func (p *params) prices() (prices Prices) {
-	prices.plain.Markets, prices.plain.Assets = uint8(min(p.markets, PlainMarkets)), uint8(p.assets)
-	return prices
+// PricesOf returns those of a chain that has an edition, and was founded with so many markets and assets.
+func PricesOf(edition uint32, markets, assets uint64) (p Prices) {
+	if edition >= 4 {
+		p.plain.Markets, p.plain.Assets = uint8(min(markets, PlainMarkets)), uint8(assets)
+	}
+	return p
 }
 
 // IsPlain reports whether a transaction pays less than its work.

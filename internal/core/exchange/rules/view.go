@@ -262,10 +262,8 @@ func (v View) Width() uint32 {
 
 // Prices returns those in force.
 func (v View) Prices() Prices {
-	if p := read[params](v, paramsIndex); p.edition >= 4 {
-		return p.prices()
-	}
-	return Prices{}
+	p := read[params](v, paramsIndex)
+	return PricesOf(p.edition, p.markets, p.assets)
 }
 
 // Spread returns what [SpanOf] needs.
