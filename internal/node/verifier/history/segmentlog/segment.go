@@ -152,7 +152,7 @@ func (l *Log) rescan(s *segment) error {
 
 // seal moves the index to disk. The meta file comes last, and says that the others are whole.
 func (s *segment) seal() error {
-	if err := s.log.Sync(); err != nil {
+	if err := disk.SyncGently(s.log, s.size); err != nil {
 		return err
 	}
 	sealed := *s

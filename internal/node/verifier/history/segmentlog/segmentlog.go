@@ -219,7 +219,7 @@ func (l *Log) Sync() error {
 		if s.log == nil {
 			continue
 		}
-		if err := s.log.Sync(); err != nil && !errors.Is(err, os.ErrClosed) {
+		if err := disk.SyncGently(s.log, s.size); err != nil && !errors.Is(err, os.ErrClosed) {
 			return err
 		}
 	}
