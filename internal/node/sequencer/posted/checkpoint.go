@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/state"
@@ -107,15 +108,34 @@ func (v *View) saveIfDue(base *ledger.State) (save func()) {
 	return func() { v.save(encoded) }
 }
 
-// save copies the cells, and writes them in the background.
+// save packs the cells, and writes them in the background. That takes one core about as long as a copy of
+// them takes all, and half the memory. A copy held up every answer for 50 to 200 ms.
 func (v *View) save(encoded []byte) {
-	saved := v.imageWith(encoded)
+	var packed pieces
+	_ = image{v.Ran().Taken, encoded, v.runner.Store}.write(&packed) // which cannot fail
 	v.writers.Go(func() {
 		defer v.saving.Store(false)
-		defer saved.cells.Release()
 		defer stage.Start("checkpoint").Wait(stage.Disk).Stop()
-		if err := checkpointFormat.Write(v.Path, saved.write); err != nil {
+		if err := checkpointFormat.Write(v.Path, packed.moveTo); err != nil {
 			v.Stop(fmt.Errorf("cannot write a checkpoint: %w", err))
 		}
 	})
+}
+
+// pieces is a large file in memory, which no single allocation has to hold.
+type pieces [][]byte
+
+func (p *pieces) Write(data []byte) (int, error) {
+	*p = append(*p, slices.Clone(data))
+	return len(data), nil
+}
+
+func (p *pieces) moveTo(w io.Writer) error {
+	for i, piece := range *p {
+		if _, err := w.Write(piece); err != nil {
+			return err
+		}
+		(*p)[i] = nil
+	}
+	return nil
 }
