@@ -3,7 +3,6 @@ package leader
 import (
 	"cmp"
 	"math"
-	"slices"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -21,18 +20,14 @@ const (
 // ordersToCancel returns how many orders a transaction's cancel-alls could find, up to what they could remove.
 // It gets the work for those, since a stranger's order that took them in the preview may yet expire.
 // So may an earlier cancel-all, whose work therefore covers an order only until its last block.
-func (b *builder) ordersToCancel(tx *frame.Tx) uint32 {
+func (b *builder) ordersToCancel(posted exchange.View, tx *frame.Tx, account uint64) uint32 {
 	count, until := 0, cmp.Or(tx.LastBlock, forGood)
-	b.view.Read(func(posted exchange.View) {
-		b.unposted.count(posted)
-		key, known := posted.Key(tx.Key)
-		for ops, op := tx.OpReader(), (frame.Op{}); known && ops.Next(&op); {
-			if op.Kind == frame.CancelAll {
-				count += b.covered.extend(posted, ordersOf{key.Account, op.Market}, maxCancelled-count, until)
-				count += b.unposted.cover(ordersOf{key.Account, op.Market}, maxCancelled-count, until)
-			}
+	for ops, op := tx.OpReader(), (frame.Op{}); ops.Next(&op); {
+		if op.Kind == frame.CancelAll {
+			count += b.covered.extend(posted, ordersOf{account, op.Market}, maxCancelled-count, until)
+			count += b.unposted.cover(ordersOf{account, op.Market}, maxCancelled-count, until)
 		}
-	})
+	}
 	return uint32(count)
 }
 
@@ -64,68 +59,77 @@ func (c covered) extend(posted exchange.View, of ordersOf, limit int, until uint
 	return len(orders) - repeated
 }
 
+// placementsPerPage are made and dropped together, and so are accountsPerPage.
+const placementsPerPage, accountsPerPage = 1 << 12, 1 << 12
+
 // placement is an order that may rest.
 type placement struct {
-	ticket, key uint64
-	market      uint16
-	covered     uint64 // until this block
+	ticket  uint64
+	before  uint64 // the account's last placement before it
+	covered uint64 // until this block
+	market  uint16
 }
 
 // unposted holds the orders that are in the backlog, which bounds them, until a cancel-all that cannot expire has had work for them.
-// Their accounts are looked up only once a cancel-all comes.
+// Each leads to its account's one before. So neither a block nor a rare cancel-all has to go through them all, while answers wait.
 type unposted struct {
-	recent    []placement
-	byAccount map[uint64][]placement
+	pages []*[placementsPerPage]placement
+	// Placements are numbered from 1. So many are in pages that were dropped, and so many have been added.
+	dropped, added uint64
+	newest         []*[accountsPerPage]uint64
+	posted         uint64 // the last ticket that is
 }
 
-func (u *unposted) add(tx *frame.Tx, ticket uint64) {
+func (u *unposted) newestOf(account uint64) *uint64 {
+	page := int(account / accountsPerPage)
+	for len(u.newest) <= page {
+		u.newest = append(u.newest, nil)
+	}
+	if u.newest[page] == nil {
+		u.newest[page] = new([accountsPerPage]uint64)
+	}
+	return &u.newest[page][account%accountsPerPage]
+}
+
+func (u *unposted) at(number uint64) *placement {
+	i := number - 1 - u.dropped
+	return &u.pages[i/placementsPerPage][i%placementsPerPage]
+}
+
+func (u *unposted) add(tx *frame.Tx, account, ticket uint64) {
 	for ops, op := tx.OpReader(), (frame.Op{}); ops.Next(&op); {
-		if op.Kind == frame.PlaceOrder && (op.TimeInForce == frame.GoodTillCancelled || op.TimeInForce == frame.PostOnly) {
-			u.recent = append(u.recent, placement{ticket: ticket, key: tx.Key, market: op.Market})
+		if op.Kind != frame.PlaceOrder || op.TimeInForce != frame.GoodTillCancelled && op.TimeInForce != frame.PostOnly {
+			continue
 		}
-	}
-}
-
-// count files the recent orders under their accounts.
-func (u *unposted) count(posted exchange.View) {
-	for _, order := range u.recent {
-		if key, known := posted.Key(order.key); known {
-			u.byAccount[key.Account] = append(u.byAccount[key.Account], order)
+		if u.added%placementsPerPage == 0 {
+			u.pages = append(u.pages, new([placementsPerPage]placement))
 		}
+		newest := u.newestOf(account)
+		u.added++
+		*u.at(u.added), *newest = placement{ticket: ticket, before: *newest, market: op.Market}, u.added
 	}
-	u.recent = u.recent[:0]
 }
 
 // cover marks up to limit more orders, and returns how many. It looks at an account's newest only, so that no cancel-all takes long.
 func (u *unposted) cover(of ordersOf, limit int, until uint64) (count int) {
-	orders := u.byAccount[of.account]
-	older := max(0, len(orders)-searchedOrders)
-	for i := older; i < len(orders) && count < limit; i++ {
-		if order := &orders[i]; order.covered < until && (of.market == frame.AllMarkets || of.market == order.market) {
+	link := u.newestOf(of.account)
+	for searched := 0; searched < searchedOrders && count < limit && *link > u.dropped && u.at(*link).ticket > u.posted; searched++ {
+		order := u.at(*link)
+		if order.covered < until && (of.market == frame.AllMarkets || of.market == order.market) {
 			order.covered, count = until, count+1
 		}
+		if order.covered == forGood {
+			*link = order.before
+		} else {
+			link = &order.before
+		}
 	}
-	left := slices.DeleteFunc(orders[older:], func(order placement) bool { return order.covered == forGood })
-	u.keep(of.account, orders[:older+len(left)])
 	return count
 }
 
 // forget drops the orders that are posted, which are those up to a ticket.
 func (u *unposted) forget(ticket uint64) {
-	after := func(orders []placement) []placement {
-		first, _ := slices.BinarySearchFunc(orders, ticket+1, func(order placement, next uint64) int { return cmp.Compare(order.ticket, next) })
-		return slices.Delete(orders, 0, first)
-	}
-	u.recent = after(u.recent)
-	for account, orders := range u.byAccount {
-		u.keep(account, after(orders))
-	}
-}
-
-func (u *unposted) keep(account uint64, orders []placement) {
-	if len(orders) == 0 {
-		delete(u.byAccount, account)
-	} else {
-		u.byAccount[account] = orders
+	for u.posted = ticket; u.added-u.dropped >= placementsPerPage && u.pages[0][placementsPerPage-1].ticket <= ticket; {
+		u.pages[0], u.pages, u.dropped = nil, u.pages[1:], u.dropped+placementsPerPage
 	}
 }

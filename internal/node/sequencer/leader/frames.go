@@ -30,7 +30,7 @@ func (b *builder) writeDrafts(d *drafts) {
 	d.aggregating.Wait()
 	b.timer.Busy()
 	b.work = b.scribe.Work(b.work[:0], &d.Trial)
-	b.weigh(d.Txs, b.work)
+	b.weigh(d, b.work)
 	for i := range d.frames {
 		b.restamp(d.Stamps[i])
 		b.writeDraft(d, &d.frames[i])

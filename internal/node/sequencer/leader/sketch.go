@@ -11,10 +11,10 @@ type sketch struct {
 	hash      uint64 // see [tickets.hash]
 	lastBlock uint64
 	// The work that its bytes show, and the most that it can take.
-	fixed, worst uint16
-	places       bool // it has an order or a replacement
-	trades       bool
-	ends         bool // it has a revocation or a grant, which can end orders
+	fixed, worst       uint16
+	places             bool // it has an order or a replacement
+	trades, cancelsAll bool
+	ends               bool // it has a revocation or a grant, which can end orders
 	// It may set a switch, or give an order a last block. Few others are dated.
 	dated bool
 }
@@ -34,7 +34,7 @@ func sketchAll(j *job.Job, tickets *tickets) sketched {
 				hash: tickets.hash(tx.Posted()), lastBlock: parsed.LastBlock,
 				fixed: uint16(exchange.FixedWork(&parsed.Entry)), worst: uint16(worstWork(&parsed)),
 				places: parsed.Orders+parsed.Replacements > 0, trades: trades(&parsed.Entry), ends: parsed.Revocations+parsed.Grants > 0,
-				dated: parsed.Expiring > 0 || parsed.Desk == frame.NoDesk,
+				cancelsAll: parsed.CancelAlls > 0, dated: parsed.Expiring > 0 || parsed.Desk == frame.NoDesk,
 			}
 		}
 	}
