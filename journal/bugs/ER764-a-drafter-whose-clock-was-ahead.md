@@ -1,17 +1,18 @@
 # ER764: a drafter whose clock was ahead can sign no other act
 
-Status: open
+Status: fixed
 
 **How it shows.** A model found it as a tester, on real processes. The first machine of a restore had a clock a month ahead. It drafted and signed, and the next refused the act.
 With the clock set right, the first refused its own new draft, and said to check clocks that were right. Nothing is lost.
 
 **Cause.** An act's number is its drafter's date, and a key that has voted signs no lower number. The drafter votes before any second clock is compared.
 
-**Done so far.** The refusal names the earlier act and the way out, which the tester tried: draft on another validator, and then empty this one's data.
+**Fix.** The first signer of a lossy act only offers its vote, as every signer of one that loses nothing does. It casts it when it runs, and has seen enough others. An offer opens no era,
+so one that is dated over a day ahead binds the key to nothing. Later signers vote at once, since each has compared the number with its own clock.
 
-**Why it is open.** Letting the key sign a lower number could give two acts a quorum each. Withholding the vote until others offer theirs, as for an act that loses nothing, changes the protocol, which was frozen.
-Comparing with the verifiers' clocks helps only where one survives. None of these was built.
+**Not taken.** Letting a key that has voted sign a lower number could give two acts a quorum each. The verifiers' clocks help only where one survives.
 
-**Test.** `act.TestADrafterWhoseClockWasAheadDraftsAgainOnceItIsSet` is expected to fail.
+**Cost.** If the drafter's vote is needed, the drafter must be started. Two signers whose clocks are both over a day ahead still bind the second, which the refusal explains.
 
-Second reading: by reading, the new refusal stops only drafts that the same key would have refused to sign.
+**Tests.** `act.TestADrafterWhoseClockWasAheadDraftsAgainOnceItIsSet` failed before. `TestAKeyThatHasVotedForAnActSignsNoLowerOneWhateverItsClock` has the limit.
+`TestAKeySignsOneActForANumberAndNoneTwice` now counts the drafter's offer, where it counted its vote.

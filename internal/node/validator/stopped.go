@@ -191,7 +191,7 @@ func (s *Stopped) Draft(kind era.Kind) (*Draft, error) {
 	}
 	d.Handovers = handoversUpTo(s.n.eras.list(), s.State().Height())
 	number := max(uint64(s.n.hooks.Now().UnixMilli()), s.Newest.Number+1)
-	if p := s.n.eras.pledged.Load(); p != nil {
+	if p := s.binding(); p != nil {
 		if signed := time.UnixMilli(int64(p.Opens.Number)); signed.Sub(s.Now()) > maxLead {
 			return nil, fmt.Errorf("this key signed an act that is dated %s, and this machine's clock says %s. If the clock is right now, "+
 				"and no other validator signed that act, draft on another, which must have all the blocks to keep; "+
@@ -202,6 +202,15 @@ func (s *Stopped) Draft(kind era.Kind) (*Draft, error) {
 	_, _ = rand.Read(nonce[:]) // it never fails
 	d.Acts, err = s.State().DraftAct(kind, number, nonce, block, s.knownActs(kind))
 	return d, err
+}
+
+// binding returns the pledge above which the key's next act must be numbered. An offer opens no era, so one that a wrong clock has dated is passed over.
+func (s *Stopped) binding() *pledge {
+	p := s.n.eras.pledged.Load()
+	if p != nil && p.Withheld && time.UnixMilli(int64(p.Opens.Number)).Sub(s.Now()) > maxLead {
+		return p.Earlier
+	}
+	return p
 }
 
 // knownActs includes one that has enough votes. Its first block may be lost, with accounts that were opened after it.
@@ -266,7 +275,7 @@ func (s *Stopped) Check(d *Draft) (c Checked, err error) {
 }
 
 func (s *Stopped) checkNumber(c Checked) (signed bool, _ error) {
-	a, p := c.Act(), s.n.eras.pledged.Load()
+	a, p := c.Act(), s.binding()
 	if ahead := time.UnixMilli(int64(a.Number)).Sub(s.n.hooks.Now()); ahead > maxLead {
 		return false, fmt.Errorf("the act's number is a date %v past this machine's clock; check both clocks", ahead.Round(time.Minute))
 	}
@@ -276,7 +285,7 @@ func (s *Stopped) checkNumber(c Checked) (signed bool, _ error) {
 	case err != nil:
 		return false, err
 	case !signed && offerFor(a, c.Offers).Voters().Has(s.Key()):
-		return false, fmt.Errorf("this key signed act %d before it was told to finish a block, or its data was replaced; remove the file, and draft a new one", a.Number)
+		return false, fmt.Errorf("this key signed act %d before its data was replaced, or before it was told to finish a block; remove the file, and draft a new one", a.Number)
 	case !signed && a.Voters().Has(s.Key()), signed && record.Exists && s.n.restored:
 		return false, fmt.Errorf("this key signed act %d before its data was replaced, so the act may have been used; remove the file, and draft a new one", a.Number)
 	case !signed && p != nil && a.Number <= p.Opens.Number:
@@ -316,15 +325,20 @@ func (s *Stopped) Sign(c Checked, challengers []string) error {
 
 // Offer is [Stopped.Sign] for an owner who cannot know that enough others will sign. Until they have, the vote on an act
 // that loses nothing is withheld, so that [Stopped.Finish] is still possible. The running node then casts it by itself.
+// So is the first vote on any act, whose number no second clock has judged yet.
 func (s *Stopped) Offer(c Checked, challengers []string) error {
 	p := s.pledgeFor(c, challengers)
-	if p.Withheld && p.Opens.Kind == era.Resume && p.Signers.Validators.Has(s.Key()) {
+	if p.Withheld && (p.Opens.Kind == era.Resume || len(p.act().Votes) == 0 && !s.othersOffered(p)) && p.Signers.Validators.Has(s.Key()) {
 		p = p.with([]era.Vote{offerFor(p.act(), nil).Vote(s.n.key, 0)})
 		if p.lacks() != nil {
 			return s.keep(c, p)
 		}
 	}
 	return s.keep(c, s.n.cast(p))
+}
+
+func (s *Stopped) othersOffered(p *pledge) bool {
+	return slices.ContainsFunc(p.Offers, func(offer era.Vote) bool { return offer.Validator != s.Key() })
 }
 
 // pledgeFor returns the home's pledge with the draft's votes and offers. A new one is withheld.
@@ -370,7 +384,7 @@ func (s *Stopped) Finish(height uint64) error {
 	if err := s.Lossless(height); err != nil {
 		return err
 	}
-	if p := s.n.pending(); p != nil && p.Withheld {
+	if p := s.n.pending(); p != nil && p.Withheld && p.Opens.Kind == era.Resume {
 		if err := s.n.keepPledge(p.Earlier); err != nil {
 			return err
 		}

@@ -179,7 +179,7 @@ func TestAKeySignsOneActForANumberAndNoneTwice(t *testing.T) {
 	s := stopped(t)
 	order := s.furthest()
 	first := s.mustSign(order[0], lossy).Act
-	require.Len(t, s.mustSign(order[0], lossy).Act.Votes, 1, "the same one again")
+	require.Equal(t, 1, s.mustSign(order[0], lossy).Signatures, "the same one again")
 	signed := must(os.ReadFile(s.file))
 	for _, lower := range []uint64{0, 1} {
 		s.forge(order[0], era.Restore, func(d *validator.Draft) { d.Act().Number = first.Number - lower })

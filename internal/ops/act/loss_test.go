@@ -20,7 +20,6 @@ import (
 	"github.com/tidewell/quayside/internal/ops/act"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // survivor returns the address of a verifier that has outlived the ledger's last blocks.
@@ -80,16 +79,31 @@ func TestASlowClockGivesOutNoNumberThatAVerifierHasSeen(t *testing.T) { // ER202
 	must(act.All(t.Context(), s.homes, o))
 }
 
-func TestADrafterWhoseClockWasAheadDraftsAgainOnceItIsSet(t *testing.T) {
-	const symptom = "this key signed an act that is dated"
-	knownbug.Expect(t, knownbug.Bug{ID: "ER764", Symptom: symptom}, func(t *testing.T) {
-		s := stopped(t)
-		ahead := act.Options{Lossy: true}
-		ahead.Hooks.Now = func() time.Time { return time.Now().AddDate(0, 1, 0) }
-		s.mustSign(0, ahead)
-		require.NoError(t, os.Remove(s.file))
-		s.mustSign(0, act.Options{Lossy: true})
-	})
+func TestADrafterWhoseClockWasAheadDraftsAgainOnceItIsSet(t *testing.T) { // ER764
+	s := stopped(t)
+	order, ahead := s.furthest(), act.Options{Lossy: true}
+	ahead.Hooks.Now = func() time.Time { return time.Now().AddDate(0, 1, 0) }
+	require.Empty(t, s.mustSign(order[0], ahead).Act.Votes, "that vote could open an era, a month from now")
+	require.NoError(t, os.Remove(s.file))
+	var signed act.Outcome
+	for _, i := range order[:4] { // so the drafter's vote is needed
+		signed = s.mustSign(i, lossy)
+	}
+	require.NoError(t, signed.Lacks)
+	require.WithinDuration(t, time.Now(), time.UnixMilli(int64(signed.Act.Number)), time.Hour)
+	s.runOn()
+}
+
+func TestAKeyThatHasVotedForAnActSignsNoLowerOneWhateverItsClock(t *testing.T) {
+	s := stopped(t)
+	order, ahead := s.furthest(), act.Options{Lossy: true}
+	ahead.Hooks.Now = func() time.Time { return time.Now().AddDate(0, 1, 0) }
+	s.mustSign(order[0], ahead)
+	s.mustSign(order[1], ahead)
+	require.NoError(t, os.Remove(s.file))
+	s.mustSign(order[0], lossy)
+	_, err := s.sign(order[1], lossy)
+	require.ErrorContains(t, err, "signs no other up to that number")
 }
 
 func TestAVerifierThatMissedARestoreDecidesNoRevocation(t *testing.T) { // ER204
