@@ -1,6 +1,6 @@
 # MK63: a cancel was not sent while the verifiers were down
 
-Status: fixed
+Status: partly fixed
 
 - **How it showed.** With a healthy ledger and sequencers, `order cancel-all` failed with "no verifier answered", also with `--force`. In TypeScript a cancel stayed unsent behind an order.
 - **Cause.** Five reads came first: the key's number, its forced sequence number, the count of orders, an earlier order's expiry, and the chain's id in TypeScript. A waiting command also held the key's lock.
@@ -20,3 +20,6 @@ Second reading: sweeps still waited for a verifier, which is [RU82](RU82-a-revoc
 | `cancel_after 1`, then `cancel_after 0` | it stays tripped only if orders remain, but otherwise turns off a switch that its owner had set |
 
 **Its cost.** A second fee, and no order rests until the switch is set again. The switch is the account's, so a `cancel-all` of one market does not trip it. Its message names the command that does.
+
+**What is left.** That `cancel-all` of one market still removes only 1,023: `jobs.TestAForcedCancelAllInOneMarketWithNoVerifierEndsAllItsOrders` is expected to fail. A client with no verifier cannot know the count,
+so it would charge every user 65 fees, or end the orders of markets that were not named. The cure is a rule: a `cancel_all` that answers `more` ends the rest of that market's orders at once, as the switch does the account's.

@@ -24,3 +24,6 @@ Status: partly fixed
 Second reading: on real processes the bar refused every addition, and every grant with no last block, and disputes over those frames ended rightly. Release 0.3.0's `key limit` could then not even lower the limit.
 A refusal named the wrong cause, which is [RU541](RU541-a-barred-keys-refusal-named-no-remedy.md). A program that kept adding a key was never barred, since each revocation found it working:
 `exchange.TestARevocationOutlastsASecondAdditionOfAKeyThatWorked` is expected to fail.
+
+**The rule that would end it.** An account counts its forced revocations. An addition or a grant signs the count that it has seen, and through the sequencers it is refused once that has risen. A cap on a grant's life would not do,
+since a held one could wait until its last block was near. With no rule, sequencers could only refuse far last blocks when they accept them, which stops the app and every program of an earlier release.

@@ -36,3 +36,5 @@ without the fix. Every test cluster used to list a gateway, and now only those t
 **What remains.** A cut of clients alone looks just like an idle chain. The only rule that covers it is a hold after any 10 s with no
 transaction, which would refuse every taker on a quiet chain. Clients' open feeds are no sign either, since a command's ends with it.
 `leader.TestACutOfClientsAloneIsHeldToo` is expected to fail.
+
+A hold only after steady traffic has stopped dead was weighed on paper. It would also follow the end of every busy spell, and one sender who is not cut off, such as the taker, would switch it off.
