@@ -76,6 +76,9 @@ func (s *store) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		refuse(w, http.StatusServiceUnavailable, "ServiceUnavailable")
 	case request.Method == http.MethodPut:
 		s.put(w, request, path)
+	case request.Method == http.MethodDelete:
+		_ = os.Remove(path) // S3 does not say whether there was such a key
+		w.WriteHeader(http.StatusNoContent)
 	case request.URL.Query().Has("list-type"):
 		s.list(w, request.URL.Query().Get("prefix"))
 	default:

@@ -38,5 +38,15 @@ A full pool closes the client with the most connections for its duels, and a qua
 
 **Tests.** `budget.TestAChallengerInADuelKeepsItsConnectionAmongStakersWhoRedial`, `...WhoRenewTheirCalls`, and `validator.TestAChallengerInADuelKeepsItsWaitingCallsAmongStakers`. No flood was run against a real challenger.
 
-**Still left.** A challenger in no duel is no different from the flood. It has a window in which to land one short request, but nothing proves that it does.
+**Third fix.** A validator asks each verifier that it lists for its challenger's key, and counts that key as in 512 more duels. `init` lists all of a cluster's.
+A listed verifier that lies can give that weight to one key. `validator.TestAListedChallengerKeepsItsWaitingCallsBeforeAnyDuel` failed before.
+
+| weighed on paper, for those that are not listed | why not |
+| --- | --- |
+| Room for every key that is funded now | Up to 20,480 keys need about 2 GB and as many open files, before any fetches a block. |
+| Spare the oldest connections | Some hundred keys that came before the challenger's last start take all the memory that can be promised. |
+| Close first at the address with most connections | One IPv6 allocation has thousands of addresses. |
+| Protect a thirtieth of the keys in turn | That lands one short request, but not the blocks from which the root is worked out. |
+
+**Still left.** A challenger that is in no duel, and is not listed, is no different from the flood. It has a window in which to land one short request, but nothing proves that it does.
 `budget.TestAChallengerInNoDuelKeepsItsConnectionAmongStakersWhoRedial` is expected to fail.

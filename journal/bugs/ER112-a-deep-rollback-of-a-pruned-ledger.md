@@ -12,6 +12,8 @@ Status: partly fixed
 
 **Cost.** One snapshot on each such disk, and its download once a window. It is hashed as it comes, so the node never holds the state. Pruning stops while no listed verifier gives one.
 
+A node that prunes has no archive, so the tail that narrows [ER420](ER420-a-restore-ends-a-key-without-its-successor.md) helps only through a peer that does not.
+
 **Left.** A disk has none if it is from an earlier release, or lists no verifier. A full disk is pruned past it, since the ledger would otherwise halt.
 
 **Tests.** `verifier.TestAPrunedDiskAloneRebuildsTheExchange`. `follow.TestAPrunedLedgerFindsAKeepsakeNearAnyCut` shows what is left, and is expected to fail.

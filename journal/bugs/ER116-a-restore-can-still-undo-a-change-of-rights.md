@@ -20,6 +20,8 @@ Status: partly fixed
 **Weighed on paper: refuse an act that no listed verifier has informed.** `act` cannot tell a verifier that its owner forgot to start from one whose disk is lost. The guide's restore of a whole cluster has none,
 so every released script for it would stop, in the worst hour, and its owner would learn to pass the flag that overrides this. The other three rows need new rules.
 
+**Losing less.** With [an archive off the ledger's disks](ER420-a-restore-ends-a-key-without-its-successor.md), all four rows apply only to the last seconds before the loss.
+
 **Tests.** `operate.TestARestoreRevivesNoKeyThatAVerifierSawRevoked`. `ledger.TestARestoreUnderEdition2CanRevokeAKeyAgain` is expected to fail.
 
 **Restarted verifiers.** A model tester showed that each went back to its last checkpoint, and forgot about a batch. Now a block's journals show which keys it touched, and those that it ended are saved at once in a small file,

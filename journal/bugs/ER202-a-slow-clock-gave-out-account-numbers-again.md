@@ -12,6 +12,8 @@ Status: partly fixed
 
 **Left.** With no survivor, two restores of one backup at one date differ only in their random bytes, and the design shows why those will not do.
 
+An archive that is off the ledger's disks now [has the first restore's blocks](ER420-a-restore-ends-a-key-without-its-successor.md), so the second goes on from those: `validator.TestASecondRestoreFollowsTheTailThroughTheFirst`.
+
 **Tests.** `act.TestASlowClockGivesOutNoNumberThatAVerifierHasSeen`. `ledger.TestARestoreWithSlowClocksAndNoSurvivorGivesOutNewNumbers` is expected to fail.
 
 Second reading: nothing found, by reading only.

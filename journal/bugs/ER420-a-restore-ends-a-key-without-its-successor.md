@@ -1,6 +1,6 @@
 # ER420: a restore ends a replaced key, and does not add its successor
 
-Status: open
+Status: partly fixed
 
 **How it showed.** A model tester showed it on real processes, twice. A user replaced the paper key after the backup, and a lossy restore followed. The act revoked the old paper again, and the new one was never added.
 With the phone lost before the app was next opened, neither paper opened the account. A phone that survives adds the new paper again. With `act --revoke 0` the old paper works.
@@ -28,7 +28,17 @@ The chain does not show which of these it was. The patch helps only in the last 
   The rules would have to check the frame against the lost block's signed header, and verifiers keep those frames. That is the fix left to try.
 
 **Under frozen rules.** Only a transaction under the new signing id can add a key, and the lost one was signed under the old. So neither an act, a sequencer nor a verifier can add it with edition 3.
-What needs no new rule is to lose less: to archive each signed block and its chunks at once, so that a restore goes back seconds. Verifiers keep no signed blocks, so that is a new store. It was not built.
+
+**Losing less.** A ledger node now puts each block in its archive at once, if that is not on its own disk, and a lossy act runs those. So a replacement is lost only if it came in the last seconds, or there is no such archive.
+
+| choice | why |
+| --- | --- |
+| One block to a file | A file that reached over a later restore's cut would lead the next restore into the history that was given up. |
+| Files apart from the volumes, which are deleted | Volumes of a few blocks would make millions of files a year. A ring of fixed names needs no right to delete, but is as large as the longest window. |
+| None on the node's own disk | It would be lost with the blocks, and would double the writes. So the default archive gains nothing. |
+| An act's block is dated by its number | Its own date is that of the last block kept, so it lost to the block that it had replaced. |
+
+`validator.TestARestoreKeepsTheBlocksThatNoVolumeHasYet` failed before. Its cost in processor time at high rates was not measured: it checks, hashes and sends each block a second time.
 
 **Test.** `verifier.TestARestoreEndsNoReplacedKeyWithoutItsSuccessor` is expected to fail.
 

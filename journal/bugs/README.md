@@ -17,7 +17,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | partly fixed |
 | [SQ801](SQ801-a-fill-can-still-be-reversed.md) | a provisional fill can still be reversed under a backlog, or by a payment to a new account | open |
 | [LE260](LE260-a-restart-beside-two-absent-validators-halts-seven.md) | a restart while two of seven are down halts the ledger until all are up | partly fixed |
-| [ER764](ER764-a-drafter-whose-clock-was-ahead.md) | a drafter whose clock was ahead can sign no other act | open |
 | [LE201](LE201-an-advert-aimed-readers-anywhere.md) | a validator's advert aimed readers at any address | partly fixed |
 | [PA721](PA721-a-saved-file-was-paid-again.md) | a file that LibreOffice had saved was paid again | partly fixed |
 | [PA722](PA722-two-runs-paid-a-row-and-its-rewriting.md) | two runs at once paid a row and its rewriting | partly fixed |
@@ -25,7 +24,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [AP901](AP901-a-purse-went-to-the-wrong-account-or-to-nobody.md) | an unsold fast withdrawal went to the browser's next account, or to nobody | partly fixed |
 | [AP12](AP12-a-held-spare-key-needs-a-fee-to-replace.md) | a spare key that a lost phone holds cannot be replaced without a fee | fixed in edition 3 |
 | [ER116](ER116-a-restore-can-still-undo-a-change-of-rights.md) | a restore can still undo a change of rights | partly fixed |
-| [ER420](ER420-a-restore-ends-a-key-without-its-successor.md) | a restore ends a replaced key, and does not add its successor | open |
+| [ER420](ER420-a-restore-ends-a-key-without-its-successor.md) | a restore ends a replaced key, and does not add its successor | partly fixed |
 | [ER202](ER202-a-slow-clock-gave-out-account-numbers-again.md) | a restore with slow clocks gave out lost account numbers again | partly fixed |
 | [ER203](ER203-history-was-given-up-on-a-pruned-ledger.md) | history was given up on a pruned ledger while its blocks could still be had | partly fixed |
 | [ER251](ER251-a-recent-state-is-taken-on-trust.md) | under a long window, a recent state is taken on a verifier's word | open |
@@ -45,6 +44,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [DP3](DP3-a-late-validator-fetched-chunks-twice.md) | a late validator went on downloading chunks that it had | partly fixed |
 | [GM1](GM1-verifier-leaves-for-good.md) | a true root is removed if all its backers leave for good in a dispute | open |
 | [GM200](GM200-a-crowd-outlasts-a-long-window.md) | under a long window, with over 211 stakes, a verifier had to stay past the window | partly fixed |
+| [MK63](MK63-a-cancel-waited-for-a-verifier.md) | a cancel was not sent while the verifiers were down | partly fixed |
 | [D19](D19-stakers-filled-the-defenders-room.md) | idle stakers filled the room that a defender's moves need | partly fixed |
 | [GM74](GM74-a-weeks-slow-moves-passed-its-clock.md) | a week's slow moves passed its clock | partly fixed |
 | [V3](V3-stake-on-a-lost-parent.md) | a challenger staked on a parent that had already lost | partly fixed |
@@ -83,7 +83,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [GM800](GM800-a-witness-held-the-prefetchers-guesses.md) | a witness held the prefetcher's guesses, and the challenger lost | fixed |
 | [CL82](CL82-json-clients-could-not-name-0.md) | generated JSON clients could not ask about account 0 or market 0 | fixed |
 | [RU800](RU800-a-missing-key-number-is-not-refused.md) | a cancel with a key number that does not exist is not refused | fixed |
-| [MK63](MK63-a-cancel-waited-for-a-verifier.md) | a cancel was not sent while the verifiers were down | fixed |
 | [RU92](RU92-the-span-leaves-out-one-account.md) | a turn's span did not count what one account does | fixed |
 | [UP87](UP87-a-half-signed-act-blocks-finishing.md) | a half-signed act keeps its signers from finishing a block | fixed |
 | [LE560](LE560-dates-stood-still-and-then-jumped.md) | dates stood still, then jumped and halted the ledger | fixed |
@@ -641,6 +640,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PA720](PA720-a-groups-total-was-paid-in-other-layouts.md) | a group's total was paid in other layouts | fixed |
 | [PA790](PA790-a-long-number-counted-as-no-reference.md) | a long number counted as no reference beside a total | fixed |
 | [PA791](PA791-a-word-put-every-date-in-doubt.md) | one payment under a word put every date in doubt | fixed |
+| [ER764](ER764-a-drafter-whose-clock-was-ahead.md) | a drafter whose clock was ahead can sign no other act | fixed |
 | [SQ860](SQ860-an-abandoned-log-is-searched-entry-by-entry.md) | an abandoned log is searched entry by entry, so its node rejoins slowly | fixed |
 | [SQ800](SQ800-a-near-deadline-reversed-fills.md) | anybody could reverse others' provisional fills with a deadline of the next block | fixed |
 | [SQ767](SQ767-two-branches-shared-a-term.md) | two branches shared a Raft term, and a payment in no block was called posted | fixed |

@@ -61,6 +61,8 @@ type Hooks struct {
 	// Span makes the archive's volumes shorter, and ArchivePatience replaces its timeout.
 	Span            uint64
 	ArchivePatience time.Duration
+	// ArchiveApart takes its folder to be on another disk.
+	ArchiveApart bool
 }
 
 func (c Config) validate() error {

@@ -81,11 +81,14 @@ func (n *node) standing(key [32]byte) budget.Standing {
 
 // duelsOf does not wait while a block is applied, since a challenger's calls would wait with it.
 func (n *node) duelsOf(key [32]byte) (count int, known bool) {
+	if n.listed.has(key) {
+		count = listedDuels
+	}
 	if !n.app.mu.TryRLock() {
-		return 0, false
+		return count, count > 0
 	}
 	defer n.app.mu.RUnlock()
-	return n.app.state.Game().DuelsOf(game.Key(key)), true
+	return count + n.app.state.Game().DuelsOf(game.Key(key)), true
 }
 
 // seated runs a download that keeps a file open, if there is a seat for it.

@@ -40,6 +40,8 @@ type keeper struct {
 
 	removing                 sync.Mutex // keeps a folder from going while an old block is written to it
 	moving, filling, mending chore
+	copying, trimming        chore         // the tail
+	copied                   atomic.Uint64 // its last block
 	health                   archiveHealth
 	mended                   atomic.Uint64 // volumes
 }
@@ -149,9 +151,11 @@ func (n *node) keepOldBlocks(ctx context.Context) error {
 	}
 	chores.Go(func() {
 		k.repeat(ctx, &k.moving, nil, "old blocks stay on this node's disk", func(ctx context.Context) error {
+			defer k.trimming.wake.Notify()
 			return k.moveDue(ctx, func() bool { return true })
 		})
 	})
+	chores.Go(func() { n.keepTail(ctx) })
 	chores.Go(func() {
 		k.repeat(ctx, &k.filling, nil, "this node's history has a gap; keep every other disk, archive and backup", n.fillGap)
 	})

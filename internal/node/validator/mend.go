@@ -133,6 +133,8 @@ func (k *keeper) trouble() (problem string, servesFrom uint64) {
 			len(h.lost), k.Archive, h.example), h.lostThrough + 1
 	case unwritten != nil:
 		return fmt.Sprintf("it cannot put old blocks in %s: %v", k.Archive, unwritten), 1
+	case k.copying.failed() != nil:
+		return fmt.Sprintf("it cannot put new blocks in %s, so a restore would lose those after %d: %v", k.Archive, max(k.copied.Load(), k.Top()), k.copying.failed()), 1
 	}
 	return "", 1
 }

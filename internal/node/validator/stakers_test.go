@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"sync"
 	"testing"
 	"time"
@@ -100,8 +101,8 @@ func TestADefenderIsHeardAmongAnyNumberOfStakers(t *testing.T) { // assumptions 
 	}
 }
 
-func TestAChallengerInADuelKeepsItsWaitingCallsAmongStakers(t *testing.T) { // D19
-	const calls = 8
+// stakersWorld funds a few more keys than fill the stakers' room with so many calls each. It starts no node.
+func stakersWorld(t *testing.T, calls int) (*world, []ed25519.PrivateKey) {
 	keys := make([]ed25519.PrivateKey, 2+*stakersMiB<<20/(32<<10)/calls)
 	w := newWorld(t, 1, func(g *genesis.Genesis) {
 		for i := range keys {
@@ -110,6 +111,12 @@ func TestAChallengerInADuelKeepsItsWaitingCallsAmongStakers(t *testing.T) { // D
 		}
 	})
 	w.Nodes[0].Config.ClientMiB = uint32(*stakersMiB)
+	return w, keys
+}
+
+func TestAChallengerInADuelKeepsItsWaitingCallsAmongStakers(t *testing.T) { // D19
+	const calls = 8
+	w, keys := stakersWorld(t, calls)
 	w.StartAll()
 	batch := w.sealBatch(&chunker{id: w.state.ID()})
 	for i, key := range keys[:2] {
@@ -121,7 +128,45 @@ func TestAChallengerInADuelKeepsItsWaitingCallsAmongStakers(t *testing.T) { // D
 	})
 	w.advance(1) // so that the node has run that block
 
-	client := showing{serve.NewClient(), pass.Sign(keys[0], w.state.ID(), w.Addresses[0])}
+	w.keepsItsCalls(keys[0], keys[2:], calls)
+}
+
+func TestAListedChallengerKeepsItsWaitingCallsBeforeAnyDuel(t *testing.T) { // D19
+	const calls = 8
+	w, keys := stakersWorld(t, calls)
+	asked := make(chan struct{})
+	_, handler := apiconnect.NewVerifierServiceHandler(listedChallenger{chain: w.state.ID().String(), key: keyfile.Public(keys[0]), asked: asked})
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	w.Nodes[0].Config.Verifiers = []string{server.URL}
+	w.StartAll()
+	<-asked
+	<-asked // so the node has taken in the first answer
+	w.keepsItsCalls(keys[0], keys[1:], calls)
+}
+
+type listedChallenger struct {
+	apiconnect.UnimplementedVerifierServiceHandler
+	chain string
+	key   genesis.Address
+	asked chan<- struct{}
+}
+
+func (l listedChallenger) GetVerifierStatus(context.Context, *api.GetVerifierStatusRequest) (*api.GetVerifierStatusResponse, error) {
+	select {
+	case l.asked <- struct{}{}:
+	default:
+	}
+	return &api.GetVerifierStatusResponse{ChainId: l.chain, Challenger: &api.Challenger{Address: l.key.String()}}, nil
+}
+
+// keepsItsCalls fails the test if a crowd that fills the stakers' room costs the challenger its connection.
+func (w *world) keepsItsCalls(challenger ed25519.PrivateKey, crowd []ed25519.PrivateKey, calls int) {
+	t := w.t
+	client := showing{serve.NewClient(), pass.Sign(challenger, w.state.ID(), w.Addresses[0])}
 	defer client.CloseIdleConnections()
 	node := apiconnect.NewLedgerServiceClient(client, serve.URL(w.Addresses[0]))
 	must(node.GetStatus(t.Context(), &api.LedgerGetStatusRequest{}))
@@ -136,6 +181,6 @@ func TestAChallengerInADuelKeepsItsWaitingCallsAmongStakers(t *testing.T) { // D
 			}
 		})
 	}
-	w.loiter(keys[2:], calls)
+	w.loiter(crowd, calls)
 	w.eventually("many connections are closed", func() bool { return w.metric(0, `quayside_client_drops_total{standing="staker"}`) > 32 })
 }

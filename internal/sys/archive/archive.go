@@ -5,7 +5,7 @@
 //	_, err = a.Reader(ctx, file).ReadAt(page, offset) // these very bytes, or an error
 //
 // A [File] holds the hash that every read is checked against. The hash is also part of the stored name, so nodes
-// can share an archive, and a chain can go back and reuse a name, with no file ever replacing another. Nothing here deletes.
+// can share an archive, and a chain can go back and reuse a name, with no file ever replacing another.
 //
 // Every call returns once its context ends, or the store has made no progress for [Archive.Patience], even if a folder's disk hangs.
 // No error of the store's matches one of package os or disk, so a node cannot take it for a failure of its own disk.
@@ -63,6 +63,8 @@ type store interface {
 	get(ctx context.Context, key string, offset, size int64) (io.ReadCloser, error)
 	// sync makes sure that what can be read at key would survive a power loss.
 	sync(key string) error
+	// remove succeeds if there is no such key.
+	remove(ctx context.Context, key string) error
 	// list tells found of the last element of each key that lies directly in dir.
 	list(ctx context.Context, dir string, found func(name string, size int64)) error
 }
@@ -188,6 +190,16 @@ func (a *Archive) Check(ctx context.Context, f File) error {
 // Sync makes a file that was found, and not put, survive a power loss. A killed writer or a plain copy may have left it unsaved.
 func (a *Archive) Sync(ctx context.Context, f File) error {
 	_, err := call(ctx, a, f.Key(), func(context.Context, watchdog) (struct{}, error) { return struct{}{}, a.store.sync(f.Key()) })
+	return err
+}
+
+// Remove is only for a file whose content the archive has in another.
+func (a *Archive) Remove(ctx context.Context, f File) error {
+	_, err := persist(ctx, a, func() (struct{}, error) {
+		return call(ctx, a, f.Key(), func(ctx context.Context, _ watchdog) (struct{}, error) {
+			return struct{}{}, a.store.remove(ctx, f.Key())
+		})
+	})
 	return err
 }
 

@@ -76,6 +76,12 @@ func givesBackWhatItTook(t *testing.T, a *archive.Archive) {
 	listed, err := a.List(t.Context(), "some/dir")
 	require.NoError(t, err)
 	require.ElementsMatch(t, append(files, rival), listed)
+	for range 2 {
+		require.NoError(t, a.Remove(t.Context(), rival))
+	}
+	listed, err = a.List(t.Context(), "some/dir")
+	require.NoError(t, err)
+	require.ElementsMatch(t, files, listed)
 	listed, err = a.List(t.Context(), "some/di")
 	require.NoError(t, err)
 	require.Empty(t, listed)

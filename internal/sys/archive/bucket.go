@@ -121,6 +121,10 @@ var passingCodes = []string{
 
 func (*bucket) sync(string) error { return nil }
 
+func (b *bucket) remove(ctx context.Context, key string) error {
+	return sorted(b.core.RemoveObject(ctx, b.name, path.Join(b.prefix, key), minio.RemoveObjectOptions{}))
+}
+
 func (b *bucket) list(ctx context.Context, dir string, found func(string, int64)) error {
 	for object := range b.core.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: path.Join(b.prefix, dir) + "/"}) {
 		if object.Err != nil {

@@ -102,6 +102,12 @@ func (f *folder) get(_ context.Context, key string, offset, size int64) (io.Read
 	return readCloser{io.NewSectionReader(file, offset, size), file}, nil
 }
 
+func (f *folder) remove(_ context.Context, key string) error {
+	err := disk.RemoveAll(f.path(key))
+	_ = disk.Remove(filepath.Dir(f.path(key))) // if it is empty
+	return err
+}
+
 func (f *folder) list(_ context.Context, dir string, found func(string, int64)) error {
 	if err := f.checkMounted(false); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/ledgerclient"
 	"github.com/tidewell/quayside/internal/ledgerclient/signed"
 	"github.com/tidewell/quayside/internal/sys/archive"
@@ -18,9 +19,16 @@ func (s *Store) Ahead(ctx context.Context, last *signed.Record, use func(ledgerc
 	if last != nil {
 		next, parent = uint64(last.Block.Height)+1, linkTo(last)
 	}
-	for from := uint64(0); from != next; {
-		from = next
-		offered, err := s.having(ctx, next)
+	var listed []Volume
+	for from, dir := uint64(0), ""; from != next; {
+		var err error
+		if from = next; dir != s.dirOf(next) {
+			dir = s.dirOf(next)
+			if listed, err = s.list(ctx, dir); err != nil {
+				return nil, err
+			}
+		}
+		offered, err := s.having(ctx, listed, next)
 		if err != nil {
 			return nil, err
 		}
@@ -52,7 +60,7 @@ func (s *Store) Ahead(ctx context.Context, last *signed.Record, use func(ledgerc
 // Reach returns the highest block that any file of the archive is named for, even one that is damaged or cut short, or 0 if
 // there is none near from or after it. Of the blocks after last, it leaves out those that an act is proved to have given up.
 func (s *Store) Reach(ctx context.Context, from, last uint64) (reach uint64, _ error) {
-	for start := from - min(from, dirBlocks); start <= max(last, reach)+2*dirBlocks; start += dirBlocks {
+	for start := from - min(from, s.dirBlocks); start <= max(last, reach)+2*s.dirBlocks; start += s.dirBlocks {
 		files, err := s.Archive.ListAll(ctx, s.dirOf(start))
 		if err != nil {
 			return 0, err
@@ -84,10 +92,12 @@ func (s *Store) givenUp(ctx context.Context, v Volume, height uint64) (bool, err
 	}), err
 }
 
-// having returns the volumes with a block of that height, latest first: of two histories, the later has replaced the other.
-func (s *Store) having(ctx context.Context, height uint64) ([]Volume, error) {
-	volumes, err := s.list(ctx, s.dirOf(height))
-	volumes = slices.DeleteFunc(volumes, func(v Volume) bool { return height < v.First || v.Last < height })
+// having returns those of the volumes with a block of that height, latest first: of two histories, the later has replaced the other.
+func (s *Store) having(ctx context.Context, listed []Volume, height uint64) ([]Volume, error) {
+	volumes := slices.DeleteFunc(slices.Clone(listed), func(v Volume) bool { return height < v.First || v.Last < height })
+	if !slices.ContainsFunc(volumes, func(v Volume) bool { return v.Tip != volumes[0].Tip }) {
+		return volumes, nil
+	}
 	dates := map[Volume]time.Time{}
 	for _, v := range volumes {
 		b, err := s.readUnchecked(ctx, v, v.Last, false)
@@ -98,8 +108,11 @@ func (s *Store) having(ctx context.Context, height uint64) ([]Volume, error) {
 		}
 		if record, err := signed.DecodeRecord(b.Encoded); err == nil {
 			dates[v] = record.Block.Time
+			if acts, opens := ledger.ActsOf(record.Block.Txs.ToSliceOfBytes()); opens { // that block has the date of the last one kept
+				dates[v] = time.UnixMilli(int64(acts[len(acts)-1].Number))
+			}
 		}
 	}
 	slices.SortStableFunc(volumes, func(a, b Volume) int { return dates[b].Compare(dates[a]) })
-	return volumes, err
+	return volumes, nil
 }

@@ -53,16 +53,17 @@ type Store struct {
 	Introduce func(*signed.Record)
 
 	*catalog
-	prefix  string
-	signers sync.Map // an era's id to its validators
-	indexes *lru.Cache[Volume, []place]
+	prefix    string
+	dirBlocks uint64
+	signers   sync.Map // an era's id to its validators
+	indexes   *lru.Cache[Volume, []place]
 }
 
 // Open does not touch the archive.
 func Open(o Options) (*Store, error) {
 	indexes, _ := lru.New[Volume, []place](cachedIndexes) // it fails only for no size
 	c, err := openCatalog(o.Dir)
-	return &Store{Options: o, catalog: c, prefix: fmt.Sprintf("%s/blocks", o.Genesis.ID()), indexes: indexes}, err
+	return &Store{Options: o, catalog: c, prefix: fmt.Sprintf("%s/blocks", o.Genesis.ID()), dirBlocks: dirBlocks, indexes: indexes}, err
 }
 
 // SpanStart returns the first block of the span that has a height.

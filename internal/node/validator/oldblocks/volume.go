@@ -68,7 +68,9 @@ type place struct {
 	LastChunk   uint64
 }
 
-func (s *Store) dirOf(height uint64) string { return fmt.Sprintf("%s/%d", s.prefix, height/dirBlocks) }
+func (s *Store) dirOf(height uint64) string {
+	return fmt.Sprintf("%s/%d", s.prefix, height/s.dirBlocks)
+}
 
 // File returns a volume as the archive knows it.
 func (s *Store) File(v Volume) archive.File {
