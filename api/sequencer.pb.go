@@ -370,7 +370,17 @@ type Receipt struct {
 	Refusal *Refusal `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The ticket was given before this attempt. If this was your first, another
 	// program with your key signed the same operations, and they run only once.
-	Repeated      bool `protobuf:"varint,5,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	Repeated bool `protobuf:"varint,5,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// From edition 4 of the rules: one for each operation, such as "ok". There are
+	// none if an earlier attempt got the ticket, while the leader is unsure of the
+	// ledger, or past some thousands of fills in one request. Posting changes them
+	// only after an outage. Every provisional feed then sends a reset whose height
+	// is above as_of, or whose log_id is another.
+	Outcomes []string `protobuf:"bytes,6,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// Set with outcomes: the transaction's trades.
+	Fills []*ProvisionalFill `protobuf:"bytes,7,rep,name=fills,proto3" json:"fills,omitempty"`
+	// Set with outcomes: the last block that they allow for.
+	AsOf          uint64 `protobuf:"varint,8,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +448,27 @@ func (x *Receipt) GetRepeated() bool {
 		return x.Repeated
 	}
 	return false
+}
+
+func (x *Receipt) GetOutcomes() []string {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *Receipt) GetFills() []*ProvisionalFill {
+	if x != nil {
+		return x.Fills
+	}
+	return nil
+}
+
+func (x *Receipt) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
 }
 
 // Refusal says why a transaction was not taken, and what to do.
@@ -977,10 +1008,12 @@ func (x *ProvisionalUpdate) GetForcedOrderEvents() []*OrderEvent {
 // ProvisionalReset withdraws all that the feed has said. It goes on from
 // next_ticket; read the outcomes of earlier tickets from a verifier.
 type ProvisionalReset struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Reason        ProvisionalReset_Reason `protobuf:"varint,1,opt,name=reason,proto3,enum=quayside.v1.ProvisionalReset_Reason" json:"reason,omitempty"`
-	NextTicket    uint64                  `protobuf:"varint,2,opt,name=next_ticket,json=nextTicket,proto3" json:"next_ticket,omitempty"`
-	LogId         uint64                  `protobuf:"fixed64,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	state      protoimpl.MessageState  `protogen:"open.v1"`
+	Reason     ProvisionalReset_Reason `protobuf:"varint,1,opt,name=reason,proto3,enum=quayside.v1.ProvisionalReset_Reason" json:"reason,omitempty"`
+	NextTicket uint64                  `protobuf:"varint,2,opt,name=next_ticket,json=nextTicket,proto3" json:"next_ticket,omitempty"`
+	LogId      uint64                  `protobuf:"fixed64,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// The block from which the node last ran the unposted transactions again.
+	Height        uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1032,6 +1065,13 @@ func (x *ProvisionalReset) GetNextTicket() uint64 {
 func (x *ProvisionalReset) GetLogId() uint64 {
 	if x != nil {
 		return x.LogId
+	}
+	return 0
+}
+
+func (x *ProvisionalReset) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
 	}
 	return 0
 }
@@ -1489,13 +1529,16 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\breceipts\x18\x01 \x03(\v2\x14.quayside.v1.ReceiptR\breceipts\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x1f\n" +
 	"\vtry_another\x18\x03 \x01(\bR\n" +
-	"tryAnother\"\x82\x02\n" +
+	"tryAnother\"\xe7\x02\n" +
 	"\aReceipt\x123\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1b.quayside.v1.Receipt.StatusR\x06status\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12.\n" +
 	"\arefusal\x18\x04 \x01(\v2\x14.quayside.v1.RefusalR\arefusal\x12\x1a\n" +
-	"\brepeated\x18\x05 \x01(\bR\brepeated\"F\n" +
+	"\brepeated\x18\x05 \x01(\bR\brepeated\x12\x1a\n" +
+	"\boutcomes\x18\x06 \x03(\tR\boutcomes\x122\n" +
+	"\x05fills\x18\a \x03(\v2\x1c.quayside.v1.ProvisionalFillR\x05fills\x12\x13\n" +
+	"\x05as_of\x18\b \x01(\x04R\x04asOf\"F\n" +
 	"\x06Status\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\f\n" +
 	"\bACCEPTED\x10\x01\x12\n" +
@@ -1553,12 +1596,13 @@ const file_quayside_v1_sequencer_proto_rawDesc = "" +
 	"\x11ProvisionalUpdate\x123\n" +
 	"\x05reset\x18\x01 \x01(\v2\x1d.quayside.v1.ProvisionalResetR\x05reset\x12G\n" +
 	"\ftransactions\x18\x02 \x03(\v2#.quayside.v1.ProvisionalTransactionR\ftransactions\x12G\n" +
-	"\x13forced_order_events\x18\x03 \x03(\v2\x17.quayside.v1.OrderEventR\x11forcedOrderEvents\"\xd0\x01\n" +
+	"\x13forced_order_events\x18\x03 \x03(\v2\x17.quayside.v1.OrderEventR\x11forcedOrderEvents\"\xe8\x01\n" +
 	"\x10ProvisionalReset\x12<\n" +
 	"\x06reason\x18\x01 \x01(\x0e2$.quayside.v1.ProvisionalReset.ReasonR\x06reason\x12\x1f\n" +
 	"\vnext_ticket\x18\x02 \x01(\x04R\n" +
 	"nextTicket\x12\x15\n" +
-	"\x06log_id\x18\x03 \x01(\x06R\x05logId\"F\n" +
+	"\x06log_id\x18\x03 \x01(\x06R\x05logId\x12\x16\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\"F\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05START\x10\x01\x12\v\n" +
@@ -1661,34 +1705,35 @@ var file_quayside_v1_sequencer_proto_depIdxs = []int32{
 	5,  // 0: quayside.v1.SubmitResponse.receipts:type_name -> quayside.v1.Receipt
 	0,  // 1: quayside.v1.Receipt.status:type_name -> quayside.v1.Receipt.Status
 	6,  // 2: quayside.v1.Receipt.refusal:type_name -> quayside.v1.Refusal
-	1,  // 3: quayside.v1.Refusal.code:type_name -> quayside.v1.Refusal.Code
-	20, // 4: quayside.v1.FindSignerResponse.keys:type_name -> quayside.v1.Key
-	15, // 5: quayside.v1.ProvisionalUpdate.reset:type_name -> quayside.v1.ProvisionalReset
-	16, // 6: quayside.v1.ProvisionalUpdate.transactions:type_name -> quayside.v1.ProvisionalTransaction
-	21, // 7: quayside.v1.ProvisionalUpdate.forced_order_events:type_name -> quayside.v1.OrderEvent
-	2,  // 8: quayside.v1.ProvisionalReset.reason:type_name -> quayside.v1.ProvisionalReset.Reason
-	17, // 9: quayside.v1.ProvisionalTransaction.fills:type_name -> quayside.v1.ProvisionalFill
-	21, // 10: quayside.v1.ProvisionalTransaction.order_events:type_name -> quayside.v1.OrderEvent
-	8,  // 11: quayside.v1.SequencerStatus.posted:type_name -> quayside.v1.PostedMark
-	3,  // 12: quayside.v1.SequencerService.Submit:input_type -> quayside.v1.SubmitRequest
-	3,  // 13: quayside.v1.SequencerService.SubmitStream:input_type -> quayside.v1.SubmitRequest
-	7,  // 14: quayside.v1.SequencerService.WatchPosted:input_type -> quayside.v1.WatchPostedRequest
-	9,  // 15: quayside.v1.SequencerService.NextSequence:input_type -> quayside.v1.NextSequenceRequest
-	11, // 16: quayside.v1.SequencerService.FindSigner:input_type -> quayside.v1.FindSignerRequest
-	13, // 17: quayside.v1.SequencerService.WatchProvisional:input_type -> quayside.v1.WatchProvisionalRequest
-	18, // 18: quayside.v1.SequencerService.Status:input_type -> quayside.v1.SequencerStatusRequest
-	4,  // 19: quayside.v1.SequencerService.Submit:output_type -> quayside.v1.SubmitResponse
-	4,  // 20: quayside.v1.SequencerService.SubmitStream:output_type -> quayside.v1.SubmitResponse
-	8,  // 21: quayside.v1.SequencerService.WatchPosted:output_type -> quayside.v1.PostedMark
-	10, // 22: quayside.v1.SequencerService.NextSequence:output_type -> quayside.v1.NextSequenceResponse
-	12, // 23: quayside.v1.SequencerService.FindSigner:output_type -> quayside.v1.FindSignerResponse
-	14, // 24: quayside.v1.SequencerService.WatchProvisional:output_type -> quayside.v1.ProvisionalUpdate
-	19, // 25: quayside.v1.SequencerService.Status:output_type -> quayside.v1.SequencerStatus
-	19, // [19:26] is the sub-list for method output_type
-	12, // [12:19] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	17, // 3: quayside.v1.Receipt.fills:type_name -> quayside.v1.ProvisionalFill
+	1,  // 4: quayside.v1.Refusal.code:type_name -> quayside.v1.Refusal.Code
+	20, // 5: quayside.v1.FindSignerResponse.keys:type_name -> quayside.v1.Key
+	15, // 6: quayside.v1.ProvisionalUpdate.reset:type_name -> quayside.v1.ProvisionalReset
+	16, // 7: quayside.v1.ProvisionalUpdate.transactions:type_name -> quayside.v1.ProvisionalTransaction
+	21, // 8: quayside.v1.ProvisionalUpdate.forced_order_events:type_name -> quayside.v1.OrderEvent
+	2,  // 9: quayside.v1.ProvisionalReset.reason:type_name -> quayside.v1.ProvisionalReset.Reason
+	17, // 10: quayside.v1.ProvisionalTransaction.fills:type_name -> quayside.v1.ProvisionalFill
+	21, // 11: quayside.v1.ProvisionalTransaction.order_events:type_name -> quayside.v1.OrderEvent
+	8,  // 12: quayside.v1.SequencerStatus.posted:type_name -> quayside.v1.PostedMark
+	3,  // 13: quayside.v1.SequencerService.Submit:input_type -> quayside.v1.SubmitRequest
+	3,  // 14: quayside.v1.SequencerService.SubmitStream:input_type -> quayside.v1.SubmitRequest
+	7,  // 15: quayside.v1.SequencerService.WatchPosted:input_type -> quayside.v1.WatchPostedRequest
+	9,  // 16: quayside.v1.SequencerService.NextSequence:input_type -> quayside.v1.NextSequenceRequest
+	11, // 17: quayside.v1.SequencerService.FindSigner:input_type -> quayside.v1.FindSignerRequest
+	13, // 18: quayside.v1.SequencerService.WatchProvisional:input_type -> quayside.v1.WatchProvisionalRequest
+	18, // 19: quayside.v1.SequencerService.Status:input_type -> quayside.v1.SequencerStatusRequest
+	4,  // 20: quayside.v1.SequencerService.Submit:output_type -> quayside.v1.SubmitResponse
+	4,  // 21: quayside.v1.SequencerService.SubmitStream:output_type -> quayside.v1.SubmitResponse
+	8,  // 22: quayside.v1.SequencerService.WatchPosted:output_type -> quayside.v1.PostedMark
+	10, // 23: quayside.v1.SequencerService.NextSequence:output_type -> quayside.v1.NextSequenceResponse
+	12, // 24: quayside.v1.SequencerService.FindSigner:output_type -> quayside.v1.FindSignerResponse
+	14, // 25: quayside.v1.SequencerService.WatchProvisional:output_type -> quayside.v1.ProvisionalUpdate
+	19, // 26: quayside.v1.SequencerService.Status:output_type -> quayside.v1.SequencerStatus
+	20, // [20:27] is the sub-list for method output_type
+	13, // [13:20] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_sequencer_proto_init() }

@@ -204,6 +204,7 @@ func (s *sender) take(batch []*flight, response *api.SubmitResponse) (again erro
 	overtaken := false
 	for i, receipt := range response.Receipts {
 		f := batch[i]
+		f.foresee(receipt, response.LogId)
 		switch receipt.Status {
 		case api.Receipt_ACCEPTED:
 			s.accept(f, receipt.Ticket, response.LogId)

@@ -41,6 +41,7 @@ type Sent struct {
 	// The signer sets these before it closes a channel.
 	accepted, settled chan struct{}
 	err               error
+	foresight         Foresight
 	contested         bool // only a verifier can tell whether its number went to it
 	withdrawn         bool // it left, and the signer then offered an empty transaction under its number
 

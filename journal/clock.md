@@ -38,3 +38,20 @@ If the caps are over 1.5 times the safe limit, the leader admits less than four 
 ## What it costs
 
 A last block ends things two blocks early, and one more for each whole block of backlog. A four-block switch still lets a quote trade, but with a block of backlog only if it was read from the leader's own last block.
+
+## Outcomes in receipts
+
+The leader writes each outcome and fill beside its ticket, and links carry them as a few bytes. Every receipt has them: asking for them would have needed a flag through the gate, the router and the vouchers, to save little.
+
+A client must learn when they no longer hold. A count of resets would not do, since each node rebuilds its preview by itself. A count in the log would be late, since a mark is written before its block is run.
+So a receipt names the last block that the leader's preview had been compared with, and a reset the block that it starts from. A miss in a later block resets every node's feed from at least that block.
+
+`BenchmarkLeader -draft -accounts 300000 -txs 1500000 -rate 250000`, on two crowded cores from which the host withheld under 0.5%. Nanoseconds a transaction, in two runs each:
+
+| | the `frame` stage | the rules | processor time in all |
+| --- | --- | --- | --- |
+| edition 3 | 461, 403 | 1,624, 1,296 | 5,442, 5,784 |
+| the draft, with stamps | 420, 428 | 1,137, 1,337 | 6,161, 5,530 |
+| and with outcomes | 592, 556 | 1,520, 1,412 | 6,324, 5,549 |
+
+A stage's time includes its waits for a core, so only the first column shows a difference that is above the noise. A third round shared its cores with tests, and is left out. The rules' thread records only fills and their fees.

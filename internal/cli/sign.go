@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/user/amount"
 )
 
 // keyFlags say who signs.
@@ -167,6 +168,9 @@ func sequence(ctx context.Context, out *Output, c *client.Client, key *heldKey, 
 	}
 	key.release()
 	out.Progress("Accepted as %s; waiting for a ledger block.", sent.ID)
+	if foreseen, err := sent.Foreseen(ctx); err == nil {
+		out.Progress("The sequencers say: %s, with %s.", strings.Join(foreseen.Outcomes, ", "), amount.Counted(len(foreseen.Fills), "fill"))
+	}
 	return sent.Outcome(ctx)
 }
 

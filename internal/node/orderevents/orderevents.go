@@ -53,6 +53,23 @@ func Fees(events []exchange.Event) (taker, maker uint64) {
 	return taker, maker
 }
 
+// Fills returns the trades among a transaction's events.
+func Fills(events []exchange.Event) (fills []*api.ProvisionalFill) {
+	for i := range events {
+		fill := &events[i]
+		if fill.Kind != exchange.Filled {
+			continue
+		}
+		takerFee, makerFee := Fees(events[i:])
+		fills = append(fills, &api.ProvisionalFill{
+			Operation: uint32(fill.Op), Market: uint32(fill.Market), Price: fill.Price, Lots: fill.Amount,
+			TakerBuys: fill.Side == frame.Sell, TakerOrder: fill.OtherOrderID, MakerAccount: fill.Account, MakerOrder: fill.OrderID,
+			TakerFee: takerFee, MakerFee: makerFee,
+		})
+	}
+	return fills
+}
+
 // Describe returns the transaction's events, in order.
 func (tx *Tx) Describe() (told []*api.OrderEvent) {
 	body, err := frame.ParseBody(tx.Body)

@@ -142,7 +142,7 @@ func (f *filter) next(feed *preview.Feed, cursor *preview.Cursor) (update *api.P
 // update returns what to tell the reader, or nil.
 func (f *filter) update(reset *preview.Reset, records []*preview.Record) *api.ProvisionalUpdate {
 	if reset != nil {
-		return &api.ProvisionalUpdate{Reset_: &api.ProvisionalReset{Reason: resetReasons[reset.Cause], NextTicket: reset.Ticket, LogId: reset.LogID}}
+		return &api.ProvisionalUpdate{Reset_: &api.ProvisionalReset{Reason: resetReasons[reset.Cause], NextTicket: reset.Ticket, LogId: reset.LogID, Height: reset.Height}}
 	}
 	var picked []*api.ProvisionalTransaction
 	var forced []*api.OrderEvent
@@ -165,20 +165,9 @@ func (f *filter) update(reset *preview.Reset, records []*preview.Record) *api.Pr
 }
 
 func provisional(ticket uint64, tx *preview.Tx) *api.ProvisionalTransaction {
-	out := &api.ProvisionalTransaction{Ticket: ticket, Key: tx.Key, Sequence: tx.Sequence, Account: tx.Account, OrderEvents: tx.Describe()}
+	out := &api.ProvisionalTransaction{Ticket: ticket, Key: tx.Key, Sequence: tx.Sequence, Account: tx.Account, Fills: orderevents.Fills(tx.Events), OrderEvents: tx.Describe()}
 	for _, outcome := range tx.Outcomes {
 		out.Outcomes = append(out.Outcomes, outcome.String())
-	}
-	for i, fill := range tx.Events {
-		if fill.Kind != exchange.Filled {
-			continue
-		}
-		takerFee, makerFee := orderevents.Fees(tx.Events[i:])
-		out.Fills = append(out.Fills, &api.ProvisionalFill{
-			Operation: uint32(fill.Op), Market: uint32(fill.Market), Price: fill.Price, Lots: fill.Amount,
-			TakerBuys: fill.Side == frame.Sell, TakerOrder: fill.OtherOrderID, MakerAccount: fill.Account, MakerOrder: fill.OrderID,
-			TakerFee: takerFee, MakerFee: makerFee,
-		})
 	}
 	return out
 }

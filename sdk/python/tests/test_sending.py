@@ -410,3 +410,15 @@ async def test_no_quote_does_not_mean_that_an_earlier_offer_is_unsold(stage):
     )
     assert (await (await stage.client(node)).sell_withdrawal(KEY, 0, max_fee=q.Amount(0, 5))).price == 98
     assert not node.requests["OfferSale"]
+
+
+async def test_a_receipt_s_outcomes_stand_until_a_later_reset(stage):
+    def foreseeing(request):
+        return receipts(request, status="ACCEPTED", ticket=1, outcomes=["ok"], fills=[{"lots": 2}], as_of=5)
+
+    signer = await stage.signer(await stage.node(Submit=in_turn(foreseeing, posting)))
+    foreseen = await (await signer.send(PAY)).foreseen()
+    assert (foreseen.outcomes, foreseen.fills[0].lots) == (["ok"], 2)
+    resets = [s.ProvisionalReset(height=height, log_id=log) for height, log in [(5, 1), (6, 1), (5, 2)]]
+    assert [foreseen.withdrawn_by(reset) for reset in resets] == [False, True, True]
+    assert await (await signer.send(PAY)).foreseen() is None

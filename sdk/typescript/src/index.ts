@@ -35,6 +35,6 @@ export * from "./operations.js";
 export { type OpenOrder, OpenOrders } from "./orders.js";
 export { Reader, type FeedOptions, type NumberOptions, type ReaderOptions } from "./reader.js";
 export { type SellOptions, signSale, type UnsignedSale } from "./sales.js";
-export type { Sent } from "./sent.js";
+export type { Foresight, Sent } from "./sent.js";
 export type { SendOptions, Signer } from "./signer.js";
 export type { Span, TradeOptions } from "./spans.js";

@@ -291,6 +291,7 @@ export class Outbox {
       const { sent } = flight;
       sent.refusal = undefined;
       if (receipt && SPENT.includes(receipt.status)) {
+        sent.foresee(receipt, logId);
         const first = receipt.status !== Receipt_Status.USED && !receipt.repeated;
         overtaken ||= !first && !flight.doubtful;
       }

@@ -1,9 +1,26 @@
 import { type CallOptions, type Life, onDeadline, sleep, toError } from "./deadline.js";
 import { isNotFound, NotTakenError, RefusalError, TwinError, UnknownFateError } from "./errors.js";
-import { Refusal_Code } from "./gen/quayside/v1/sequencer_pb.js";
+import {
+  type ProvisionalFill,
+  type ProvisionalReset,
+  type Receipt,
+  Refusal_Code,
+} from "./gen/quayside/v1/sequencer_pb.js";
 import type { Transaction } from "./gen/quayside/v1/verifier_pb.js";
 import { checkCall } from "./names.js";
 import type { Reader } from "./reader.js";
+
+/**
+ * What a transaction did when the sequencers accepted it. It is the operator's word.
+ * Posting changes it only after an outage, which resets the provisional feed.
+ */
+export interface Foresight {
+  /** One for each operation, such as "ok". */
+  readonly outcomes: string[];
+  readonly fills: ProvisionalFill[];
+  /** Whether a reset, from any sequencer's feed, means that it may have had other outcomes. */
+  withdrawnBy(reset: Pick<ProvisionalReset, "height" | "logId">): boolean;
+}
 
 /** A signed transaction on its way. Each wait fails with a `NotTakenError`, a `TwinError` or an `UnknownFateError`. */
 export interface Sent {
@@ -14,6 +31,8 @@ export interface Sent {
   readonly sequence: bigint;
   /** Waits until it is on disk at a majority of sequencers. */
   accepted(options?: CallOptions): Promise<void>;
+  /** Waits as `accepted` does, and returns the outcomes and fills that came with the receipt, if any did. */
+  foreseen(options?: CallOptions): Promise<Foresight | undefined>;
   /** Waits until it is in a ledger block. Reads through the client then include it. */
   posted(options?: CallOptions): Promise<void>;
   /** Waits until it is posted, and returns a verifier's record of it, with each operation's outcome. */
@@ -34,6 +53,7 @@ export class Tracker implements Sent {
   /** Why its last attempt was refused. */
   refusal: RefusalError | undefined;
   #accepted = false;
+  #foresight: Foresight | undefined;
   #fate: Fate | undefined;
   #waiters: Set<() => void> | undefined;
   readonly #reader: Reader;
@@ -59,6 +79,12 @@ export class Tracker implements Sent {
     return this.withdrawn !== undefined;
   }
 
+  foresee({ outcomes, fills, asOf }: Receipt, log: bigint): void {
+    if (outcomes.length > 0 && !this.#accepted && !this.settled && !this.#contested) {
+      this.#foresight = { outcomes, fills, withdrawnBy: ({ height, logId }) => height > asOf || logId !== log };
+    }
+  }
+
   accept(): void {
     this.#accepted ||= !this.settled && !this.#contested;
     this.#waiters?.forEach((check) => check());
@@ -73,6 +99,11 @@ export class Tracker implements Sent {
   async accepted(options?: CallOptions): Promise<void> {
     checkCall(options);
     return this.#wait(() => this.#accepted, options);
+  }
+
+  async foreseen(options?: CallOptions): Promise<Foresight | undefined> {
+    await this.accepted(options);
+    return this.#foresight;
   }
 
   async posted(options?: CallOptions): Promise<void> {

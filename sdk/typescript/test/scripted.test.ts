@@ -903,3 +903,15 @@ test("one false height from a verifier stops no read", async (t) => {
   await client.account(3);
   assert.deepEqual([client.height, client.verifiedHeight], [9n, 9n]);
 });
+
+test("a receipt's outcomes stand until a later reset", async (t) => {
+  const foreseeing = { status: Status.ACCEPTED, ticket: 1n, outcomes: ["ok"], fills: [{ lots: 2n }], asOf: 5n };
+  const { signer } = await scripted(t, { receipt: (_, request) => (request === 1 ? foreseeing : posted) });
+  const foreseen = await (await signer.send(pay(1))).foreseen();
+  assert.ok(foreseen);
+  assert.deepEqual([foreseen.outcomes, foreseen.fills[0]?.lots], [["ok"], 2n]);
+  assert.equal(foreseen.withdrawnBy({ height: 5n, logId: 1n }), false);
+  assert.equal(foreseen.withdrawnBy({ height: 6n, logId: 1n }), true);
+  assert.equal(foreseen.withdrawnBy({ height: 5n, logId: 2n }), true);
+  assert.equal(await (await signer.send(pay(2))).foreseen(), undefined);
+});

@@ -10,6 +10,8 @@ import "github.com/tidewell/quayside/internal/core/frame"
 type Recorder struct {
 	// NoEvents leaves Events, Withdrawals and Keys empty.
 	NoEvents bool
+	// Fills keeps those and their fees in Events, in spite of NoEvents.
+	Fills bool
 
 	Frames      []FrameResult
 	Txs         []TxResult // a deposit is one, with one outcome; a skipped frame has none
@@ -57,7 +59,7 @@ type Event struct {
 // Reset empties the recorder and keeps its memory.
 func (r *Recorder) Reset() {
 	*r = Recorder{
-		NoEvents: r.NoEvents, Frames: r.Frames[:0], Txs: r.Txs[:0], Outcomes: r.Outcomes[:0],
+		NoEvents: r.NoEvents, Fills: r.Fills, Frames: r.Frames[:0], Txs: r.Txs[:0], Outcomes: r.Outcomes[:0],
 		Events: r.Events[:0], Withdrawals: r.Withdrawals[:0], Keys: r.Keys[:0],
 	}
 }

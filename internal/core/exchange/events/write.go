@@ -64,9 +64,13 @@ func (r *Recorder) EndUnpaid(count int) {
 
 // Add appends an event for the caller to fill in, or returns nil if none is wanted.
 func (r *Recorder) Add(kind EventKind, account uint32, amount, after uint64) *Event {
-	if r == nil || r.NoEvents {
+	if r == nil || r.NoEvents && (kind != Filled || !r.Fills) {
 		return nil
 	}
+	return r.add(kind, account, amount, after)
+}
+
+func (r *Recorder) add(kind EventKind, account uint32, amount, after uint64) *Event {
 	if len(r.Events)%writtenAhead == 0 {
 		willWrite(r.Events)
 	}
@@ -78,7 +82,8 @@ func (r *Recorder) Add(kind EventKind, account uint32, amount, after uint64) *Ev
 
 // AddBalance reports a credit or a debit.
 func (r *Recorder) AddBalance(kind EventKind, account, other uint32, asset uint16, amount, after uint64, why Reason) {
-	if e := r.Add(kind, account, amount, after); e != nil {
+	if r != nil && (!r.NoEvents || why == ByTradingFee && r.Fills) {
+		e := r.add(kind, account, amount, after)
 		e.Other, e.Asset, e.Reason = uint64(other), asset, why
 	}
 }

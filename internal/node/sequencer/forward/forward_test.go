@@ -83,9 +83,22 @@ func TestASessionThatOpensTooLateLeavesTheLinkInPlace(t *testing.T) {
 	}
 }
 
+// A node of release 0.4.0 takes only a reply of the old length.
+func TestOnlyANodeThatAsksIsSentForesight(t *testing.T) {
+	sent := &job.Job{Answers: []job.Answer{{Verdict: job.Used}, {Verdict: job.Accepted, Number: 1, Foresight: "abc"}}}
+	got := &job.Job{Answers: make([]job.Answer, 2)}
+	if err := decodeReply(appendReply(nil, readsForesight, sent), got); err != nil || got.Answers[1] != sent.Answers[1] {
+		t.Errorf("it got %v: %v", got.Answers, err)
+	}
+	if old := appendReply(nil, 0, sent); len(old) != 8+2*answerSize {
+		t.Errorf("an old node is sent %d bytes", len(old))
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add(AppendJob(nil, []job.Tx{{Bytes: []byte("tx"), Key: 1, Sequence: 2}, {Key: 3}}))
-	f.Add(appendReply(nil, &job.Job{LogID: 1, Answers: []job.Answer{{Verdict: job.Gap, Number: 4}}}))
+	f.Add(appendReply(nil, readsForesight, &job.Job{Answers: []job.Answer{{Verdict: job.Accepted, Foresight: "abc"}}}))
+	f.Add(appendReply(nil, 0, &job.Job{LogID: 1, Answers: []job.Answer{{Verdict: job.Gap, Number: 4}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if txs, err := decodeJob(data); err == nil && !bytes.Equal(AppendJob(nil, txs), data) {
 			t.Fatal("a job does not encode back")
@@ -94,7 +107,7 @@ func FuzzDecode(f *testing.F) {
 			t.Fatal("a job with a voucher does not encode back")
 		}
 		j := &job.Job{Answers: make([]job.Answer, 1)}
-		if decodeReply(data, j) == nil && !bytes.Equal(appendReply(nil, j), data) {
+		if decodeReply(data, j) == nil && !bytes.Equal(appendReply(nil, readsForesight, j), data) {
 			t.Fatal("a reply does not encode back")
 		}
 	})
@@ -102,14 +115,14 @@ func FuzzDecode(f *testing.F) {
 
 func TestARefusalForADeadlineReadsAsAnOverloadToRelease040(t *testing.T) {
 	sent := &job.Job{Answers: []job.Answer{{Verdict: job.TooSoon, Number: 7}, {Verdict: job.Overloaded}}}
-	data, got := appendReply(nil, sent), &job.Job{Answers: make([]job.Answer, 2)}
+	data, got := appendReply(nil, 0, sent), &job.Job{Answers: make([]job.Answer, 2)}
 	if err := decodeReply(data, got); err != nil || !slices.Equal(got.Answers, sent.Answers) || job.Verdict(data[8]) != job.Overloaded {
 		t.Errorf("%x reads as %v: %v", data, got.Answers, err)
 	}
 }
 
 func TestALeaderOfRelease040IsSentNoVoucher(t *testing.T) {
-	for greeting, want := range map[byte]uint64{1: 1, takesVouchers: 1 | hasVoucher} {
+	for greeting, want := range map[byte]uint64{1: 1, takesVouchers: 1 | hasVoucher | readsForesight} {
 		near, far := net.Pipe()
 		j := &job.Job{Txs: []job.Tx{{Bytes: []byte("tx")}}, Voucher: make([]byte, VoucherSize), Done: func(bool) {}}
 		go runLink(t.Context(), near, func(leader job.Orderer) { leader.Order(j) })

@@ -37,7 +37,7 @@ func Serve(ctx context.Context, conn net.Conn, leader job.Orderer, inspect Inspe
 	replies := make(chan message, maxJobs)
 	go func() {
 		defer hangUp()
-		writeMessages(conn, replies, ctx.Done(), func(dst []byte, m message) []byte { return appendReply(dst, m.job) })
+		writeMessages(conn, replies, ctx.Done(), func(dst []byte, m message) []byte { return appendReply(dst, m.id, m.job) })
 	}()
 	for r := bufio.NewReaderSize(conn, bufferSize); ; {
 		id, body, err := readMessage(r)
@@ -90,6 +90,9 @@ func (l *link) Order(j *job.Job) bool {
 	}
 	l.lastID++
 	id := l.lastID | spareBits(j.Txs)
+	if l.vouchers { // a leader of release 0.4.0 has none
+		id |= readsForesight
+	}
 	if j.First {
 		id |= firstAttempt
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/tidewell/quayside/internal/core/sig"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
@@ -15,7 +16,7 @@ import (
 //
 //	message = u32 length ‖ u64 id ‖ (job | voucher ‖ job | reply)
 //	job     = (u64 key ‖ u64 sequence ‖ challenge ‖ u16 length ‖ transaction)*
-//	reply   = u64 log id ‖ (u8 verdict ‖ u64 number)*
+//	reply   = u64 log id ‖ (u8 verdict ‖ u64 number)* ‖ (u16 length ‖ foresight)*, for every answer unless all are empty
 //
 // [job.TooSoon] is written as [job.Overloaded] with a number, so that a node of release 0.4.0 tells its client to try later.
 const (
@@ -31,6 +32,8 @@ const (
 	spareShift, spareMask = 48, 2*job.MaxTxs - 1
 	// hasVoucher is the bit of an id that says that the job has one.
 	hasVoucher = 1 << 62
+	// readsForesight is the bit that says that the sender can. One of release 0.4.0 would hang up.
+	readsForesight = 1 << 61
 
 	takesVouchers = 2
 )
@@ -105,7 +108,7 @@ func markSpare(txs []job.Tx, id uint64) {
 	}
 }
 
-func appendReply(dst []byte, j *job.Job) []byte {
+func appendReply(dst []byte, id uint64, j *job.Job) []byte {
 	dst = le.AppendUint64(dst, j.LogID)
 	for _, answer := range j.Answers {
 		if answer.Verdict == job.TooSoon {
@@ -113,11 +116,17 @@ func appendReply(dst []byte, j *job.Job) []byte {
 		}
 		dst = le.AppendUint64(append(dst, byte(answer.Verdict)), answer.Number)
 	}
+	if id&readsForesight != 0 && slices.ContainsFunc(j.Answers, func(a job.Answer) bool { return a.Foresight != "" }) {
+		for i := range j.Answers {
+			foresight := j.Answers[i].Foresight
+			dst = append(le.AppendUint16(dst, uint16(len(foresight))), foresight...)
+		}
+	}
 	return dst
 }
 
 func decodeReply(data []byte, j *job.Job) error {
-	if len(data) != 8+answerSize*len(j.Answers) {
+	if len(data) < 8+answerSize*len(j.Answers) {
 		return errGarbled
 	}
 	j.LogID = le.Uint64(data)
@@ -130,6 +139,27 @@ func decodeReply(data []byte, j *job.Job) error {
 		if a := &j.Answers[i]; a.Verdict == job.Overloaded && a.Number > 0 {
 			a.Verdict = job.TooSoon
 		}
+	}
+	return decodeForesight(data[8+answerSize*len(j.Answers):], j.Answers)
+}
+
+func decodeForesight(data []byte, answers []job.Answer) error {
+	if len(data) == 0 {
+		return nil
+	}
+	all, at := job.Foresight(data), 0
+	for i := range answers {
+		if at+2 > len(data) {
+			return errGarbled
+		}
+		start := at + 2
+		if at = start + int(le.Uint16(data[at:])); at > len(data) {
+			return errGarbled
+		}
+		answers[i].Foresight = all[start:at]
+	}
+	if at != len(data) || at == 2*len(answers) {
+		return errGarbled
 	}
 	return nil
 }

@@ -77,6 +77,7 @@ func (d *Desk) receipts(request *intake.Request) *api.SubmitResponse {
 		case job.Unknown:
 		case job.Accepted, job.Repeated:
 			receipt.Status, receipt.Ticket, receipt.Repeated = api.Receipt_ACCEPTED, answer.Number, answer.Verdict == job.Repeated
+			answer.Foresight.Fill(receipt)
 			if answer.Number <= posted {
 				receipt.Status, receipt.Height = api.Receipt_POSTED, log.MarksFrom(answer.Number)[0].Height
 			}

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 	"github.com/tidewell/quayside/internal/node/sequencer/posted"
 )
@@ -30,6 +31,9 @@ type setting struct{ lastBlock, ticket uint64 }
 func (d *deadlines) at(height uint64, backlog float64) {
 	// A follower may lack that block yet, but none runs a preview before it has the first.
 	d.oldest, d.soonest, d.soonestSwitch = max(height, 2), height+lateBlocks+uint64(backlog), height+lateBlocks
+	if d.exact { // none is refused, but an earlier one may have expired
+		d.soonest = height + ledger.MaxLead
+	}
 }
 
 // follow takes the switches from the posted state, which has run the tickets through one.

@@ -31,6 +31,7 @@ func (b *builder) writeDrafts(d *drafts) {
 	b.timer.Busy()
 	b.work = b.scribe.Work(b.work[:0], &d.Trial)
 	b.weigh(d, b.work)
+	b.foresee(d)
 	for i := range d.frames {
 		b.restamp(d.Stamps[i])
 		b.writeDraft(d, &d.frames[i])

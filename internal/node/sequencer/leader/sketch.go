@@ -8,6 +8,7 @@ import (
 
 // sketch is what the session must know of a transaction's bytes. Whoever hands in a job makes them, so that the session seldom reads any.
 type sketch struct {
+	answer    *job.Answer
 	hash      uint64 // see [tickets.hash]
 	lastBlock uint64
 	// The work that its bytes show, and the most that it can take.
@@ -31,7 +32,7 @@ func sketchAll(j *job.Job, tickets *tickets) sketched {
 		if tx := &j.Txs[i]; len(tx.Bytes) > 0 {
 			parsed := parse(tx)
 			sketches[i] = sketch{
-				hash: tickets.hash(tx.Posted()), lastBlock: parsed.LastBlock,
+				answer: &j.Answers[i], hash: tickets.hash(tx.Posted()), lastBlock: parsed.LastBlock,
 				fixed: uint16(exchange.FixedWork(&parsed.Entry)), worst: uint16(worstWork(&parsed)),
 				places: parsed.Orders+parsed.Replacements > 0, trades: trades(&parsed.Entry), ends: parsed.Revocations+parsed.Grants > 0,
 				cancelsAll: parsed.CancelAlls > 0, dated: parsed.Expiring > 0 || parsed.Desk == frame.NoDesk,

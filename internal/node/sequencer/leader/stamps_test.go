@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/execute"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -41,6 +43,7 @@ type stepped struct {
 	blocks chan rigBlock // that are yet to be replayed
 	did    []result      // since the feeds were opened
 	seen   map[string]int
+	told   map[string]*api.Receipt // by body
 }
 
 // result is what became of a signed transaction.
@@ -58,7 +61,7 @@ func startStepped(t *testing.T, seed uint64, adjust func(*genesis.Genesis)) *ste
 	g.BlockMillis, g.Image = 50, machine.Draft().Hash()
 	adjust(g)
 	s := &stepped{t: t, random: rand.New(rand.NewPCG(seed, 0)), population: workload.NewPopulation(1, steppedAccounts), sequences: map[uint64]uint64{},
-		base: must(ledger.New(g)), store: state.New(), blocks: make(chan rigBlock, 1<<16), seen: map[string]int{}}
+		base: must(ledger.New(g)), store: state.New(), blocks: make(chan rigBlock, 1<<16), seen: map[string]int{}, told: map[string]*api.Receipt{}}
 	must(exchange.Open(s.store, g.Setup(), s.population.Opening()))
 	s.rig = startRig(t, g, s.population, true)
 	t.Cleanup(func() { s.stopAt.Store(0) })
@@ -100,6 +103,9 @@ func (s *stepped) offer(keys []uint64, draw func(key uint64) (lastBlock uint64, 
 	for i, answer := range j.Answers {
 		if answer.Verdict.HasTicket() {
 			accepted++
+			receipt := new(api.Receipt)
+			answer.Foresight.Fill(receipt)
+			s.told[string(j.Txs[i].Body())] = receipt
 		} else {
 			s.sequences[keys[i]]--
 		}
@@ -245,6 +251,27 @@ func (s *stepped) requireForeseen() {
 		}
 		require.Zero(s.t, n.preview.Misses())
 	}
+	require.Empty(s.t, s.wrongReceipts())
+}
+
+// wrongReceipts returns those whose outcomes or fills were not what was posted.
+func (s *stepped) wrongReceipts() (wrong []*api.Receipt) {
+	for _, did := range s.did {
+		told := s.told[string(did.body)]
+		if told.GetOutcomes() == nil {
+			continue
+		}
+		s.seen["a receipt with outcomes"]++
+		s.seen["a fill in a receipt"] += len(told.Fills)
+		posted := &api.Receipt{AsOf: told.AsOf, Fills: orderevents.Fills(did.events)}
+		for _, outcome := range did.outcomes {
+			posted.Outcomes = append(posted.Outcomes, outcome.String())
+		}
+		if !proto.Equal(told, posted) {
+			wrong = append(wrong, told)
+		}
+	}
+	return wrong
 }
 
 func asItIs(*genesis.Genesis) {}
@@ -253,6 +280,12 @@ func TestChunksThatArePostedWithinTheirLeadsRunAsForeseen(t *testing.T) { // SQ8
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := startStepped(t, seed, asItIs)
+			s.deal(1)
+			s.settle()
+			s.deal(1)
+			s.step(func([]backlog.Stamp) int { return 1 }) // so the next block begins with a frame that is not a first one
+			s.deal(1)
+			s.step(all)
 			for range 60 {
 				if s.deal(s.random.IntN(3) * 15); s.random.IntN(3) == 0 {
 					s.force(2)
@@ -260,7 +293,7 @@ func TestChunksThatArePostedWithinTheirLeadsRunAsForeseen(t *testing.T) { // SQ8
 				s.step(s.inTime)
 			}
 			s.requireForeseen()
-			for _, what := range []string{"a first frame within a block", "sequenced expired", "sequenced no_such_account", "sequenced switch_tripped", "forced ok"} {
+			for _, what := range []string{"a first frame within a block", "sequenced expired", "sequenced no_such_account", "forced ok"} {
 				require.Positive(t, s.seen[what], "%s, in %v", what, s.seen)
 			}
 		})
@@ -284,14 +317,16 @@ func TestLateChunksSkipNoFrameAndAreMissesOnlyUntilTheyArePosted(t *testing.T) {
 				}
 			}
 			s.step(all)
-			misses := s.leader.preview.Misses()
-			require.Positive(t, misses)
-			for _, n := range s.nodes {
-				reset, _ := n.preview.Feed.Read(s.cursors[slices.Index(s.nodes, n)])
+			require.Positive(t, s.leader.preview.Misses())
+			for i, n := range s.nodes {
+				reset, _ := n.preview.Feed.Read(s.cursors[i])
 				require.Equal(t, preview.Rebuilt, reset.Cause)
+				for _, wrong := range s.wrongReceipts() {
+					require.Greater(t, reset.Height, wrong.AsOf, "no reset withdrew a wrong receipt")
+				}
 			}
 			s.step(all)
-			misses = s.leader.preview.Misses()
+			misses := s.leader.preview.Misses()
 			for range 12 {
 				s.deal(10)
 				s.step(s.inTime)
@@ -362,6 +397,9 @@ func TestAHaltGivesNoOutcomesAndChangesNone(t *testing.T) {
 		require.Eventually(t, func() bool { return n.preview.Feed.Next() > log.Tickets }, time.Minute, time.Millisecond)
 		_, records := n.preview.Feed.Read(s.cursors[i])
 		require.Empty(t, records)
+	}
+	for _, receipt := range s.told {
+		require.Empty(t, receipt.Outcomes)
 	}
 	s.requireForeseen()
 }

@@ -33,6 +33,7 @@ const (
 type Reset struct {
 	Cause         Cause
 	Ticket, LogID uint64
+	Height        uint64 // the block that the preview was last built from
 }
 
 // Record is the provisional result of one frame, or of some items of the inbox. It is never changed.
@@ -101,6 +102,7 @@ type Feed struct {
 	built   uint64 // count at the last reset
 	first   uint64 // next at the last reset
 	logID   uint64
+	height  uint64 // see [Reset]
 	readers int
 	unread  uint64 // a ticket of the last frame that was run for no reader
 	halted  bool   // a record has been withheld since the last reset
@@ -168,8 +170,9 @@ func (f *Feed) needsReset() bool {
 	return f.halted
 }
 
-func (f *Feed) reset(ticket, logID uint64) {
+func (f *Feed) reset(ticket, logID, height uint64) {
 	f.mu.Lock()
+	f.height = height
 	f.build, f.built, f.first, f.next, f.logID = f.build+1, f.count, ticket, ticket, logID
 	f.unread, f.halted = 0, false // what was run and not published is run again
 	f.mu.Unlock()
@@ -221,13 +224,13 @@ func (f *Feed) Read(c *Cursor) (*Reset, []*Record) {
 		return nil, nil
 	case c.build == 0:
 		*c = Cursor{f.build, f.count}
-		return &Reset{Opened, f.next, f.logID}, nil
+		return &Reset{Opened, f.next, f.logID, f.height}, nil
 	case c.build != f.build:
 		*c = Cursor{f.build, f.built}
-		return &Reset{Rebuilt, f.first, f.logID}, nil
+		return &Reset{Rebuilt, f.first, f.logID, f.height}, nil
 	case c.count < f.dropped:
 		c.count = f.count
-		return &Reset{Skipped, f.next, f.logID}, nil
+		return &Reset{Skipped, f.next, f.logID, f.height}, nil
 	}
 	var records []*Record
 	for weight := 0; c.count < f.count && (!f.doubted || c.count < f.shown); c.count++ {

@@ -87,6 +87,7 @@ func (pen *Pen) Try(t *Trial, stamp backlog.Stamp) backlog.Size {
 		tags = posted.Tags{Height: head.Height + 1, Paid: head.Paid, First: first == 0}
 	}
 	txs := t.Txs[first:][:len(f.Entries)]
+	t.Record.Fills = stamp.IsSet()
 	pen.p.run.Try(f, txs, tags, &t.Record)
 	t.Stamps = append(t.Stamps, stamp)
 	size := backlog.Size{Frames: 1, Signatures: len(txs)}

@@ -34,6 +34,14 @@ func (s Scribe) Work(work []uint32, t *Trial) []uint32 {
 	return work
 }
 
+// Exact reports whether only a miss could change a trial's outcomes, and none is known of. It also returns the last block that they allow for.
+func (s Scribe) Exact(t *Trial) (asOf uint64, exact bool) {
+	p := s.p
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.run.height, t.Stamps[0].IsSet() && !p.run.stale && !p.run.doubts(p.view.Head(), p.view.Genesis.BlockTime())
+}
+
 // Frame says which frame holds a trial's transactions from first up to end.
 func (s Scribe) Frame(step backlog.Step, t *Trial, first, end int) {
 	txs := t.Record.Txs[first:end]

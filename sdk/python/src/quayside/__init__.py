@@ -43,7 +43,7 @@ from ._operations import (
     withdraw,
 )
 from ._references import aliases_of, invoice_of, reference_of, short_reference, tidy_reference
-from ._sent import Sent
+from ._sent import Foresight, Sent
 from ._signer import Signer
 from ._signing import SignedTransaction, sign_transaction
 from .errors import (
@@ -81,6 +81,7 @@ __all__ = [
     "Cursor",
     "DeadlineError",
     "DroppedError",
+    "Foresight",
     "InputError",
     "Level",
     "Live",

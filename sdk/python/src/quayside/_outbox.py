@@ -242,6 +242,7 @@ class Outbox:
             self._waiting.popleft()
             status = receipt.status
             flight.refusal = receipt.refusal if status == Receipt.REFUSED else None
+            flight.foresee(receipt, log)
             if status == Receipt.ACCEPTED:
                 flight.ticket, flight.log, flight.resend_at = receipt.ticket, log, resend_at
                 self._accepted.append(flight)

@@ -10,11 +10,28 @@ from ._node import wait_for
 from ._reader import Reader
 from ._ring import left
 from .errors import DeadlineError, NotFoundError, NotTakenError, QuaysideError, RefusalError, UnknownFateError
-from .v1.sequencer_pb2 import Refusal
+from .v1.sequencer_pb2 import ProvisionalFill, ProvisionalReset, Receipt, Refusal
 from .v1.verifier_pb2 import KeySequence, Transaction
 
 Fate = Literal["posted", "used"] | Exception
 """`used`: its number is spent, and only a verifier can tell by what. An error says why it is carried no further."""
+
+
+@dataclass(frozen=True, slots=True)
+class Foresight:
+    """What a transaction did when the sequencers accepted it. It is the operator's word.
+
+    Posting changes it only after an outage, which resets the provisional feed.
+    """
+
+    outcomes: list[str]
+    fills: list[ProvisionalFill]
+    as_of: int
+    log_id: int
+
+    def withdrawn_by(self, reset: ProvisionalReset) -> bool:
+        """Whether a reset, from any sequencer's feed, means that it may have had other outcomes."""
+        return reset.height > self.as_of or reset.log_id != self.log_id
 
 
 @dataclass(slots=True, eq=False)
@@ -41,6 +58,12 @@ class Flight:
     fate: Fate | None = None
     awaited: bool = False
     changed: asyncio.Event | None = None
+    receipt: tuple[Receipt, int] | None = None
+    """The one that accepted it, with its log."""
+
+    def foresee(self, receipt: Receipt, log: int) -> None:
+        if receipt.as_of and not (self.accepted or self.fate or self.withdrawn):
+            self.receipt = receipt, log
 
     def accept(self) -> None:
         self.accepted = not self.withdrawn
@@ -73,6 +96,14 @@ class Sent:
         await self._wait(deadline, until_accepted=True)
         if self._flight.fate == "used" and not self._flight.accepted:
             await self._look_up(deadline)
+
+    async def foreseen(self, *, timeout: float | None = None) -> Foresight | None:
+        """Waits as `accepted` does, and returns the outcomes and fills that came with the receipt, if any did."""
+        await self.accepted(timeout=timeout)
+        if not self._flight.receipt:
+            return None
+        receipt, log = self._flight.receipt
+        return Foresight(list(receipt.outcomes), list(receipt.fills), receipt.as_of, log)
 
     async def posted(self, *, timeout: float | None = None) -> None:
         """Waits until it is in a ledger block. The client's reads then include it."""

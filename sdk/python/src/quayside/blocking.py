@@ -135,6 +135,7 @@ class Sent(_Wrapper[_sent.Sent]):
         self.sequence = inner.sequence
 
     accepted = _waits(_sent.Sent.accepted)
+    foreseen = _waits(_sent.Sent.foreseen)
     posted = _waits(_sent.Sent.posted)
     outcome = _waits(_sent.Sent.outcome)
 

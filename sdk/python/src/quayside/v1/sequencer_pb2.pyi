@@ -29,7 +29,7 @@ class SubmitResponse(_message.Message):
     def __init__(self, receipts: _Optional[_Iterable[_Union[Receipt, _Mapping]]] = ..., log_id: _Optional[int] = ..., try_another: _Optional[bool] = ...) -> None: ...
 
 class Receipt(_message.Message):
-    __slots__ = ("status", "ticket", "height", "refusal", "repeated")
+    __slots__ = ("status", "ticket", "height", "refusal", "repeated", "outcomes", "fills", "as_of")
     class Status(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         UNKNOWN: _ClassVar[Receipt.Status]
@@ -47,12 +47,18 @@ class Receipt(_message.Message):
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     REFUSAL_FIELD_NUMBER: _ClassVar[int]
     REPEATED_FIELD_NUMBER: _ClassVar[int]
+    OUTCOMES_FIELD_NUMBER: _ClassVar[int]
+    FILLS_FIELD_NUMBER: _ClassVar[int]
+    AS_OF_FIELD_NUMBER: _ClassVar[int]
     status: Receipt.Status
     ticket: int
     height: int
     refusal: Refusal
     repeated: bool
-    def __init__(self, status: _Optional[_Union[Receipt.Status, str]] = ..., ticket: _Optional[int] = ..., height: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., repeated: _Optional[bool] = ...) -> None: ...
+    outcomes: _containers.RepeatedScalarFieldContainer[str]
+    fills: _containers.RepeatedCompositeFieldContainer[ProvisionalFill]
+    as_of: int
+    def __init__(self, status: _Optional[_Union[Receipt.Status, str]] = ..., ticket: _Optional[int] = ..., height: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., repeated: _Optional[bool] = ..., outcomes: _Optional[_Iterable[str]] = ..., fills: _Optional[_Iterable[_Union[ProvisionalFill, _Mapping]]] = ..., as_of: _Optional[int] = ...) -> None: ...
 
 class Refusal(_message.Message):
     __slots__ = ("code", "message", "expected_sequence", "retry_after_ms")
@@ -161,7 +167,7 @@ class ProvisionalUpdate(_message.Message):
     def __init__(self, reset: _Optional[_Union[ProvisionalReset, _Mapping]] = ..., transactions: _Optional[_Iterable[_Union[ProvisionalTransaction, _Mapping]]] = ..., forced_order_events: _Optional[_Iterable[_Union[_verifier_pb2.OrderEvent, _Mapping]]] = ...) -> None: ...
 
 class ProvisionalReset(_message.Message):
-    __slots__ = ("reason", "next_ticket", "log_id")
+    __slots__ = ("reason", "next_ticket", "log_id", "height")
     class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         REASON_UNSPECIFIED: _ClassVar[ProvisionalReset.Reason]
@@ -175,10 +181,12 @@ class ProvisionalReset(_message.Message):
     REASON_FIELD_NUMBER: _ClassVar[int]
     NEXT_TICKET_FIELD_NUMBER: _ClassVar[int]
     LOG_ID_FIELD_NUMBER: _ClassVar[int]
+    HEIGHT_FIELD_NUMBER: _ClassVar[int]
     reason: ProvisionalReset.Reason
     next_ticket: int
     log_id: int
-    def __init__(self, reason: _Optional[_Union[ProvisionalReset.Reason, str]] = ..., next_ticket: _Optional[int] = ..., log_id: _Optional[int] = ...) -> None: ...
+    height: int
+    def __init__(self, reason: _Optional[_Union[ProvisionalReset.Reason, str]] = ..., next_ticket: _Optional[int] = ..., log_id: _Optional[int] = ..., height: _Optional[int] = ...) -> None: ...
 
 class ProvisionalTransaction(_message.Message):
     __slots__ = ("ticket", "key", "sequence", "account", "outcomes", "fills", "order_events")
