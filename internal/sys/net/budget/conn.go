@@ -2,10 +2,12 @@ package budget
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -71,6 +73,14 @@ func ClientAt(addressAndPort string) string {
 		return netip.PrefixFrom(address, 64).Masked().String()
 	}
 	return remote.Addr().Unmap().String()
+}
+
+// AddressOf returns the [ClientAt] of a connection that has just been accepted.
+func AddressOf(accepted net.Conn) string {
+	c := counted(accepted)
+	c.budget.mu.Lock()
+	defer c.budget.mu.Unlock()
+	return c.client.name
 }
 
 type connKey struct{}
@@ -150,6 +160,14 @@ func (c *conn) Write(p []byte) (int, error) {
 		c.setQueued(c.queued.Load() - int64(n))
 	}
 	return n, err
+}
+
+// SyscallConn lets package tcp look at the socket.
+func (c *conn) SyscallConn() (syscall.RawConn, error) {
+	if socket, ok := c.Conn.(syscall.Conn); ok {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 func (c *conn) setQueued(bytes int64) {

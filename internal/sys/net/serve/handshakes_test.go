@@ -74,7 +74,7 @@ func shakeHandsBesideDeafClients(t *testing.T, model *httptest.Server) {
 		t.Fatal(err)
 	}
 	defer server.Close()
-	gated := takeTurns(room.Listener(listener), config, turns)
+	gated := takeTurns(room.Listener(listener), config, turns, nil)
 	go func() { _ = server.ServeTLS(gated, "", "") }()
 
 	trust := model.Client().Transport.(*http.Transport).TLSClientConfig.Clone()

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/net/call"
+	"github.com/tidewell/quayside/internal/sys/net/tcp"
 )
 
 // [http.Server.Shutdown] closes an HTTP/1 connection at once if it is between calls, and drops a request that it has
@@ -111,11 +112,15 @@ func (c *connection) take() bool {
 	return !c.dismissed
 }
 
-// guard keeps a request that the farewell has refused from any handler.
+// guard keeps a request from any handler if its client has gone, or the farewell has refused it.
 func (*connections) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.ProtoMajor == 1 && !r.Context().Value(connectionKey{}).(*connection).take() {
+		c := r.Context().Value(connectionKey{}).(*connection)
+		if r.ProtoMajor == 1 && !c.take() {
 			_, _ = io.Copy(io.Discard, r.Body) // so that its sender gets to read
+			panic(http.ErrAbortHandler)
+		}
+		if r.Context().Err() != nil || tcp.Gone(socketOf(c.Conn)) {
 			panic(http.ErrAbortHandler)
 		}
 		next.ServeHTTP(w, r)

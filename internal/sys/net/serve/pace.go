@@ -1,11 +1,15 @@
 package serve
 
 import (
+	"io"
 	"net"
 	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidewell/quayside/internal/sys/net/budget"
+	"github.com/tidewell/quayside/internal/sys/net/tcp"
 )
 
 const (
@@ -25,7 +29,7 @@ type pacer struct {
 	crowded atomic.Bool  // the line is not empty
 
 	mu   sync.Mutex
-	line []chan struct{}
+	line budget.Line[chan struct{}]
 }
 
 func newPacer(cores int) *pacer {
@@ -36,19 +40,21 @@ func newPacer(cores int) *pacer {
 	}}
 }
 
-func (p *pacer) wait() {
-	if !p.crowded.Load() && p.credit.Add(-1) >= 0 {
-		return
+// wait reports whether it had to stand in the line. A nil pacer has none.
+func (p *pacer) wait() (waited bool) {
+	if p == nil || !p.crowded.Load() && p.credit.Add(-1) >= 0 {
+		return false
 	}
 	turn := make(chan struct{})
 	p.mu.Lock()
-	p.line = append(p.line, turn)
+	p.line.Join(turn)
 	first := !p.crowded.Swap(true)
 	p.mu.Unlock()
 	if first {
 		go p.usher()
 	}
 	<-turn
+	return true
 }
 
 // usher lets in as many at once as there is room for, until the line is empty. If each
@@ -61,16 +67,32 @@ func (p *pacer) usher() {
 			room = 1 // so that the line moves, whatever else keeps the node busy
 		}
 		p.mu.Lock()
-		called := p.line[:min(int(room), len(p.line))]
-		p.line = p.line[len(called):]
-		more = len(p.line) > 0
-		p.credit.Store(room - int64(len(called)))
+		for ; room > 0 && p.line.Len() > 0; room-- {
+			close(p.line.Next())
+		}
+		more = p.line.Len() > 0
+		p.credit.Store(room)
 		p.crowded.Store(more)
 		p.mu.Unlock()
-		for _, turn := range called {
-			close(turn)
-		}
 	}
+}
+
+// read is a paced read. What has waited is of no use if its sender has given up since. So a connection
+// that has closed ends here, and what else has come is added, since it may be HTTP/2's word that a call is off.
+func (p *pacer) read(c net.Conn, buffer []byte) (int, error) {
+	n, err := c.Read(buffer)
+	if n == 0 || !p.wait() || err != nil {
+		return n, err
+	}
+	socket := socketOf(c)
+	if tcp.Gone(socket) {
+		return 0, io.EOF
+	}
+	if n < len(buffer) && tcp.Readable(socket) {
+		more, err := c.Read(buffer[n:])
+		return n + more, err
+	}
+	return n, nil
 }
 
 type pacedListener struct {
@@ -94,10 +116,4 @@ type pacedConn struct {
 // NetConn returns the connection that is wrapped.
 func (c pacedConn) NetConn() net.Conn { return c.Conn }
 
-func (c pacedConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	if n > 0 {
-		c.pacer.wait()
-	}
-	return n, err
-}
+func (c pacedConn) Read(p []byte) (int, error) { return c.pacer.read(c.Conn, p) }
