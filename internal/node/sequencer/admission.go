@@ -40,8 +40,8 @@ func (n *node) full() bool {
 	return n.replica.Log().Size.Pressure(n.backlogUnit()) >= 1 || n.mayStrand()
 }
 
-// takesCancels is asked when closed gives job.NoLedger. A cancel that waits out a stall in the log is ahead of all that comes afterwards.
-func (n *node) takesCancels() bool { return !n.keys.Lacks(n.poster) && !n.full() }
+// takesCancels is asked when closed gives job.NoLedger or job.Overloaded. A cancel that waits in the log is ahead of all that comes afterwards.
+func (n *node) takesCancels() bool { return !n.keys.Lacks(n.poster) && !n.mayStrand() }
 
 // closed returns why a leader must accept nothing more, or job.NoRefusal.
 func (n *node) closed() job.Verdict {

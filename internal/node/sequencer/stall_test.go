@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,5 +39,30 @@ func TestNothingIsRefusedWhileTheLedgerMayBeWaitingForAValidator(t *testing.T) {
 	c.ledger.StopAll()
 	c.awaitProblem(leader, "no ledger block has come") // for 10 s, of the 20 that it may wait
 	require.True(t, taken(c.record.submit(c.members[leader], false, c.pay(1, 0)).Receipts[0]))
+	c.ledger.StartAll()
+}
+
+func TestACancelPassesAFullBacklogThroughEveryKindOfNode(t *testing.T) { // NODE-11
+	t.Parallel()
+	c := startClusterWith(t, steadilyGated, func(g *genesis.Genesis) {
+		g.BlockMillis, g.Limits.InboxWork, g.Limits.BlockWork = 500, frame.TxWork, 1<<15
+	})
+	gateway := c.startGateway("gateway")
+	c.awaitReady(gateway)
+	c.post(0, c.sign(maker, 0, ask(1, 100), ask(2, 100), ask(3, 100)))
+	leader, follower, _ := c.roles(0, 1, 2)
+	c.ledger.StopAll()
+	payer := uint64(reserved)
+	c.await("the backlog is full", func() bool {
+		payer++
+		c.record.submit(c.members[leader], false, c.sign(payer, 0, slices.Repeat([]frame.Op{{Kind: frame.Transfer, Amount: 1}}, frame.MaxOps)...))
+		return c.status(leader).Pressure >= 1
+	})
+	for i, node := range []int{leader, follower, gateway} {
+		sequence, order := uint64(1+i), uint32(1+i)
+		require.NotZero(t, c.refusalOf(node, c.sign(taker, 0, take(100))))
+		require.NotZero(t, c.refusalOf(node, c.sign(maker, sequence, frame.Op{Kind: frame.Cancel, OrderID: 9})), "a cancel of no order is taken")
+		require.Zero(t, c.refusalOf(node, c.sign(maker, sequence, frame.Op{Kind: frame.Cancel, OrderID: order})))
+	}
 	c.ledger.StartAll()
 }

@@ -19,7 +19,10 @@ func (d *Desk) slowCrowd(ctx context.Context, sub submission, response *api.Subm
 	if response.Receipts[0].GetRefusal() == nil || !slices.ContainsFunc(sub.Answers, noLedger) {
 		return
 	}
-	until, wait := d.gate.Reconnection(serve.Opened(ctx), sub.began)
+	until, wait := d.gate.Reconnection(serve.Opened(ctx))
+	if deadline, ok := ctx.Deadline(); ok && until.Sub(sub.began) > deadline.Sub(sub.began)/2 {
+		until = sub.began.Add(deadline.Sub(sub.began) / 2)
+	}
 	for _, receipt := range response.Receipts {
 		if refusal := receipt.GetRefusal(); refusal.GetCode() == api.Refusal_UNAVAILABLE {
 			refusal.RetryAfterMs = max(refusal.RetryAfterMs, uint32(wait.Milliseconds()))

@@ -63,6 +63,7 @@ func (d *Desk) done(ctx context.Context, request *intake.Request, deadline time.
 	case <-d.gate.Clock.Alarm(deadline):
 	case <-ctx.Done():
 	}
+	request.Abandon()
 	return false
 }
 
@@ -140,6 +141,9 @@ func (d *Desk) SubmitStream(ctx context.Context, stream *connect.BidiStream[api.
 	err = d.receiveRequests(ctx, stream, admitted, room)
 	close(admitted)
 	if sendErr := <-sent; sendErr != nil {
+		for sub := range admitted {
+			sub.Abandon()
+		}
 		return sendErr
 	}
 	return err

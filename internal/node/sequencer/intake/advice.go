@@ -14,10 +14,8 @@ const (
 	refusalsPerCore = 250
 	// reconnectionsPerCore is how many it can afford that each bring a new connection and a TLS handshake.
 	reconnectionsPerCore = 64
-	// mostHold is how long a client may be kept waiting for a refusal. It leaves half a second of the 2 s for a busy machine.
-	mostHold = 1500 * time.Millisecond
-	// A connection that was opened within newConnection of a request may have been opened for it.
-	newConnection = 10 * time.Second
+	// mostHold is how long after it has connected a client may be kept waiting for a refusal. One that gave up first would connect again.
+	mostHold = 500 * time.Millisecond
 )
 
 // advice says how long a refused client should wait. A small request costs almost as much to refuse
@@ -45,14 +43,15 @@ func scatter(line time.Duration) time.Duration {
 	return wait/2 + rand.N(wait)
 }
 
-// holdUntil returns when to refuse a request, given how long the line is.
-func holdUntil(line time.Duration, opened, arrived time.Time) time.Time {
-	hold := min(line, mostHold)
-	switch {
-	case line <= leastWait:
-		return arrived
-	case arrived.Sub(opened) < newConnection: // its client has been waiting since then
-		return opened.Add(hold)
+// RetryAfter returns how long the sender of a request that was refused for now should wait. Call it once for each.
+func (g *Gate) RetryAfter() time.Duration { return g.advice.draw(time.Now()) }
+
+// Reconnection paces a client that may reconnect once it is refused, given when its connection was opened.
+// It returns when to answer, and the wait to advise. One that keeps its connection is so held once at most. Call it once for each.
+func (g *Gate) Reconnection(opened time.Time) (answerAt time.Time, retryAfter time.Duration) {
+	line := g.reconnections.join(time.Now())
+	if line <= leastWait {
+		return opened, scatter(line)
 	}
-	return arrived.Add(rand.N(hold)) // a stall refuses all the old connections at once, and they must not come back together
+	return opened.Add(min(line, mostHold)), scatter(line)
 }

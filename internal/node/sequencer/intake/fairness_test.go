@@ -35,7 +35,7 @@ func TestReplaysCostTheirSenderAndNotTheSigner(t *testing.T) {
 	require.False(t, g.connection("stranger").proven())
 	n.pressure = 0.5
 	require.Equal(t, 1, count(g.Admit("stranger", "", signed(1, 1)), job.Overloaded))
-	next := frame.Sign(key, frame.ChainID{}, frame.DomainSequenced, 1, 1, []frame.Op{{Kind: frame.CancelAll}})
+	next := frame.Sign(key, frame.ChainID{}, frame.DomainSequenced, 1, 1, []frame.Op{pay})
 	require.Equal(t, 1, count(g.Admit("owner", "", [][]byte{next}), job.Accepted))
 }
 
@@ -76,8 +76,11 @@ func TestAWrongKeyBehindAProxySlowsNoOtherUser(t *testing.T) {
 }
 
 // flood fills the lane of new connections from each of some addresses in turn. No signature is checked, as if the replays came faster than that.
-func flood(g *Gate, addresses int) {
+func flood(g *Gate, addresses int, ops ...frame.Op) {
 	replay := signed(2, 1)
+	if len(ops) > 0 {
+		replay = [][]byte{tx(2, 0, ops...)}
+	}
 	for i := range 2 * newBytes / requestWeight {
 		g.Admit(fmt.Sprintf("[2001:db8:%x::%x]:1", i%addresses, i), "", replay)
 	}
@@ -87,6 +90,7 @@ func TestReplaysOnNewConnectionsLeaveRoomForANewUser(t *testing.T) {
 	for _, c := range []struct{ addresses, capacity int }{{1, 1 << 20}, {100, 1 << 20}, {1, 500}} {
 		g := New(&node{pressure: -1, capacity: c.capacity}, frame.ChainID{})
 		flood(g, c.addresses)
+		flood(g, c.addresses, cancel)
 		r := g.Admit("192.0.2.1:1", "", signed(1, 1))
 		require.Equal(t, job.Unknown, r.Answers[0].Verdict, "the user is refused: %+v", c)
 		require.True(t, slices.Contains(g.fresh.gather(t.Context(), nil), r), "the user waits behind the replays: %+v", c)
@@ -108,9 +112,9 @@ func TestWhatAForgerHasWaitingGetsNobodyElseRefused(t *testing.T) {
 
 func TestABurstOfWorkIsNotTakenWhole(t *testing.T) {
 	const perBlock = 50
-	g := New(&node{pressure: -1, capacity: perBlock * frame.MaxOps * exchange.CancelWork / workEach}, frame.ChainID{})
+	g := New(&node{pressure: -1, capacity: perBlock * frame.MaxOps * exchange.TransferWork / workEach}, frame.ChainID{})
 	go g.fresh.work(t.Context())
-	heavy := frame.Sign(key, frame.ChainID{}, frame.DomainSequenced, 1, 0, slices.Repeat([]frame.Op{{Kind: frame.Cancel}}, frame.MaxOps))
+	heavy := frame.Sign(key, frame.ChainID{}, frame.DomainSequenced, 1, 0, slices.Repeat([]frame.Op{pay}, frame.MaxOps))
 	got := count(g.Admit("a", "", slices.Repeat([][]byte{heavy}, 10*perBlock)), job.Accepted)
 	require.InDelta(t, 2.25*perBlock, got, 0.25*perBlock)
 }

@@ -89,8 +89,13 @@ type Request struct {
 	host            string // its place in the lane's queue, in a lane that is shared out
 	weight          int64
 	load            int64 // of the transactions that entered the lane
+	spare           int64 // the part of its weight that is for [job.Tx.Spare] ones
 	checked, forged int   // signatures
+	abandoned       atomic.Bool
 }
+
+// Abandon says that nobody waits for the answers. If its signatures are not checked yet, they never will be.
+func (r *Request) Abandon() { r.abandoned.Store(true) }
 
 // Gate admits requests.
 type Gate struct {
@@ -197,16 +202,6 @@ func (g *Gate) Unchecked() float64 {
 // LeaderIsSlow reports whether there is pressure because the leader is offered more than it can order.
 func (g *Gate) LeaderIsSlow() bool { return g.queue.pressure(0, time.Now()) > 0 }
 
-// RetryAfter returns how long the sender of a request that was refused for now should wait. Call it once for each.
-func (g *Gate) RetryAfter() time.Duration { return g.advice.draw(time.Now()) }
-
-// Reconnection paces a client that will reconnect once it is refused, given when its connection
-// was opened and its request arrived. It returns when to answer, and the wait to advise. Call it once for each.
-func (g *Gate) Reconnection(opened, arrived time.Time) (answerAt time.Time, retryAfter time.Duration) {
-	line := g.reconnections.join(time.Now())
-	return holdUntil(line, opened, arrived), scatter(line)
-}
-
 // Checked returns how many signatures the gate has checked.
 func (g *Gate) Checked() uint64 { return g.checked.Load() }
 
@@ -218,12 +213,14 @@ func (g *Gate) Admit(address, pass string, transactions [][]byte) *Request {
 		source: g.connection(address),
 	}
 	now := time.Now()
-	refusal := cmp.Or(g.node.Closed(), g.leader.refusal(now, transactions))
+	closed, echo := g.node.Closed(), g.leader.refusal(now)
 	r.job.Arrived = g.Clock.Given(now)
-	if refusal != job.NoRefusal {
-		return r.refuse(refusal)
+	if closed != job.NoRefusal || echo != job.NoRefusal && (echo != job.NoLedger || !slices.ContainsFunc(transactions, onlyCancels)) {
+		return r.refuse(cmp.Or(closed, echo))
 	}
-	r.parse(transactions, g.node.Block())
+	if r.parse(transactions, g.node.Block()); echo != job.NoRefusal {
+		r.keepLeadingCancels(echo)
+	}
 	r.lane = g.laneOf(r.source, r.job.Txs, g.fresh)
 	if g.needsPass(r.lane) {
 		if holder := g.holderOf(pass, r.job.Txs); holder != nil {
@@ -233,12 +230,14 @@ func (g *Gate) Admit(address, pass string, transactions [][]byte) *Request {
 	if r.lane.shared() {
 		r.host = r.source.host
 	}
-	full, pressure := r.lane.refusal(), g.pressure(r.lane, g.crowdOf(r.lane).hosts.part(r.source.host), now)
-	r.apportion(g.shares.ration(r.source, pressure, totalLoad(r.job.Txs)), full)
+	part := g.crowdOf(r.lane).hosts.part(r.source.host)
+	full, pressure := r.lane.refusal(), g.pressure(r.lane, part, now)
+	r.apportion(g.shares.ration(r.source, pressure, totalLoad(r.job.Txs), now), part, full)
 	r.load = totalLoad(r.job.Txs)
 	r.lane.held.Add(r.weight)
 	r.lane.hosts.hold(r.host, r.weight)
 	r.lane.load.Add(r.load)
+	r.lane.spare.Add(r.spare)
 	r.checkEnded = make(chan struct{})
 	if len(r.job.Txs) == 0 || !r.lane.enqueue(r) {
 		r.checkEnded = nil
@@ -289,31 +288,6 @@ func (r *Request) parse(transactions [][]byte, block backlog.Size) {
 	}
 }
 
-// apportion keeps those that are within their sender's share.
-func (r *Request) apportion(ration *ration, full job.Verdict) {
-	r.weight = requestWeight
-	r.source.mu.Lock()
-	defer r.source.mu.Unlock()
-	holes := &r.source.holes
-	defer r.source.sweepLater()
-	r.sift(func(i int) job.Verdict {
-		tx := &r.job.Txs[i]
-		switch {
-		case holes.swallow(tx.Key, tx.Sequence):
-			return full
-		case !ration.grants(tx):
-			holes.add(tx.Key, tx.Sequence)
-			return full
-		}
-		holes.fill(tx.Key)
-		r.weight += int64(len(tx.Bytes) + txWeight)
-		return job.NoRefusal
-	})
-	if len(r.job.Txs) < cap(r.job.Txs)/2 { // the weight does not count what was refused
-		r.job.Txs, r.places = slices.Clone(r.job.Txs), slices.Clone(r.places)
-	}
-}
-
 // sift answers and removes each remaining transaction for which refusal returns one.
 func (r *Request) sift(refusal func(i int) job.Verdict) {
 	kept := 0
@@ -346,6 +320,7 @@ func (g *Gate) pass(r *Request) {
 	r.job.Done = func(bool) {
 		now := time.Now()
 		r.source.good.Add(g.shares.charge(0, r.job.Txs, r.job.Answers))
+		g.shares.served(r.source, &r.job)
 		g.leader.answered(r.job.Answers, now)
 		g.queue.answered(at, now)
 		r.finish()
@@ -361,6 +336,7 @@ func (r *Request) finish() {
 	r.lane.held.Add(-r.weight)
 	r.lane.hosts.hold(r.host, -r.weight)
 	r.lane.load.Add(-r.load)
+	r.lane.spare.Add(-r.spare)
 	close(r.Done)
 }
 

@@ -52,7 +52,7 @@ func start(t *testing.T, n *node) *Gate {
 }
 
 func signed(index uint64, count int) [][]byte {
-	return slices.Repeat([][]byte{frame.Sign(key, frame.ChainID{}, frame.DomainSequenced, index, 0, []frame.Op{{Kind: frame.CancelAll}})}, count)
+	return slices.Repeat([][]byte{frame.Sign(key, frame.ChainID{}, frame.DomainSequenced, index, 0, []frame.Op{pay})}, count)
 }
 
 func forged(index uint64, count int) [][]byte {
@@ -115,7 +115,7 @@ func TestNumbersBehindARefusalAreRefusedToo(t *testing.T) {
 	n := &node{pressure: 1}
 	g := start(t, n)
 	numbered := func(sequence uint64) [][]byte {
-		return [][]byte{frame.Sign(key, frame.ChainID{}, frame.DomainSequenced, 1, sequence, []frame.Op{{Kind: frame.CancelAll}})}
+		return [][]byte{frame.Sign(key, frame.ChainID{}, frame.DomainSequenced, 1, sequence, []frame.Op{pay})}
 	}
 	g.connection("a").sweep = time.NewTimer(time.Hour) // holes do not age
 	count(g.Admit("a", "", numbered(5)), job.Overloaded)
@@ -138,7 +138,7 @@ func TestANumberThatIsSentAgainIsNotRefusedForAnEarlierOne(t *testing.T) {
 	accepted := func(sequences ...uint64) int {
 		var txs [][]byte
 		for _, sequence := range sequences {
-			txs = append(txs, frame.Sign(key, frame.ChainID{}, frame.DomainSequenced, 1, sequence, []frame.Op{{Kind: frame.CancelAll}}))
+			txs = append(txs, frame.Sign(key, frame.ChainID{}, frame.DomainSequenced, 1, sequence, []frame.Op{pay}))
 		}
 		return count(g.Admit("a", "", txs), job.Accepted)
 	}

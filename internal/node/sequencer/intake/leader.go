@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,16 +29,15 @@ type closure struct {
 }
 
 func (l *leaderNews) answered(answers []job.Answer, now time.Time) {
-	if last := answers[len(answers)-1].Verdict; last == job.NoLedger || last == job.Paused {
-		l.closed.Store(&closure{last, now.Add(echoTime)})
+	if at := slices.IndexFunc(answers, func(a job.Answer) bool { return a.Verdict == job.NoLedger || a.Verdict == job.Paused }); at >= 0 {
+		l.closed.Store(&closure{answers[at].Verdict, now.Add(echoTime)})
 	}
 }
 
 // refusal saves a signature check and a round of consensus for each request while the ledger takes nothing.
-// A request that begins with a cancel goes on, since the leader may take that in a stall.
-func (l *leaderNews) refusal(now time.Time, transactions [][]byte) job.Verdict {
+func (l *leaderNews) refusal(now time.Time) job.Verdict {
 	c := l.closed.Load()
-	if c == nil || !now.Before(c.until) || c.verdict == job.NoLedger && len(transactions) > 0 && job.OnlyCancels(transactions[0]) {
+	if c == nil || !now.Before(c.until) {
 		return job.NoRefusal
 	}
 	return c.verdict

@@ -99,24 +99,30 @@ func TestOnlyACrowdIsHeldAndNeverPastItsAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, now := New(new(node), frame.ChainID{}), time.Now()
 		heldFor := func(age time.Duration) time.Duration {
-			at, _ := g.Reconnection(now.Add(-age), now)
+			at, _ := g.Reconnection(now.Add(-age))
 			return max(0, at.Sub(now))
 		}
 		require.Zero(t, heldFor(0), "a lone client")
 		for range mostWait / g.reconnections.spacing {
 			require.Less(t, heldFor(0), job.AnswerWithin)
 		}
+		require.LessOrEqual(t, heldFor(0), time.Second/2, "a client that waits a second would give up, and connect again")
 		require.Equal(t, mostHold, heldFor(0))
-		require.Equal(t, mostHold-time.Second, heldFor(time.Second), "a slow handshake counts")
-		require.Zero(t, heldFor(2*time.Second))
-		var thirds [3]int
-		for range 3000 {
-			thirds[3*heldFor(time.Minute)/mostHold]++
-		}
-		require.Greater(t, min(thirds[0], thirds[1], thirds[2]), 500, "old connections are let go together")
+		require.Equal(t, mostHold/2, heldFor(mostHold/2), "a slow handshake counts")
+		require.Zero(t, heldFor(mostHold), "a client that keeps its connection")
 
 		time.Sleep(mostWait)
 		now = time.Now()
 		require.Zero(t, heldFor(0), "the hold outlasts the crowd")
 	})
+}
+
+func TestARequestWhoseClientHasGoneIsNotChecked(t *testing.T) {
+	g := New(&node{capacity: 420_000}, frame.ChainID{})
+	gone, wanted := g.Admit("a", "", signed(1, 5)), g.Admit("b", "", signed(2, 3))
+	gone.Abandon()
+	go g.fresh.work(t.Context())
+	require.Equal(t, 3, count(wanted, job.Accepted))
+	require.Zero(t, count(gone, job.Accepted))
+	require.EqualValues(t, 3, g.Checked())
 }

@@ -37,6 +37,8 @@ type shares struct {
 	haste float64 // how many blocks come in usualBlockTime, and at least 1
 	seed  maphash.Seed
 	rows  [2][shareCounters]atomic.Uint64
+
+	waiting waiting
 }
 
 func newShares(block func() backlog.Size) *shares {
@@ -80,7 +82,9 @@ func loadOf(tx *frame.Tx, block backlog.Size) uint32 {
 
 func totalLoad(txs []job.Tx) (load int64) {
 	for i := range txs {
-		load += int64(txs[i].Load)
+		if !txs[i].Spare { // which may be in vain, and must not get others refused
+			load += int64(txs[i].Load)
+		}
 	}
 	return load
 }
@@ -90,7 +94,7 @@ func cost(tx *job.Tx) uint64 {
 }
 
 // charge counts txs against their keys, on the connection that has salt or, with 0, on all. If there are answers, only
-// those with a new ticket count. It returns how many did. An atomic addition waits for its cache miss,
+// those with a new ticket count, and otherwise all but the spare. It returns how many did. An atomic addition waits for its cache miss,
 // and loads do not, so a few transactions' counters are loaded first.
 func (s *shares) charge(salt uint64, txs []job.Tx, answers []job.Answer) (charged int64) {
 	var counters [chargeAhead][2]*atomic.Uint64
@@ -102,7 +106,7 @@ func (s *shares) charge(salt uint64, txs []job.Tx, answers []job.Answer) (charge
 			counters[i][1].Load()
 		}
 		for i := range group {
-			if answers == nil || answers[first+i].Verdict == job.Accepted {
+			if answers == nil && !group[i].Spare || answers != nil && answers[first+i].Verdict == job.Accepted {
 				counters[i][0].Add(cost(&group[i]))
 				counters[i][1].Add(cost(&group[i]))
 				charged++
@@ -118,15 +122,17 @@ type ration struct {
 	shares   *shares
 	salt     uint64
 	pressure float64
+	kept     float64 // for those who wait
+	now      time.Time
 	used     map[uint64]uint64
 }
 
 // ration returns nil, which grants everything, if that much more load would cause no pressure.
-func (s *shares) ration(from *source, pressure float64, load int64) *ration {
+func (s *shares) ration(from *source, pressure float64, load int64, now time.Time) *ration {
 	if pressure+s.pressureOf(load) <= 0 {
 		return nil
 	}
-	return &ration{s, from.salt, pressure, map[uint64]uint64{}}
+	return &ration{s, from.salt, pressure, s.waiting.kept(s.capacity()), now, map[uint64]uint64{}}
 }
 
 // pressureOf returns what a load will add once it is in the backlog.
@@ -139,15 +145,17 @@ func (r *ration) grants(tx *job.Tx) bool {
 	if r == nil {
 		return true
 	}
-	if r.pressure >= 1 {
-		return false
-	}
 	used, seen := r.used[tx.Key]
 	if !seen {
 		used = max(r.shares.used(tx.Key), r.shares.used(tx.Key^r.salt))
 	}
 	r.used[tx.Key] = used + cost(tx)
-	if r.pressure > 0 && used >= r.shares.allowance(r.pressure) {
+	if r.pressure+r.kept >= 1 {
+		if used >= lightUse || !r.shares.waiting.admits(tx.Key, r.pressure, r.kept, r.now) {
+			return false
+		}
+	} else if r.pressure > 0 && used >= r.shares.allowance(r.pressure) {
+		r.used[tx.Key] = max(used, lightUse)
 		return false
 	}
 	r.pressure += r.shares.pressureOf(int64(tx.Load))
@@ -156,8 +164,11 @@ func (r *ration) grants(tx *job.Tx) bool {
 
 // fade halves every count each halfLife, until ctx ends.
 func (s *shares) fade(ctx context.Context) {
-	for tick := time.Tick(halfLife); ; {
+	for tick, aging := time.Tick(halfLife), time.Tick(keptFor); ; {
 		select {
+		case <-aging:
+			s.waiting.age()
+			continue
 		case <-tick:
 		case <-ctx.Done():
 			return

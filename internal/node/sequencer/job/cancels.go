@@ -2,8 +2,5 @@ package job
 
 import "github.com/tidewell/quayside/internal/core/frame"
 
-// OnlyCancels reports whether data is a transaction that does nothing but cancel orders.
-func OnlyCancels(data []byte) bool {
-	tx, err := frame.ParseTx(data)
-	return err == nil && int(tx.Cancels+tx.CancelAlls) == tx.Ops
-}
+// OnlyCancels reports whether a transaction does nothing but cancel orders.
+func OnlyCancels(tx *frame.Entry) bool { return int(tx.Cancels+tx.CancelAlls) == tx.Ops }

@@ -18,6 +18,9 @@ type sketch struct {
 	ends               bool // it has a revocation or a grant, which can end orders
 	// It may set a switch, or give an order a last block. Few others are dated.
 	dated bool
+	// It does nothing but cancel. The session gives it a passage if it is to be accepted even under overload.
+	cancels bool
+	passage passage
 }
 
 // sketched is a job, and a sketch for each of its transactions.
@@ -35,7 +38,7 @@ func sketchAll(j *job.Job, tickets *tickets) sketched {
 				answer: &j.Answers[i], hash: tickets.hash(tx.Posted()), lastBlock: parsed.LastBlock,
 				fixed: uint16(exchange.FixedWork(&parsed.Entry)), worst: uint16(worstWork(&parsed)),
 				places: parsed.Orders+parsed.Replacements > 0, trades: trades(&parsed.Entry), ends: parsed.Revocations+parsed.Grants > 0,
-				cancelsAll: parsed.CancelAlls > 0, dated: parsed.Expiring > 0 || parsed.Desk == frame.NoDesk,
+				cancelsAll: parsed.CancelAlls > 0, dated: parsed.Expiring > 0 || parsed.Desk == frame.NoDesk, cancels: job.OnlyCancels(&parsed.Entry),
 			}
 		}
 	}

@@ -59,6 +59,13 @@ func (pen *Pen) End() {
 // View returns the state after all that has been run.
 func (pen *Pen) View() exchange.View { return exchange.NewView(pen.p.run.Store) }
 
+// Read shows a leader's other goroutines the same state, between two batches. The pen must be out.
+func (p *Preview) Read(read func(exchange.View)) {
+	p.rules.Lock()
+	defer p.rules.Unlock()
+	read(exchange.NewView(p.run.Store))
+}
+
 // ReadsExtras reports whether the rules will keep work for each transaction of the next frame.
 func (pen *Pen) ReadsExtras() bool { return pen.View().Edition() >= frame.ExtrasEdition }
 

@@ -1,0 +1,185 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
+	"github.com/tidewell/quayside/internal/node/sequencer/job"
+)
+
+// A maker whose cancel is refused while a taker's order is not loses money. So cancels have room of their own: a fifth
+// block of backlog, or one block on top of whatever else is waiting. It is only for a transaction that does nothing but
+// cancel, and names an order that is live in the preview. That order was accepted within the limits, and is then gone.
+// So nobody can use the room for more than it has been given before, and the room buys nothing but safety.
+//
+// A key's numbers must be used in turn, and those before a cancel's may have been refused. A client then fills them with
+// cancels of nothing. Such padding comes in with the live cancel behind it, if it is little or the pool can pay for it.
+const (
+	// freePadding is how much may come with live cancels, as a multiple of their size.
+	freePadding = 4
+	// paddingPool is how much more there is for all keys in one block time, in blocks. One run of it may take half of what is left.
+	paddingPool = 1.0 / 8
+)
+
+// passage is what lets a transaction into the cancels' room.
+type passage uint8
+
+const (
+	noPassage passage = iota
+	freePassage
+	pooledPassage
+)
+
+// cancelRoom measures in blocks what has come in by it.
+type cancelRoom struct {
+	unposted []turnLoad
+	held     float64            // their sum, and this turn's
+	turn     float64            // what this one has added
+	byKey    map[uint64]float64 // since the last block
+	padded   float64            // from the pool, likewise
+
+	// The preview still shows an order whose cancel has yet to be run. So these hold what was named by tickets up to claimedBy.
+	claimed   map[claim]uint64 // to the sequence number
+	covered   map[uint64]covered
+	claimedBy uint64
+	claiming  bool // in the last turn
+}
+
+// claim is a key's cancel of an order. Another key's does not count against it, since that may never be accepted.
+type claim struct {
+	key    uint64
+	market uint16
+	id     uint32
+}
+
+// fade is called for each block.
+func (r *cancelRoom) fade() { r.byKey, r.padded, r.claimed, r.covered = nil, 0, nil, nil }
+
+// begin starts a turn, given the last ticket of the one before.
+func (r *cancelRoom) begin(lastTicket uint64, log *backlog.Log) {
+	if r.turn > 0 {
+		r.unposted, r.turn = append(r.unposted, turnLoad{lastTicket, r.turn}), 0
+	}
+	for len(r.unposted) > 0 && r.unposted[0].lastTicket <= log.Posted().Ticket {
+		r.held, r.unposted = r.held-r.unposted[0].load, r.unposted[1:]
+	}
+	if r.claiming {
+		r.claimedBy, r.claiming = lastTicket, false
+	}
+	if r.claimedBy <= log.Tickets {
+		r.claimed, r.covered = nil, nil
+	}
+}
+
+// has reports whether there is room for a key's transaction, given the whole backlog. No key gets more than it leaves.
+func (r *cancelRoom) has(key uint64, by passage, level float64) bool {
+	return by != noPassage && r.byKey[key] < max(backlog.MaxBlocks+1-level, 1-r.held) && (by == freePassage || r.padded < paddingPool)
+}
+
+func (r *cancelRoom) add(key uint64, by passage, load float64) {
+	if r.byKey == nil {
+		r.byKey = map[uint64]float64{}
+	}
+	r.byKey[key] += load
+	r.turn, r.held = r.turn+load, r.held+load
+	if by == pooledPassage {
+		r.padded += load
+	}
+}
+
+// run is a key's cancels under consecutive numbers, of which none is live so far.
+type run struct {
+	sketches []*sketch
+	next     uint64
+	padding  float64
+}
+
+// findLiveCancels gives each of a turn's cancels its passage. It does nothing while all are welcome.
+func (s *session) findLiveCancels(jobs []sketched) {
+	spare := func(j sketched) bool { return len(j.Txs) > 0 && j.Txs[len(j.Txs)-1].Spare }
+	if s.refusal == job.NoRefusal && s.bursts.level() < surplusBlocks && !slices.ContainsFunc(jobs, spare) {
+		return
+	}
+	jobs = slices.DeleteFunc(slices.Clone(jobs), func(j sketched) bool {
+		return !slices.ContainsFunc(j.sketches, func(k sketch) bool { return k.cancels })
+	})
+	if len(jobs) == 0 {
+		return
+	}
+	if s.room.claiming = true; s.room.claimed == nil {
+		s.room.claimed, s.room.covered = map[claim]uint64{}, map[uint64]covered{}
+	}
+	s.deadlines.at(s.head.Height, s.bursts.level()+1)
+	s.timer.Wait("preview")
+	s.Preview.Read(func(preview exchange.View) {
+		s.timer.Busy()
+		for _, j := range jobs {
+			s.grantPassages(j, preview)
+		}
+	})
+}
+
+func (s *session) grantPassages(j sketched, preview exchange.View) {
+	runs := map[uint64]run{}
+	for i := range j.Txs {
+		tx, k := &j.Txs[i], &j.sketches[i]
+		if !k.cancels {
+			continue
+		}
+		if next, known := s.sequences.next(tx.Key); !known || tx.Sequence < next {
+			continue
+		}
+		r := runs[tx.Key]
+		if r.next != tx.Sequence {
+			r = run{}
+		}
+		load := sizeOf(tx, k).Per(s.head.Room.Block)
+		var live float64
+		if k.lastBlock == 0 || k.lastBlock >= s.deadlines.soonest {
+			live = load * s.room.liveShare(tx, preview)
+		}
+		r = run{append(r.sketches, k), tx.Sequence + 1, r.padding + load - live}
+		if live == 0 {
+			runs[tx.Key] = r
+			continue
+		}
+		by := freePassage
+		if r.padding > freePadding*live {
+			if by = pooledPassage; r.padding > (paddingPool-s.room.padded)/2 {
+				by = noPassage
+			}
+		}
+		for _, k := range r.sketches {
+			k.passage = by
+		}
+		delete(runs, tx.Key)
+	}
+}
+
+// liveShare returns the share of a transaction's cancels that will remove an order, and claims those orders.
+func (r *cancelRoom) liveShare(tx *job.Tx, preview exchange.View) float64 {
+	key, known := preview.Key(tx.Key)
+	if !known || key.Revoked {
+		return 0
+	}
+	parsed, live := parse(tx), 0
+	for ops, op := parsed.OpReader(), (frame.Op{}); ops.Next(&op); {
+		if op.Kind == frame.Cancel {
+			named := claim{tx.Key, op.Market, op.OrderID}
+			if by, claimed := r.claimed[named]; claimed && by != tx.Sequence {
+				continue
+			}
+			if _, open := preview.Order(key.Account, op.Market, op.OrderID); open {
+				r.claimed[named], live = tx.Sequence, live+1
+			}
+		} else {
+			if r.covered[tx.Key] == nil {
+				r.covered[tx.Key] = covered{}
+			}
+			live += min(1, r.covered[tx.Key].extend(preview, ordersOf{key.Account, op.Market}, maxCancelled/parsed.Ops+1, forGood))
+		}
+	}
+	return float64(live) / float64(parsed.Ops)
+}
