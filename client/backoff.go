@@ -10,8 +10,12 @@ import (
 
 // crowded reports whether every sequencer would refuse alike, so that moving to another only costs it a connection.
 func crowded(failure error) bool {
+	return refusedAs(failure, api.Refusal_PAUSED)
+}
+
+func refusedAs(failure error, code api.Refusal_Code) bool {
 	refused, ok := errors.AsType[*RefusalError](failure)
-	return ok && (refused.Refusal.GetCode() == api.Refusal_OVERLOADED || refused.Refusal.GetCode() == api.Refusal_PAUSED)
+	return ok && refused.Refusal.GetCode() == code
 }
 
 // insist repeats a call until it succeeds, ctx ends or the nodes prove to be another chain's.

@@ -36,7 +36,9 @@ const (
 type flight struct {
 	sent  *Sent
 	bytes []byte
+	rank  rank
 
+	tried    bool // it has been in a request
 	doubtful bool // some attempt was not plainly refused
 	tooSoon  bool // it was refused for a deadline, and would hold up those behind it until that has passed
 	ticket   uint64
@@ -71,6 +73,8 @@ type sender struct {
 	size     int           // of that
 	maxBytes int           // of a request
 	shown    func() string // the key's pass
+	overload error         // the last request's first refusal, if it was for that
+	backoff  retry.Backoff // while overloads take nothing
 }
 
 func (s *sender) run() {
@@ -78,12 +82,12 @@ func (s *sender) run() {
 	for s.life.Err() == nil {
 		mark, changed := s.client.postedMark()
 		s.pass(mark)
-		s.mu.Lock()
-		s.waiting, s.fresh = append(s.waiting, s.fresh...), nil
-		s.mu.Unlock()
+		s.takeFresh()
 		if len(s.waiting) > 0 {
 			if err := s.client.sequencers.try(s.life, s.submit); err != nil {
 				s.stop(err)
+			} else if s.overload != nil {
+				s.makeWay(max(s.backoff.Next(), retry.Advised(s.overload)))
 			}
 			continue
 		}
@@ -99,6 +103,12 @@ func (s *sender) run() {
 		}
 	}
 	s.abandon(context.Cause(s.life))
+}
+
+func (s *sender) takeFresh() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.waiting, s.fresh = append(s.waiting, s.fresh...), nil
 }
 
 // pass settles what the mark covers, and queues again what is overdue, or was accepted by a log that has been replaced.
@@ -138,6 +148,7 @@ func (s *sender) submit(node sequencer) error {
 	size := 0
 	for i := 0; i < min(len(s.waiting), requestTxs) && size < s.maxBytes; i++ {
 		s.giveUpIfUnwanted(s.waiting[i])
+		s.waiting[i].tried = true
 		request.Transactions = append(request.Transactions, s.waiting[i].bytes)
 		size += len(s.waiting[i].bytes) + 4
 	}
@@ -198,7 +209,7 @@ func turnedAway(err error) bool {
 
 var errUnsure = errors.New("the node cannot tell whether it took the transaction")
 
-// take acts on a request's receipts. It returns the first reason to send again, if there is one.
+// take acts on a request's receipts. It returns the first reason to send again, unless that is an overload.
 func (s *sender) take(batch []*flight, response *api.SubmitResponse) (again error) {
 	var resend []*flight
 	overtaken := false
@@ -240,6 +251,13 @@ func (s *sender) take(batch []*flight, response *api.SubmitResponse) (again erro
 	copy(s.waiting, resend)
 	if overtaken {
 		s.skipAhead()
+	}
+	if s.overload = nil; len(resend) < len(batch) {
+		s.backoff.Reset()
+	}
+	if refusedAs(again, api.Refusal_OVERLOADED) {
+		s.overload = again
+		return nil
 	}
 	if len(resend) < len(batch) { // the node is working, so stay with it
 		clock.Sleep(s.life, retry.Advised(again)) // the loop notices if the signer was closed

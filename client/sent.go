@@ -66,6 +66,16 @@ func (s *Sent) depart() (heldUp error) {
 	return s.heldUp
 }
 
+// holdBack keeps the transaction from ever leaving, unless it has.
+func (s *Sent) holdBack(why error) (held bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.left && s.heldUp == nil {
+		s.heldUp = notTaken(why)
+	}
+	return !s.left
+}
+
 func (s *Sent) refused(why error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -161,6 +161,7 @@ func (s *Signer) IDAt(sequence uint64, ops ...Op) string {
 // If ctx ends while every attempt has been refused, as under overload, the signer offers
 // an empty transaction under the same number. Its fate is [ErrUnknown] until one of the two
 // is posted. Otherwise the signer resends the same bytes until it knows, or until it is closed.
+// It offers the same for what an overload holds up ahead of a transaction of cancels, so that those get through.
 func (s *Signer) Send(ctx context.Context, ops ...Op) (*Sent, error) {
 	return s.sendOne(ctx, byDefault, ops)
 }
@@ -243,7 +244,7 @@ func (s *Signer) queue(ctx, turn context.Context, txs [][]Op, asked uint64, at *
 		if err != nil {
 			return nil, err
 		}
-		f := &flight{bytes: s.sign(sequence, lastBlock, s.capped(ops))}
+		f := &flight{bytes: s.sign(sequence, lastBlock, s.capped(ops)), rank: rankOf(ops)}
 		f.sent = s.client.newSent(s.signingID, frame.DomainSequenced, f.bytes, s.Key, sequence)
 		f.sent.wanted = ctx
 		fresh, sent = append(fresh, f), append(sent, f.sent)

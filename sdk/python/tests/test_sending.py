@@ -15,7 +15,7 @@ from quayside.v1 import sequencer_pb2 as s
 from quayside.v1 import verifier_pb2 as v
 
 PAY = q.transfer(9, q.Amount(0, 100))
-NOTHING = bytes([7, 0, 1, 0, 3, 0])  # key 7, number 0: a transfer of asset 0 to its own account, of 0
+NOTHING = bytes([7, 0, 3, 0xFF, 0])  # key 7, number 0: a cancel of order 0, in no market
 
 
 def order(market):
@@ -77,6 +77,35 @@ async def test_a_refusal_withdraws_nothing_while_another_node_has_yet_to_answer(
     await (await stage.signer(own, spare)).send(PAY)
     await own.asked("Submit", 2)
     assert own.submitted[0] == own.submitted[1]
+
+
+async def test_what_an_overload_has_refused_makes_way_for_a_cancel(stage, monkeypatch):
+    def only_room_for_cancels(request):
+        fits = request.transactions[0][:-64] == NOTHING
+        return (posting if fits else refusing("OVERLOADED", retry_after_ms=10_000))(request)
+
+    monkeypatch.setattr("quayside._outbox.HEDGE_S", 1000)
+    node = await stage.node(Submit=only_room_for_cancels)
+    node.answers["GetTransaction"] = lambda _: record_of(node.submitted[1])
+    signer = await stage.signer(node)
+    refused = await signer.send(PAY)
+    await node.asked("Submit")
+    unsent = await signer.send(PAY)
+    await (await signer.send(q.cancel(0, 5))).posted(timeout=9)
+    assert [data[:-64] for data in node.submitted[1:3]] == [NOTHING, bytes([7, 1, 3, 0xFF, 0])]
+    assert len(node.submitted) == 4
+    for sent in refused, unsent:
+        with pytest.raises(q.NotTakenError):
+            await sent.posted()
+
+
+async def test_a_revocation_makes_way_for_no_cancel(stage):
+    node = await stage.node(Submit=in_turn(refusing("OVERLOADED"), refusing("OVERLOADED"), posting))
+    signer = await stage.signer(node)
+    revocation = await signer.send(q.revoke_key(8))
+    await (await signer.send(q.cancel(0, 5))).posted()
+    await revocation.posted()
+    assert len(set(node.submitted)) == 2
 
 
 async def test_what_never_left_in_time_is_never_sent(stage, run_out_of_time):

@@ -24,6 +24,17 @@ export function isUrgent(operations: readonly Operation[]): boolean {
   );
 }
 
+/** What a transaction does when an overload has refused it and a cancel is behind. One that `stays` lowers a risk too. */
+export type Rank = "yields" | "cancels" | "stays";
+
+export function rankOf(operations: readonly Operation[]): Rank {
+  const trips = (op: Operation) => op.kind === "cancel_after" && Number(op.lastBlock) === 1;
+  if (operations.every(isCancel)) {
+    return "cancels";
+  }
+  return isUrgent(operations.filter((op) => !trips(op))) ? "stays" : "yields";
+}
+
 export function leadingCancels(operations: readonly Operation[]): readonly Operation[] {
   const end = operations.findIndex((op) => !isCancel(op));
   return end < 0 ? operations : operations.slice(0, end);

@@ -1,6 +1,7 @@
 import { create } from "@bufbuild/protobuf";
 import type { Client } from "@connectrpc/connect";
 import { hexToBytes } from "@noble/hashes/utils.js";
+import type { Rank } from "./cancels.js";
 import { type Life, onDeadline, sleep, toError } from "./deadline.js";
 import { NotTakenError, RefusalError, UnknownFateError } from "./errors.js";
 import {
@@ -13,6 +14,7 @@ import {
 } from "./gen/quayside/v1/sequencer_pb.js";
 import type { Reader } from "./reader.js";
 import { HEDGE_MS, type Hedged, hedged } from "./hedge.js";
+import { backoffMs } from "./nodes.js";
 import { advisedWaitMs, type Attempt, ATTEMPT_MS, fromProxy, isFinal, otherChain, restored } from "./ring.js";
 import type { Tracker } from "./sent.js";
 import type { Sequencers } from "./sequencers.js";
@@ -36,6 +38,7 @@ const NEVER_PASSES = [Refusal_Code.MALFORMED, Refusal_Code.BAD_SIGNATURE, Refusa
 /** A transaction between `send` and posted. */
 interface Flight {
   sent: Tracker;
+  rank: Rank;
   /** Absent while it is being signed. */
   bytes?: Uint8Array;
   /** Says why the caller no longer wants it, if so. */
@@ -73,6 +76,8 @@ export class Outbox {
   #requestBytes = REQUEST_BYTES;
   /** The id in the last mark that had one. */
   #markLog = 0n;
+  /** Requests in a row of which an overload took nothing. */
+  #overloads = 0;
   #running = false;
   #wake: (() => void) | undefined;
   readonly #signingId: Uint8Array;
@@ -91,22 +96,20 @@ export class Outbox {
     return this.#waiting.length + this.#accepted.length;
   }
 
-  add(sent: Tracker, signing: Promise<Uint8Array>, unwanted: Flight["unwanted"]): void {
-    const flight: Flight = { sent, unwanted, left: false, doubtful: false, ticket: 0n, log: 0n, due: 0 };
+  add(sent: Tracker, rank: Rank, signing: Promise<Uint8Array>, unwanted: Flight["unwanted"]): void {
+    const flight: Flight = { sent, rank, unwanted, left: false, doubtful: false, ticket: 0n, log: 0n, due: 0 };
     sent.lastCall = () => this.#giveUpIfUnwanted(flight);
     this.#waiting.push(flight);
-    this.#fill(flight, signing);
+    void this.#fill(flight, signing);
     if (!this.#running) {
       void this.#run();
     }
   }
 
-  #fill(flight: Flight, signing: Promise<Uint8Array>): void {
+  async #fill(flight: Flight, signing: Promise<Uint8Array>): Promise<void> {
     flight.bytes = undefined;
-    void signing.then((bytes) => {
-      flight.bytes = bytes;
-      this.#wake?.();
-    });
+    flight.bytes = await signing;
+    this.#wake?.();
   }
 
   /** Runs only while there is something to carry, so that an idle signer holds no timer or socket. */
@@ -126,11 +129,13 @@ export class Outbox {
           if (after.overtaken) {
             await this.owner.overtaken(signal);
           }
-          if (after.pauseMs > 0) {
+          if (after.overloaded) {
+            await this.#makeWay(after.pauseMs, signal);
+          } else if (after.pauseMs > 0) {
             await sleep(after.pauseMs, signal);
           }
         } else if (this.size > 0) {
-          await this.#idle(signal);
+          await this.#idle(this.#accepted[0]?.due ?? Infinity, signal);
         }
       }
     } catch (error) {
@@ -142,12 +147,49 @@ export class Outbox {
     }
   }
 
-  async #idle(signal: AbortSignal): Promise<void> {
-    const untilOverdue = (this.#accepted[0]?.due ?? Infinity) - performance.now();
+  /**
+   * Overloaded sequencers keep room for cancels, but a key's numbers must be used in turn. So what they have refused
+   * makes way for a cancel that is behind it. This waits for as long as they advise, unless one can get through sooner.
+   */
+  async #makeWay(advisedMs: number, signal: AbortSignal): Promise<void> {
+    for (const due = performance.now() + advisedMs; !signal.aborted;) {
+      const { ahead, untried } = this.#inTheWay();
+      if (ahead.length > 0 || untried || performance.now() >= due) {
+        const why = new Error("the sequencers were overloaded, and it made way for a later cancel");
+        await Promise.all(ahead.map((flight) => this.#giveUp(flight, why))); // so that they leave with the cancel
+        return;
+      }
+      await this.#idle(due, signal);
+    }
+  }
+
+  /** Returns what is ahead of the last cancel that a request can bring in, and whether such a cancel has yet to leave. */
+  #inTheWay(): { ahead: Flight[]; untried: boolean } {
+    const passed = [];
+    let count = 0;
+    let untried = false;
+    for (const flight of this.#waiting.slice(0, REQUEST_TRANSACTIONS)) {
+      if (!flight.bytes) {
+        break;
+      } else if (flight.sent.settled || flight.sent.withdrawn) {
+        continue;
+      } else if (flight.rank === "cancels") {
+        count = passed.length;
+        untried ||= !flight.left;
+      } else if (flight.rank === "stays" || flight.doubtful) {
+        break;
+      } else {
+        passed.push(flight);
+      }
+    }
+    return { ahead: passed.slice(0, count), untried };
+  }
+
+  async #idle(due: number, signal: AbortSignal): Promise<void> {
     let stop: (() => void) | undefined;
     await new Promise<void>((wake) => {
       this.#wake = wake;
-      stop = onDeadline(Math.max(untilOverdue, 0), signal, () => wake());
+      stop = onDeadline(Math.max(due - performance.now(), 0), signal, () => wake());
     });
     stop?.();
   }
@@ -206,15 +248,19 @@ export class Outbox {
   #giveUpIfUnwanted(flight: Flight): void {
     const { sent } = flight;
     const cause = flight.bytes && !flight.doubtful && !sent.settled && !sent.withdrawn ? flight.unwanted() : undefined;
-    if (!cause) {
-      return;
+    if (cause) {
+      void this.#giveUp(flight, cause);
     }
+  }
+
+  #giveUp(flight: Flight, cause: Error): Promise<void> {
+    const { sent } = flight;
     if (flight.left) {
       sent.withdrawn = sent.refusal ?? cause;
     } else {
       sent.settle(new NotTakenError(cause));
     }
-    this.#fill(flight, this.owner.signNothing(sent.sequence));
+    return this.#fill(flight, this.owner.signNothing(sent.sequence));
   }
 
   /** Sends the head of the queue to one node. It throws, which sends it to the next, if that node took nothing. */
@@ -274,7 +320,11 @@ export class Outbox {
       this.#accepted[0].due = 0; // the sequencers have lost what they accepted, as when restored from a backup
     }
     const why = refusal ? new RefusalError(refusal) : new Error("it cannot tell whether it took the transaction");
-    if (again.length < batch.length) {
+    if (refusal?.code === Refusal_Code.OVERLOADED) {
+      this.#overloads = again.length < batch.length ? 0 : this.#overloads + 1;
+      return { overtaken, overloaded: true, pauseMs: Math.max(backoffMs(this.#overloads), advisedWaitMs(why)) };
+    } else if (again.length < batch.length) {
+      this.#overloads = 0;
       return { overtaken, pauseMs: advisedWaitMs(why) };
     }
     throw why;
@@ -327,9 +377,10 @@ export class Outbox {
   }
 }
 
-/** What is left to do after a request that a node took part of. */
+/** What is left to do after a request that a node took part of, or was too full for. */
 interface Aftermath {
   overtaken: boolean;
+  overloaded?: boolean;
   pauseMs: number;
 }
 

@@ -70,7 +70,7 @@ export function advisedWaitMs(error: unknown): number {
 
 /** Whether every sequencer would refuse alike, so that moving to another only costs it a connection. */
 function isCrowded(error: unknown): boolean {
-  return error instanceof RefusalError && [Refusal_Code.OVERLOADED, Refusal_Code.PAUSED].includes(error.refusal.code);
+  return error instanceof RefusalError && error.refusal.code === Refusal_Code.PAUSED;
 }
 
 /** A failed fetch names the real trouble, such as a refused connection or a certificate, only in its causes. */

@@ -1,6 +1,6 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { parseChecksummed } from "./address.js";
-import { covers, isUrgent, leadingCancels, onlyReduces, READ_PATIENCE_MS } from "./cancels.js";
+import { covers, isUrgent, leadingCancels, onlyReduces, type Rank, rankOf, READ_PATIENCE_MS } from "./cancels.js";
 import type { Amount } from "./catalog.js";
 import { type CallOptions, expired, Life, onDeadline, toError } from "./deadline.js";
 import { refuseForbidden } from "./devkeys.js";
@@ -19,7 +19,7 @@ import { Refusal_Code } from "./gen/quayside/v1/sequencer_pb.js";
 import type { Key, Sale, Transaction } from "./gen/quayside/v1/verifier_pb.js";
 import type { SigningKey } from "./keys.js";
 import { checkCall } from "./names.js";
-import { ALL_MARKETS, cancelAll, type Operation, transfer, type Whole, withdraw } from "./operations.js";
+import { ALL_MARKETS, cancel, cancelAll, type Operation, type Whole, withdraw } from "./operations.js";
 import { Outbox } from "./outbox.js";
 import { passHeaders } from "./pass.js";
 import type { Reader } from "./reader.js";
@@ -105,7 +105,7 @@ export class Signer {
     this.#expiry = new Expiry(reader);
     this.#messages = new Messages(parts.signingId, "T", entry.index);
     this.#life = new Life(clientLife.timeoutMs);
-    const nothing = encodeOperations([transfer(this.account, { asset: 0, units: 0 })]);
+    const nothing = encodeOperations([cancel(ALL_MARKETS, 0)]);
     this.#outbox = new Outbox(reader, sequencers, this.#life, {
       signingId: parts.signingId,
       headers: passHeaders(parts.key, parts.signingId),
@@ -131,7 +131,8 @@ export class Signer {
    *
    * If the options' time ends while every attempt has been refused, as under overload, the signer offers an empty
    * transaction under the same number. Its fate is unknown until one of the two is posted. Otherwise the signer
-   * resends the same bytes until it knows, or is closed.
+   * resends the same bytes until it knows, or is closed. It offers the same for what an overload holds up ahead of a
+   * transaction of cancels, so that those get through.
    */
   async send(operations: Operation | readonly Operation[], options: SendOptions = {}): Promise<Sent> {
     checkCall(options, "lastBlock");
@@ -142,7 +143,13 @@ export class Signer {
       throw new InputError("a canceller sends only cancels and revocations");
     }
     const admit = () =>
-      this.#admit(encoded, this.#expiry.lastBlock(list, options.lastBlock), unwanted, list.some(isRepeatable));
+      this.#admit(
+        encoded,
+        rankOf(list),
+        this.#expiry.lastBlock(list, options.lastBlock),
+        unwanted,
+        list.some(isRepeatable),
+      );
     const { signal, timeoutMs = this.#life.timeoutMs } = options;
     const due = performance.now() + timeoutMs;
     const unwanted = () =>
@@ -339,7 +346,7 @@ export class Signer {
     if (whole) {
       waiter.leave();
     } else {
-      this.#admit(encodeOperations(cancels), 0n, () => undefined);
+      this.#admit(encodeOperations(cancels), "cancels", 0n, () => undefined);
     }
   }
 
@@ -356,7 +363,13 @@ export class Signer {
     }
   }
 
-  #admit(operations: number[], lastBlock: bigint, unwanted: () => Error | undefined, repeatable = false): Sent {
+  #admit(
+    operations: number[],
+    rank: Rank,
+    lastBlock: bigint,
+    unwanted: () => Error | undefined,
+    repeatable = false,
+  ): Sent {
     const sequence = this.#next++;
     // With no signAfresh, a key gives one message the same signature every time.
     const salts = !this.#parts.key.signAfresh || (repeatable && this.#parts.reader.chain.rulesEdition > 0);
@@ -365,7 +378,7 @@ export class Signer {
     // It would hold up those behind it until its deadline has passed. No node's word can withdraw one with no last block.
     const tooSoon = () =>
       lastBlock > 0n && sent.refusal?.refusal.code === Refusal_Code.TOO_SOON ? sent.refusal : undefined;
-    this.#outbox.add(sent, this.#sign(message, sent), () => tooSoon() ?? unwanted());
+    this.#outbox.add(sent, rank, this.#sign(message, sent), () => tooSoon() ?? unwanted());
     return sent;
   }
 

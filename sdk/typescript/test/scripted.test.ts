@@ -401,14 +401,29 @@ test("a transaction refused until its deadline is swapped for nothing, and the c
     const second = await signer.send(pay(2));
     await eventually(() => requests.length > 1);
     stop.abort();
-    await eventually(() => requests.flat().map(body).includes("070001000300"));
+    await eventually(() => requests.flat().map(body).includes("070003ff00"));
     await assert.rejects(first.posted({ timeoutMs: 0 }), { name: "UnknownFateError", message: /OVERLOADED/ });
     full = false;
     await second.posted();
-    assert.deepEqual([...new Set(requests.flat().map(body))].sort(), ["070001000300", "070001000901", "070101000902"]);
+    assert.deepEqual([...new Set(requests.flat().map(body))].sort(), ["070001000901", "070003ff00", "070101000902"]);
     const ending = first.accepted();
     await (ran === "nothing" ? assert.rejects(ending, { name: "NotTakenError", message: /OVERLOADED/ }) : ending);
   }
+});
+
+test("what an overload has refused makes way for a cancel", async (t) => {
+  const full = { status: Status.REFUSED, refusal: { code: Refused.OVERLOADED, retryAfterMs: 10_000 } };
+  const { signer, requests } = await scripted(t, {
+    receipt: (_, request) => (request === 1 ? full : posted),
+    verifier: { getTransaction: () => ({ transaction: { id: "another" } }) },
+  });
+  const first = await signer.send(pay(1));
+  await eventually(() => requests.length > 0);
+  const second = await signer.send(pay(2));
+  await (await signer.send(cancel(0, 5))).posted({ timeoutMs: 9000 });
+  assert.deepEqual(requests[1]?.map(body), ["070003ff00", "070103ff00", "0702030005"]);
+  await assert.rejects(first.posted(), { name: "NotTakenError", message: /OVERLOADED/ });
+  await assert.rejects(second.posted(), { name: "NotTakenError", message: /made way/ });
 });
 
 test("execute says unknown if its time ends between two refusals", async (t) => {

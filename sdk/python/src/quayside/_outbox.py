@@ -10,8 +10,8 @@ from time import monotonic
 
 from ._node import PATIENCE_S, Node, ProxyError, wait_for
 from ._numbering import Numbering
-from ._ring import advised_wait, is_final, left
-from ._sent import Flight
+from ._ring import advised_wait, backoff, deadline_of, is_final, left
+from ._sent import Flight, Rank
 from ._sequencers import HEDGE_S, Answer, Sequencers
 from ._signing import SALT_BYTES, Pen
 from ._verifiers import Verifiers
@@ -61,6 +61,7 @@ class Outbox:
         self._last_seconds = 0.0
         self._last_bytes = _LEAST_REQUEST_BYTES
         self._overtaken = False
+        self._overloads = 0  # requests in a row that were refused for that
         self._wake = asyncio.Event()
         self._running: asyncio.Task[None] | None = None
 
@@ -68,7 +69,7 @@ class Outbox:
     def size(self) -> int:
         return len(self._waiting) + len(self._accepted)
 
-    def add(self, operations: bytes, last_block: int, wanted_until: float) -> Flight:
+    def add(self, operations: bytes, last_block: int, wanted_until: float, rank: Rank) -> Flight:
         """Numbers, signs and queues a transaction. Any thread may call it, and must then have it taken in.
 
         Each has a random salt, so no other program with the key can sign one with the same id.
@@ -79,7 +80,7 @@ class Outbox:
                 id, data = self._pen.sign(sequence, operations, last_block, os.urandom(SALT_BYTES))
             except Exception as error:
                 raise NotTakenError(error) from error
-            return Flight(id, sequence, data, wanted_until, expires=last_block > 0)
+            return Flight(id, sequence, data, wanted_until, expires=last_block > 0, rank=rank)
 
         return self._numbering.add(sign)
 
@@ -128,12 +129,15 @@ class Outbox:
         too_soon = flight.expires and flight.refusal is not None and flight.refusal.code == Refusal.TOO_SOON
         if flight.doubtful or flight.fate or flight.withdrawn or (monotonic() < flight.wanted_until and not too_soon):
             return
+        self._give_up(flight, DeadlineError("its time ran out"))
+
+    def _give_up(self, flight: Flight, why: Exception) -> None:
         try:
             flight.data = self._pen.sign(flight.sequence, self._nothing).data
         except Exception as error:
             self.stop(error)
             return
-        flight.withdrawn = RefusalError(flight.refusal) if flight.refusal else DeadlineError("its time ran out")
+        flight.withdrawn = RefusalError(flight.refusal) if flight.refusal else why
         if not flight.left:
             flight.settle(flight.withdrawn)
 
@@ -149,7 +153,9 @@ class Outbox:
                         self._overtaken = False
                         sequence, _ = await self._sequencers.next_sequence(self._pen.index, inf)
                         self._numbering.skip_to(sequence)
-                    if pause:
+                    if self._overloads:
+                        await self._make_way(deadline_of(pause, 0))
+                    elif pause:
                         await ring.link.sleep(pause)
                 else:
                     self._wake.clear()
@@ -161,6 +167,35 @@ class Outbox:
             self._running = None
             self._sequencers.forget(self._pass_mark)
             self._idle()
+
+    async def _make_way(self, advised: float) -> None:
+        """Waits until the time that overloaded sequencers have advised, unless a cancel can get through sooner.
+
+        They keep room for cancels, but a key's numbers must be used in turn. So what they have refused makes way.
+        """
+        while True:
+            ahead, untried = self._in_the_way()
+            for flight in ahead:
+                self._give_up(flight, NodeError("the sequencers were overloaded, and it made way for a later cancel"))
+            if ahead or untried or not left(advised):
+                return
+            self._wake.clear()
+            await wait_for(self._wake, left(advised))
+
+    def _in_the_way(self) -> tuple[list[Flight], bool]:
+        """Returns what is ahead of the last cancel that a request can bring in, and whether one has yet to leave."""
+        passed: list[Flight] = []
+        count, untried = 0, False
+        for flight in islice(self._waiting, _REQUEST_TRANSACTIONS):
+            if flight.fate or flight.withdrawn:
+                continue
+            if flight.rank == "cancels":
+                count, untried = len(passed), untried or not flight.left
+            elif flight.rank == "stays" or flight.doubtful:
+                break
+            else:
+                passed.append(flight)
+        return passed[:count], untried
 
     def _pass_mark(self) -> None:
         mark, accepted = self._sequencers.mark, self._accepted
@@ -195,7 +230,7 @@ class Outbox:
         return batch, size
 
     async def _submit(self, _: Node, turn: int) -> float:
-        """Sends the head of the queue, and returns how long to pause. It raises if the node took nothing."""
+        """Sends the head of the queue, and returns how long to pause. It raises if another node may do better."""
         self._requeue_overdue()
         batch, size = self._next_batch()
         were_sure = [not flight.doubtful for flight in batch]
@@ -216,9 +251,14 @@ class Outbox:
         if answer.try_another:
             self._sequencers.ring.leave(turn)
         again = self._take(batch, answer)
+        refusal = again[0].refusal if again else None
+        overloaded = refusal is not None and refusal.code == Refusal.OVERLOADED
+        self._overloads = (self._overloads if len(again) == len(batch) else 0) + 1 if overloaded else 0
         if not again:
             return 0
-        why = self._heed(again[0].refusal)
+        why = self._heed(refusal)
+        if overloaded:
+            return max(backoff(self._overloads - 1), advised_wait(why))
         if len(again) == len(batch):
             raise why
         return advised_wait(why)

@@ -62,7 +62,7 @@ def is_final(error: object) -> bool:
 
 def _is_crowded(error: Exception) -> bool:
     """Whether every sequencer would refuse alike, so that moving to another only costs it a connection."""
-    return isinstance(error, RefusalError) and error.refusal.code in (Refusal.OVERLOADED, Refusal.PAUSED)
+    return isinstance(error, RefusalError) and error.refusal.code == Refusal.PAUSED
 
 
 @dataclass

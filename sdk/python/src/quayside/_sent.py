@@ -15,6 +15,8 @@ from .v1.verifier_pb2 import KeySequence, Transaction
 
 Fate = Literal["posted", "used"] | Exception
 """`used`: its number is spent, and only a verifier can tell by what. An error says why it is carried no further."""
+Rank = Literal["yields", "cancels", "stays"]
+"""What a transaction does when an overload has refused it and a cancel is behind. One that stays lowers a risk too."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,6 +46,7 @@ class Flight:
     wanted_until: float
     expires: bool = False
     """It names a last block. No node's word can withdraw another, such as a cancel."""
+    rank: Rank = "yields"
     left: bool = False
     """A node may have the caller's bytes, whatever that node said."""
     doubtful: bool = False

@@ -11,12 +11,12 @@ from typing import NamedTuple
 from ._addresses import parse_checksummed
 from ._catalog import Amount
 from ._expiry import Expiry, LastBlock, covers, is_urgent, leading_cancels, only_reduces
-from ._operations import ALL_MARKETS, Operation, block, cancel_all, cap_fee, transfer, withdraw
+from ._operations import ALL_MARKETS, Operation, block, cancel, cancel_after, cancel_all, cap_fee, withdraw
 from ._outbox import Outbox
 from ._reader import Reader
 from ._ring import left
 from ._sales import fee_limit, quotes
-from ._sent import Flight, Sent
+from ._sent import Flight, Rank, Sent
 from ._sequencers import Sequencers
 from ._signing import Pen, encode
 from .errors import (
@@ -38,6 +38,7 @@ MAX_IN_FLIGHT = 1 << 17  # between send and posted
 _MAX_IN_LINE = 1 << 17  # calls to send that wait
 _MAX_BURST = 64  # signatures before the event loop gets a turn, in a loop that only sends
 _READ_PATIENCE_S = 1.0  # the longest that a cancel waits for a verifier
+_TRIP = cancel_after(1)  # ends all of an account's orders at once
 _MAX_OPEN_ORDERS = 65_535
 _ORDERS_PER_CANCEL_ALL = 1023
 
@@ -50,6 +51,12 @@ class _Draft(NamedTuple):
 
 
 _Turn = asyncio.Future[Sent]
+
+
+def _rank_of(operations: Sequence[Operation]) -> Rank:
+    if len(leading_cancels(operations)) == len(operations):
+        return "cancels"
+    return "stays" if is_urgent([op for op in operations if op.kind != "cancel_after" or op != _TRIP]) else "yields"
 
 
 class Signer:
@@ -78,7 +85,7 @@ class Signer:
         self._only_cancels = only_cancels
         self._caps_fees = caps_fees
         self._expiry = Expiry(self._verifiers)
-        nothing = encode([transfer(account, Amount(0, 0))])
+        nothing = encode([cancel(ALL_MARKETS, 0)])
         self._outbox = Outbox(
             self._verifiers, sequencers, pen, sequence, nothing, self._move_line, self._keep_if_failed
         )
@@ -97,7 +104,8 @@ class Signer:
         A revocation goes ahead too, and any new key or grant that it passes fails.
 
         If the time ends while every attempt has been refused, the signer offers an empty transaction under the same
-        number. Otherwise it resends the same bytes until it knows their fate, or is closed.
+        number. Otherwise it resends the same bytes until it knows their fate, or is closed. It offers the same for
+        what an overload holds up ahead of a transaction of cancels, so that those get through.
         """
         draft = self._draft(operations, last_block, timeout)
         if not self._asking and self._expiry.needs_news(operations, last_block):
@@ -253,7 +261,7 @@ class Signer:
 
     def _sign(self, draft: _Draft) -> Sent:
         last_block = self._expiry.last_block(draft.operations, draft.last_block)
-        return self._track(self._outbox.add(draft.encoded, last_block, draft.deadline))
+        return self._track(self._outbox.add(draft.encoded, last_block, draft.deadline, _rank_of(draft.operations)))
 
     def _track(self, flight: Flight) -> Sent:
         return Sent(self.key, flight, self._reader, self._outbox.give_up_if_unwanted)

@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/frame"
+)
+
+// onlyRoomForCancels is an overloaded sequencer. It takes a request that has nothing but cancels, and tells of each that it refuses.
+type onlyRoomForCancels struct {
+	fakeSequencer
+	refused chan []Op
+}
+
+func (o *onlyRoomForCancels) Submit(ctx context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
+	var ops []Op
+	for _, bytes := range r.Transactions {
+		tx, _ := frame.ParseTx(bytes)
+		ops = tx.AppendOps(ops)
+	}
+	if !slices.ContainsFunc(ops, func(op Op) bool { return !isCancel(op) }) {
+		return o.fakeSequencer.Submit(ctx, r)
+	}
+	o.refused <- ops
+	full := &api.Receipt{Status: api.Receipt_REFUSED, Refusal: &api.Refusal{Code: api.Refusal_OVERLOADED, RetryAfterMs: 10_000}}
+	return &api.SubmitResponse{Receipts: slices.Repeat([]*api.Receipt{full}, len(r.Transactions))}, nil
+}
+
+func overloaded(t *testing.T) (*onlyRoomForCancels, *Signer) {
+	node := &onlyRoomForCancels{fakeSequencer{script: always(false)}, make(chan []Op, 100)}
+	return node, signerOf(t, among(t, handler(apiconnect.NewSequencerServiceHandler(node))))
+}
+
+func TestWhatAnOverloadHasRefusedMakesWayForACancel(t *testing.T) {
+	node, s := overloaded(t)
+	refused, err := s.Send(t.Context(), Transfer(1, 0, 5))
+	require.NoError(t, err)
+	<-node.refused
+	unsent, err := s.Send(t.Context(), Transfer(1, 0, 6))
+	require.NoError(t, err)
+	require.NoError(t, post(t.Context(), s, Cancel(0, 7)))
+	node.want(t, Nothing(), Nothing(), Cancel(0, 7))
+	require.Empty(t, node.refused, "it waited as it was advised, and then tried the payments again")
+	require.ErrorIs(t, unsent.Posted(t.Context()), ErrNotTaken)
+	<-refused.settled
+	require.True(t, refused.contested, "only the chain can tell which of the two ran")
+}
+
+func TestARevocationAndWhatIsInDoubtMakeWayForNoCancel(t *testing.T) {
+	for name, first := range map[string]*flight{
+		"a revocation": {rank: rankOf([]Op{RevokeKey(1)})},
+		"a trip":       {rank: rankOf([]Op{trip})},
+		"in doubt":     {rank: rankOf([]Op{Transfer(1, 0, 5)}), doubtful: true},
+	} {
+		s := sender{waiting: []*flight{first, {rank: yields}, {rank: rankOf([]Op{Cancel(0, 7)})}}}
+		for _, f := range s.waiting {
+			f.sent = new(Sent)
+		}
+		ahead, untried := s.inTheWay()
+		require.Empty(t, ahead, name)
+		require.False(t, untried, name)
+	}
+}
