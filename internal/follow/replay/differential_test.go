@@ -61,6 +61,17 @@ func TestEveryJudgeAgreesOnHostileChains(t *testing.T) {
 	require.NotZero(t, seen.modelled)
 }
 
+// The engine checks signatures blocks ahead, and the guest when it comes to them. A key's age must mean the same to both.
+func TestEveryJudgeAgreesUnderTheLedgersClock(t *testing.T) {
+	t.Parallel()
+	for seed := *firstChain; seed < *firstChain+*chainCount/2; seed++ {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			c := newHostileChainTo(t, 8*seed+3, exchange.Draft)
+			c.judgeHistory(c.judgeEngine(&tally{outcomes: map[exchange.Outcome]int{}}))
+		})
+	}
+}
+
 // judgeEngine replays the chain through restarts, imports and disputes, and returns what each block did.
 func (c *hostileChain) judgeEngine(seen *tally) []*exchange.Recorder {
 	t := c.t

@@ -56,6 +56,11 @@ func (c *hostileChain) root(batch uint64) merkle.Hash {
 
 // newHostileChain begins on edition 0 if the seed is even. Either kind is upgraded on its way, an edition at a time.
 func newHostileChain(t *testing.T, seed uint64) *hostileChain {
+	return newHostileChainTo(t, seed, exchange.Edition)
+}
+
+// newHostileChainTo may go on to the draft, and then does so as soon as it can.
+func newHostileChainTo(t *testing.T, seed uint64, last uint32) *hostileChain {
 	g := newHostile(seed)
 	c := &hostileChain{hostile: g, t: t, host: exchange.NewHost(g.store), model: g.newModel(), escrow: g.Totals()}
 	if seed%8 == 5 {
@@ -67,16 +72,21 @@ func newHostileChain(t *testing.T, seed uint64) *hostileChain {
 	if g.deep {
 		upgradeAt = batches / 2
 	}
+	if last == exchange.Draft {
+		batches, upgradeAt = 6, 0
+	}
 	for n := range batches {
-		b := &hostileBatch{image: machine.Editions()[g.Edition()], roots: []merkle.Hash{g.store.Root()}}
+		b := &hostileBatch{image: machine.OfEdition(g.Edition()), roots: []merkle.Hash{g.store.Root()}}
 		c.batches = append(c.batches, b)
-		if g.changeMood(); n == upgradeAt || n > upgradeAt && (g.Edition() < exchange.Edition || g.oneIn(4)) {
-			b.image = machine.Editions()[min(g.Edition()+1, exchange.Edition)]
+		if g.changeMood(); n == upgradeAt || n > upgradeAt && (g.Edition() < last || g.oneIn(4)) {
+			b.image = machine.OfEdition(min(g.Edition()+1, last))
 			c.upgrade(b.image)
 		}
 		for range batchBlocks {
 			c.beginBlock()
-			if g.oneIn(2) {
+			if g.Edition() == exchange.Draft {
+				c.postNewKeys()
+			} else if g.oneIn(2) {
 				c.postAsASequencer()
 			}
 			most := pick(g, 3, 12)
@@ -141,6 +151,10 @@ func (c *hostileChain) post(p frame.Placed) (exchange.Verdict, []exchange.Outcom
 	block, batch := c.blocks[len(c.blocks)-1], c.batches[len(c.batches)-1]
 	if p.First, p.Paid = len(block.frames) == 0, c.paid; c.Edition() > 0 || p.Kind == frame.Upgrade {
 		p.Height = c.height
+	}
+	if c.Edition() == exchange.Draft { // the ledger's clock can move within a block, and its first frame can be any or none
+		c.height += c.rng.Uint64N(4) / 3
+		p.First = c.oneIn(3) && !slices.ContainsFunc(block.frames, func(p frame.Placed) bool { return p.First })
 	}
 	did, authentic := &block.did, c.authentic(p)
 	outcomes, events := len(did.Outcomes), len(did.Events)
@@ -234,6 +248,20 @@ func (c *hostileChain) postAsASequencer() {
 		verdict, outcomes := c.post(p)
 		require.Equal(c.t, exchange.Applied, verdict)
 		require.True(c.t, slices.Equal(foreseen.Outcomes, outcomes), "block %d: foreseen %v, and got %v", len(c.blocks), foreseen.Outcomes, outcomes)
+	}
+}
+
+// postNewKeys has the newest keys sign, in frames that may pay for young ones. Some are of the same block, and some of the last few.
+func (c *hostileChain) postNewKeys() {
+	for range 3 {
+		item := frame.DepositItem{Account: frame.NewAccount, PublicKey: hostileKey(0), Amount: 100}
+		c.post(frame.Placed{Kind: frame.Deposit, Bytes: item.Append(nil)})
+		key, _ := c.Key(c.KeyCount() - 1 - c.rng.Uint64N(min(c.KeyCount(), 12))/pick[uint64](c.hostile, 1, 12))
+		tx := frame.Sign(hostileKeys()[0], testChain, frame.DomainSequenced, key.Index, key.NextSequence, []frame.Op{{Kind: frame.Transfer, Amount: 1}})
+		body := tx[:len(tx)-frame.SignatureSize]
+		challenge := sig.ChallengeOf((*[32]byte)(tx[len(body):]), &key.PublicKey, frame.AppendMessage(nil, testChain, frame.DomainSequenced, body))
+		s := sig.Aggregate([]sig.Challenge{challenge}, [][32]byte{*frame.S(tx)})
+		c.post(frame.Placed{Bytes: frame.AppendFrame(nil, [][]byte{tx}, &s, pick[uint32](c.hostile, exchange.YoungKeyWork-1, 4*exchange.YoungKeyWork))})
 	}
 }
 
