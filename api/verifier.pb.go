@@ -2098,7 +2098,11 @@ type Key struct {
 	// The account was opened with this key. Any other was added, perhaps without its owner's consent.
 	OpenedAccount bool `protobuf:"varint,8,opt,name=opened_account,json=openedAccount,proto3" json:"opened_account,omitempty"`
 	// It is a trading key that places orders only under its grants, which GetKey lists.
-	Limited       bool `protobuf:"varint,9,opt,name=limited,proto3" json:"limited,omitempty"`
+	Limited bool `protobuf:"varint,9,opt,name=limited,proto3" json:"limited,omitempty"`
+	// It can only transfer, within the allowance that GetKey gives. From edition 4.
+	Paying bool `protobuf:"varint,10,opt,name=paying,proto3" json:"paying,omitempty"`
+	// It is one of the owners of a guarded account, of whom it takes two to spend. From edition 4.
+	Owner         bool `protobuf:"varint,11,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2196,6 +2200,168 @@ func (x *Key) GetLimited() bool {
 	return false
 }
 
+func (x *Key) GetPaying() bool {
+	if x != nil {
+		return x.Paying
+	}
+	return false
+}
+
+func (x *Key) GetOwner() bool {
+	if x != nil {
+		return x.Owner
+	}
+	return false
+}
+
+// What a paying key may spend in a day, and has spent on the day of the next block.
+type Allowance struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Asset  uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	Amount uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	Spent  uint64                 `protobuf:"varint,3,opt,name=spent,proto3" json:"spent,omitempty"`
+	// In the fee asset. If that is `asset` too, fees count as part of the amount instead.
+	Fees      uint64 `protobuf:"varint,4,opt,name=fees,proto3" json:"fees,omitempty"`
+	FeesSpent uint64 `protobuf:"varint,5,opt,name=fees_spent,json=feesSpent,proto3" json:"fees_spent,omitempty"`
+	// The block in which the count starts anew.
+	NextDay       uint64 `protobuf:"varint,6,opt,name=next_day,json=nextDay,proto3" json:"next_day,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Allowance) Reset() {
+	*x = Allowance{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Allowance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Allowance) ProtoMessage() {}
+
+func (x *Allowance) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
+func (*Allowance) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Allowance) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *Allowance) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Allowance) GetSpent() uint64 {
+	if x != nil {
+		return x.Spent
+	}
+	return 0
+}
+
+func (x *Allowance) GetFees() uint64 {
+	if x != nil {
+		return x.Fees
+	}
+	return 0
+}
+
+func (x *Allowance) GetFeesSpent() uint64 {
+	if x != nil {
+		return x.FeesSpent
+	}
+	return 0
+}
+
+func (x *Allowance) GetNextDay() uint64 {
+	if x != nil {
+		return x.NextDay
+	}
+	return 0
+}
+
+// A step that one key lets another send.
+type Approval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sender        uint64                 `protobuf:"varint,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	StepHash      string                 `protobuf:"bytes,2,opt,name=step_hash,json=stepHash,proto3" json:"step_hash,omitempty"`
+	LastBlock     uint64                 `protobuf:"varint,3,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Approval) Reset() {
+	*x = Approval{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Approval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Approval) ProtoMessage() {}
+
+func (x *Approval) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Approval.ProtoReflect.Descriptor instead.
+func (*Approval) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Approval) GetSender() uint64 {
+	if x != nil {
+		return x.Sender
+	}
+	return 0
+}
+
+func (x *Approval) GetStepHash() string {
+	if x != nil {
+		return x.StepHash
+	}
+	return ""
+}
+
+func (x *Approval) GetLastBlock() uint64 {
+	if x != nil {
+		return x.LastBlock
+	}
+	return 0
+}
+
 // What a trading key may lose in one market, and what is left of that.
 type Grant struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2218,7 +2384,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[17]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2396,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[17]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2409,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{17}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Grant) GetMarket() uint32 {
@@ -2312,7 +2478,7 @@ type GetKeyRequest struct {
 
 func (x *GetKeyRequest) Reset() {
 	*x = GetKeyRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[18]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2490,7 @@ func (x *GetKeyRequest) String() string {
 func (*GetKeyRequest) ProtoMessage() {}
 
 func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[18]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2503,7 @@ func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{18}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetKeyRequest) GetIndex() uint64 {
@@ -2360,14 +2526,20 @@ type GetKeyResponse struct {
 	Freshness *Freshness             `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	Key       *Key                   `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// By market.
-	Grants        []*Grant `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty"`
+	Grants []*Grant `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty"`
+	// Set for a paying key.
+	Allowance *Allowance `protobuf:"bytes,5,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	// Set while another key can use one that this key has given.
+	Approval *Approval `protobuf:"bytes,6,opt,name=approval,proto3" json:"approval,omitempty"`
+	// The number of the last approved step that this key has sent, or 0.
+	LastStep      uint64 `protobuf:"varint,7,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetKeyResponse) Reset() {
 	*x = GetKeyResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[19]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2551,7 @@ func (x *GetKeyResponse) String() string {
 func (*GetKeyResponse) ProtoMessage() {}
 
 func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[19]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2564,7 @@ func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyResponse.ProtoReflect.Descriptor instead.
 func (*GetKeyResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{19}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetKeyResponse) GetPosition() *Position {
@@ -2423,6 +2595,27 @@ func (x *GetKeyResponse) GetGrants() []*Grant {
 	return nil
 }
 
+func (x *GetKeyResponse) GetAllowance() *Allowance {
+	if x != nil {
+		return x.Allowance
+	}
+	return nil
+}
+
+func (x *GetKeyResponse) GetApproval() *Approval {
+	if x != nil {
+		return x.Approval
+	}
+	return nil
+}
+
+func (x *GetKeyResponse) GetLastStep() uint64 {
+	if x != nil {
+		return x.LastStep
+	}
+	return 0
+}
+
 type FindKeysRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PublicKey string                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
@@ -2437,7 +2630,7 @@ type FindKeysRequest struct {
 
 func (x *FindKeysRequest) Reset() {
 	*x = FindKeysRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[20]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2642,7 @@ func (x *FindKeysRequest) String() string {
 func (*FindKeysRequest) ProtoMessage() {}
 
 func (x *FindKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[20]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2655,7 @@ func (x *FindKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindKeysRequest.ProtoReflect.Descriptor instead.
 func (*FindKeysRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{20}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FindKeysRequest) GetPublicKey() string {
@@ -2506,7 +2699,7 @@ type FindKeysResponse struct {
 
 func (x *FindKeysResponse) Reset() {
 	*x = FindKeysResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[21]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2711,7 @@ func (x *FindKeysResponse) String() string {
 func (*FindKeysResponse) ProtoMessage() {}
 
 func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[21]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2724,7 @@ func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindKeysResponse.ProtoReflect.Descriptor instead.
 func (*FindKeysResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{21}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FindKeysResponse) GetPosition() *Position {
@@ -2575,7 +2768,7 @@ type FindReferencesRequest struct {
 
 func (x *FindReferencesRequest) Reset() {
 	*x = FindReferencesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2780,7 @@ func (x *FindReferencesRequest) String() string {
 func (*FindReferencesRequest) ProtoMessage() {}
 
 func (x *FindReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[22]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2793,7 @@ func (x *FindReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindReferencesRequest.ProtoReflect.Descriptor instead.
 func (*FindReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{22}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FindReferencesRequest) GetAccount() uint64 {
@@ -2649,7 +2842,7 @@ type FindReferencesResponse struct {
 
 func (x *FindReferencesResponse) Reset() {
 	*x = FindReferencesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +2854,7 @@ func (x *FindReferencesResponse) String() string {
 func (*FindReferencesResponse) ProtoMessage() {}
 
 func (x *FindReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[23]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +2867,7 @@ func (x *FindReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindReferencesResponse.ProtoReflect.Descriptor instead.
 func (*FindReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{23}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FindReferencesResponse) GetPosition() *Position {
@@ -2763,7 +2956,7 @@ type UsedReference struct {
 
 func (x *UsedReference) Reset() {
 	*x = UsedReference{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2968,7 @@ func (x *UsedReference) String() string {
 func (*UsedReference) ProtoMessage() {}
 
 func (x *UsedReference) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[24]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2981,7 @@ func (x *UsedReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedReference.ProtoReflect.Descriptor instead.
 func (*UsedReference) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{24}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UsedReference) GetIndex() uint32 {
@@ -2841,7 +3034,7 @@ type ListReferencesRequest struct {
 
 func (x *ListReferencesRequest) Reset() {
 	*x = ListReferencesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +3046,7 @@ func (x *ListReferencesRequest) String() string {
 func (*ListReferencesRequest) ProtoMessage() {}
 
 func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[25]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +3059,7 @@ func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ListReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{25}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListReferencesRequest) GetAccount() uint64 {
@@ -2912,7 +3105,7 @@ type ListReferencesResponse struct {
 
 func (x *ListReferencesResponse) Reset() {
 	*x = ListReferencesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +3117,7 @@ func (x *ListReferencesResponse) String() string {
 func (*ListReferencesResponse) ProtoMessage() {}
 
 func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[26]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3130,7 @@ func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ListReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{26}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListReferencesResponse) GetPosition() *Position {
@@ -2986,7 +3179,7 @@ type RememberedReference struct {
 
 func (x *RememberedReference) Reset() {
 	*x = RememberedReference{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3191,7 @@ func (x *RememberedReference) String() string {
 func (*RememberedReference) ProtoMessage() {}
 
 func (x *RememberedReference) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[27]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3204,7 @@ func (x *RememberedReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RememberedReference.ProtoReflect.Descriptor instead.
 func (*RememberedReference) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{27}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RememberedReference) GetName() string {
@@ -3070,7 +3263,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +3275,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[28]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3288,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{28}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListOrdersRequest) GetAccount() uint64 {
@@ -3139,7 +3332,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3151,7 +3344,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[29]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3164,7 +3357,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{29}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListOrdersResponse) GetPosition() *Position {
@@ -3216,7 +3409,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3421,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3434,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{30}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Order) GetId() uint32 {
@@ -3339,7 +3532,7 @@ type OrderEvent struct {
 
 func (x *OrderEvent) Reset() {
 	*x = OrderEvent{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3544,7 @@ func (x *OrderEvent) String() string {
 func (*OrderEvent) ProtoMessage() {}
 
 func (x *OrderEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3557,7 @@ func (x *OrderEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderEvent.ProtoReflect.Descriptor instead.
 func (*OrderEvent) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{31}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OrderEvent) GetTransaction() uint64 {
@@ -3488,7 +3681,7 @@ type ListTradingFeesRequest struct {
 
 func (x *ListTradingFeesRequest) Reset() {
 	*x = ListTradingFeesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3693,7 @@ func (x *ListTradingFeesRequest) String() string {
 func (*ListTradingFeesRequest) ProtoMessage() {}
 
 func (x *ListTradingFeesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +3706,7 @@ func (x *ListTradingFeesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradingFeesRequest.ProtoReflect.Descriptor instead.
 func (*ListTradingFeesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{32}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListTradingFeesRequest) GetAtLeast() *Position {
@@ -3535,7 +3728,7 @@ type ListTradingFeesResponse struct {
 
 func (x *ListTradingFeesResponse) Reset() {
 	*x = ListTradingFeesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3547,7 +3740,7 @@ func (x *ListTradingFeesResponse) String() string {
 func (*ListTradingFeesResponse) ProtoMessage() {}
 
 func (x *ListTradingFeesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3560,7 +3753,7 @@ func (x *ListTradingFeesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradingFeesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradingFeesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{33}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListTradingFeesResponse) GetPosition() *Position {
@@ -3600,7 +3793,7 @@ type TradingFees struct {
 
 func (x *TradingFees) Reset() {
 	*x = TradingFees{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3612,7 +3805,7 @@ func (x *TradingFees) String() string {
 func (*TradingFees) ProtoMessage() {}
 
 func (x *TradingFees) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3625,7 +3818,7 @@ func (x *TradingFees) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TradingFees.ProtoReflect.Descriptor instead.
 func (*TradingFees) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{34}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TradingFees) GetMarket() uint32 {
@@ -3675,7 +3868,7 @@ type GetBookRequest struct {
 
 func (x *GetBookRequest) Reset() {
 	*x = GetBookRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +3880,7 @@ func (x *GetBookRequest) String() string {
 func (*GetBookRequest) ProtoMessage() {}
 
 func (x *GetBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +3893,7 @@ func (x *GetBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBookRequest.ProtoReflect.Descriptor instead.
 func (*GetBookRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{35}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetBookRequest) GetMarket() uint32 {
@@ -3740,7 +3933,7 @@ type GetBookResponse struct {
 
 func (x *GetBookResponse) Reset() {
 	*x = GetBookResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3752,7 +3945,7 @@ func (x *GetBookResponse) String() string {
 func (*GetBookResponse) ProtoMessage() {}
 
 func (x *GetBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3765,7 +3958,7 @@ func (x *GetBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBookResponse.ProtoReflect.Descriptor instead.
 func (*GetBookResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{36}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetBookResponse) GetPosition() *Position {
@@ -3820,7 +4013,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3832,7 +4025,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3845,7 +4038,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{37}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Level) GetPrice() uint64 {
@@ -3879,7 +4072,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +4084,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +4097,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{38}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -3966,7 +4159,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3978,7 +4171,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3991,7 +4184,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{39}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetWithdrawalResponse) GetPosition() *Position {
@@ -4099,7 +4292,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4111,7 +4304,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4124,7 +4317,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{40}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Payout) GetNumber() uint64 {
@@ -4170,7 +4363,7 @@ type Sale struct {
 
 func (x *Sale) Reset() {
 	*x = Sale{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4182,7 +4375,7 @@ func (x *Sale) String() string {
 func (*Sale) ProtoMessage() {}
 
 func (x *Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4195,7 +4388,7 @@ func (x *Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sale.ProtoReflect.Descriptor instead.
 func (*Sale) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{41}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Sale) GetBuyer() string {
@@ -4230,7 +4423,7 @@ type QuoteWithdrawalRequest struct {
 
 func (x *QuoteWithdrawalRequest) Reset() {
 	*x = QuoteWithdrawalRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4242,7 +4435,7 @@ func (x *QuoteWithdrawalRequest) String() string {
 func (*QuoteWithdrawalRequest) ProtoMessage() {}
 
 func (x *QuoteWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4255,7 +4448,7 @@ func (x *QuoteWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*QuoteWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{42}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *QuoteWithdrawalRequest) GetAsset() uint32 {
@@ -4295,7 +4488,7 @@ type QuoteWithdrawalResponse struct {
 
 func (x *QuoteWithdrawalResponse) Reset() {
 	*x = QuoteWithdrawalResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4307,7 +4500,7 @@ func (x *QuoteWithdrawalResponse) String() string {
 func (*QuoteWithdrawalResponse) ProtoMessage() {}
 
 func (x *QuoteWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4320,7 +4513,7 @@ func (x *QuoteWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*QuoteWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{43}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *QuoteWithdrawalResponse) GetPosition() *Position {
@@ -4372,7 +4565,7 @@ type WithdrawalQuote struct {
 
 func (x *WithdrawalQuote) Reset() {
 	*x = WithdrawalQuote{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4384,7 +4577,7 @@ func (x *WithdrawalQuote) String() string {
 func (*WithdrawalQuote) ProtoMessage() {}
 
 func (x *WithdrawalQuote) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4397,7 +4590,7 @@ func (x *WithdrawalQuote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalQuote.ProtoReflect.Descriptor instead.
 func (*WithdrawalQuote) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{44}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WithdrawalQuote) GetProvider() string {
@@ -4432,7 +4625,7 @@ type OfferSaleRequest struct {
 
 func (x *OfferSaleRequest) Reset() {
 	*x = OfferSaleRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4444,7 +4637,7 @@ func (x *OfferSaleRequest) String() string {
 func (*OfferSaleRequest) ProtoMessage() {}
 
 func (x *OfferSaleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4457,7 +4650,7 @@ func (x *OfferSaleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferSaleRequest.ProtoReflect.Descriptor instead.
 func (*OfferSaleRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{45}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *OfferSaleRequest) GetSale() []byte {
@@ -4490,7 +4683,7 @@ type OfferSaleResponse struct {
 
 func (x *OfferSaleResponse) Reset() {
 	*x = OfferSaleResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4502,7 +4695,7 @@ func (x *OfferSaleResponse) String() string {
 func (*OfferSaleResponse) ProtoMessage() {}
 
 func (x *OfferSaleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4515,7 +4708,7 @@ func (x *OfferSaleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferSaleResponse.ProtoReflect.Descriptor instead.
 func (*OfferSaleResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{46}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *OfferSaleResponse) GetPosition() *Position {
@@ -4568,7 +4761,7 @@ type ProviderTerms struct {
 
 func (x *ProviderTerms) Reset() {
 	*x = ProviderTerms{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4580,7 +4773,7 @@ func (x *ProviderTerms) String() string {
 func (*ProviderTerms) ProtoMessage() {}
 
 func (x *ProviderTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4593,7 +4786,7 @@ func (x *ProviderTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProviderTerms.ProtoReflect.Descriptor instead.
 func (*ProviderTerms) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{47}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ProviderTerms) GetHeight() uint64 {
@@ -4629,7 +4822,7 @@ type ProviderAsset struct {
 
 func (x *ProviderAsset) Reset() {
 	*x = ProviderAsset{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4641,7 +4834,7 @@ func (x *ProviderAsset) String() string {
 func (*ProviderAsset) ProtoMessage() {}
 
 func (x *ProviderAsset) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4654,7 +4847,7 @@ func (x *ProviderAsset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProviderAsset.ProtoReflect.Descriptor instead.
 func (*ProviderAsset) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{48}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ProviderAsset) GetAsset() uint32 {
@@ -4692,7 +4885,7 @@ type PostTermsRequest struct {
 
 func (x *PostTermsRequest) Reset() {
 	*x = PostTermsRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4704,7 +4897,7 @@ func (x *PostTermsRequest) String() string {
 func (*PostTermsRequest) ProtoMessage() {}
 
 func (x *PostTermsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4717,7 +4910,7 @@ func (x *PostTermsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostTermsRequest.ProtoReflect.Descriptor instead.
 func (*PostTermsRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{49}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *PostTermsRequest) GetProvider() []byte {
@@ -4751,7 +4944,7 @@ type PostTermsResponse struct {
 
 func (x *PostTermsResponse) Reset() {
 	*x = PostTermsResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4763,7 +4956,7 @@ func (x *PostTermsResponse) String() string {
 func (*PostTermsResponse) ProtoMessage() {}
 
 func (x *PostTermsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4776,7 +4969,7 @@ func (x *PostTermsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostTermsResponse.ProtoReflect.Descriptor instead.
 func (*PostTermsResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{50}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *PostTermsResponse) GetSales() [][]byte {
@@ -4800,7 +4993,7 @@ type CheckPurchaseRequest struct {
 
 func (x *CheckPurchaseRequest) Reset() {
 	*x = CheckPurchaseRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4812,7 +5005,7 @@ func (x *CheckPurchaseRequest) String() string {
 func (*CheckPurchaseRequest) ProtoMessage() {}
 
 func (x *CheckPurchaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4825,7 +5018,7 @@ func (x *CheckPurchaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPurchaseRequest.ProtoReflect.Descriptor instead.
 func (*CheckPurchaseRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{51}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CheckPurchaseRequest) GetBuyer() []byte {
@@ -4872,7 +5065,7 @@ type CheckPurchaseResponse struct {
 
 func (x *CheckPurchaseResponse) Reset() {
 	*x = CheckPurchaseResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4884,7 +5077,7 @@ func (x *CheckPurchaseResponse) String() string {
 func (*CheckPurchaseResponse) ProtoMessage() {}
 
 func (x *CheckPurchaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4897,7 +5090,7 @@ func (x *CheckPurchaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPurchaseResponse.ProtoReflect.Descriptor instead.
 func (*CheckPurchaseResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{52}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CheckPurchaseResponse) GetHeight() uint64 {
@@ -4967,7 +5160,7 @@ type ProviderFunds struct {
 
 func (x *ProviderFunds) Reset() {
 	*x = ProviderFunds{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4979,7 +5172,7 @@ func (x *ProviderFunds) String() string {
 func (*ProviderFunds) ProtoMessage() {}
 
 func (x *ProviderFunds) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4992,7 +5185,7 @@ func (x *ProviderFunds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProviderFunds.ProtoReflect.Descriptor instead.
 func (*ProviderFunds) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{53}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ProviderFunds) GetBalance() uint64 {
@@ -5020,7 +5213,7 @@ type ProveBalanceRequest struct {
 
 func (x *ProveBalanceRequest) Reset() {
 	*x = ProveBalanceRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5032,7 +5225,7 @@ func (x *ProveBalanceRequest) String() string {
 func (*ProveBalanceRequest) ProtoMessage() {}
 
 func (x *ProveBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5045,7 +5238,7 @@ func (x *ProveBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveBalanceRequest.ProtoReflect.Descriptor instead.
 func (*ProveBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{54}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ProveBalanceRequest) GetAccount() uint64 {
@@ -5088,7 +5281,7 @@ type ProveBalanceResponse struct {
 
 func (x *ProveBalanceResponse) Reset() {
 	*x = ProveBalanceResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5100,7 +5293,7 @@ func (x *ProveBalanceResponse) String() string {
 func (*ProveBalanceResponse) ProtoMessage() {}
 
 func (x *ProveBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5113,7 +5306,7 @@ func (x *ProveBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveBalanceResponse.ProtoReflect.Descriptor instead.
 func (*ProveBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{55}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ProveBalanceResponse) GetPosition() *Position {
@@ -5180,7 +5373,7 @@ type CellProof struct {
 
 func (x *CellProof) Reset() {
 	*x = CellProof{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5192,7 +5385,7 @@ func (x *CellProof) String() string {
 func (*CellProof) ProtoMessage() {}
 
 func (x *CellProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5205,7 +5398,7 @@ func (x *CellProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellProof.ProtoReflect.Descriptor instead.
 func (*CellProof) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{56}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CellProof) GetIndex() uint64 {
@@ -5250,7 +5443,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5262,7 +5455,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5275,7 +5468,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{57}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetTransactionRequest) GetBy() isGetTransactionRequest_By {
@@ -5383,7 +5576,7 @@ type KeySequence struct {
 
 func (x *KeySequence) Reset() {
 	*x = KeySequence{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5395,7 +5588,7 @@ func (x *KeySequence) String() string {
 func (*KeySequence) ProtoMessage() {}
 
 func (x *KeySequence) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5408,7 +5601,7 @@ func (x *KeySequence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySequence.ProtoReflect.Descriptor instead.
 func (*KeySequence) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{58}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *KeySequence) GetKey() uint64 {
@@ -5447,7 +5640,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5459,7 +5652,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5472,7 +5665,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{59}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetTransactionResponse) GetPosition() *Position {
@@ -5538,7 +5731,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5550,7 +5743,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5563,7 +5756,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{60}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Transaction) GetNumber() uint64 {
@@ -5661,7 +5854,8 @@ func (x *Transaction) GetInboxNumber() uint64 {
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// transfer, place_order, replace, cancel, cancel_all, withdraw, open_account, add_key, grant, revoke_key, sweep, deposit,
-	// revoke_public_key, keep_key, revoke_other_keys, revoke_grants, cancel_after, remove_ended, collect_fees, hold_trading or resume_trading.
+	// revoke_public_key, keep_key, revoke_other_keys, revoke_grants, cancel_after, remove_ended, collect_fees, hold_trading, resume_trading,
+	// add_paying_key, approve, use_approval, guard or unguard.
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// `ok`, or one of the other GetChainResponse.outcome_names.
 	Outcome string `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
@@ -5679,7 +5873,7 @@ type Operation struct {
 	OrderId   uint32    `protobuf:"varint,10,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
 	// gtc (good till cancelled), ioc (immediate or cancel), fok (fill or kill) or post_only.
 	TimeInForce string `protobuf:"bytes,11,opt,name=time_in_force,json=timeInForce,proto3" json:"time_in_force,omitempty"`
-	// The last block of an order or of a cancel_after, or 0 for none.
+	// The last block of an order, a cancel_after or an approve, or 0 for none.
 	LastBlock uint64 `protobuf:"varint,40,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
 	// A market order's limit on slippage, in basis points.
 	Slippage *uint32 `protobuf:"varint,41,opt,name=slippage,proto3,oneof" json:"slippage,omitempty"`
@@ -5688,9 +5882,14 @@ type Operation struct {
 	TradeOnly bool   `protobuf:"varint,13,opt,name=trade_only,json=tradeOnly,proto3" json:"trade_only,omitempty"`
 	NoLimit   bool   `protobuf:"varint,20,opt,name=no_limit,json=noLimit,proto3" json:"no_limit,omitempty"`
 	// A grant's limits on loss and on crowd fees are `amount` and this. Its limit on the position is `lots`.
+	// A paying key's daily limits are `amount` and this.
 	MaxFees uint64 `protobuf:"varint,21,opt,name=max_fees,json=maxFees,proto3" json:"max_fees,omitempty"`
-	// The key of a grant, a revocation or a sweep.
+	// The key of a grant, a revocation or a sweep; the sender that an approve names; or the approver that a use_approval does.
 	Key uint64 `protobuf:"varint,14,opt,name=key,proto3" json:"key,omitempty"`
+	// The hash of the step that an approve covers, or of the one after a use_approval's own.
+	StepHash string `protobuf:"bytes,50,opt,name=step_hash,json=stepHash,proto3" json:"step_hash,omitempty"`
+	// The number of a use_approval's step.
+	Step uint64 `protobuf:"varint,51,opt,name=step,proto3" json:"step,omitempty"`
 	// A transfer's reference: the payer's text if that is up to 36 characters of
 	// printable ASCII, or else `sha256:` and the first 32 hex digits of its hash.
 	Reference string `protobuf:"bytes,19,opt,name=reference,proto3" json:"reference,omitempty"`
@@ -5710,7 +5909,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5722,7 +5921,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5735,7 +5934,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{61}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Operation) GetKind() string {
@@ -5878,6 +6077,20 @@ func (x *Operation) GetKey() uint64 {
 	return 0
 }
 
+func (x *Operation) GetStepHash() string {
+	if x != nil {
+		return x.StepHash
+	}
+	return ""
+}
+
+func (x *Operation) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
 func (x *Operation) GetReference() string {
 	if x != nil {
 		return x.Reference
@@ -5960,7 +6173,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5972,7 +6185,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5985,7 +6198,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{62}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Trade) GetTransaction() uint64 {
@@ -6113,7 +6326,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6125,7 +6338,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6138,7 +6351,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{63}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetStatementRequest) GetAccount() uint64 {
@@ -6231,7 +6444,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6243,7 +6456,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6256,7 +6469,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{64}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetStatementResponse) GetPosition() *Position {
@@ -6346,7 +6559,7 @@ type AssetAmount struct {
 
 func (x *AssetAmount) Reset() {
 	*x = AssetAmount{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6358,7 +6571,7 @@ func (x *AssetAmount) String() string {
 func (*AssetAmount) ProtoMessage() {}
 
 func (x *AssetAmount) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6371,7 +6584,7 @@ func (x *AssetAmount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetAmount.ProtoReflect.Descriptor instead.
 func (*AssetAmount) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{65}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *AssetAmount) GetAsset() uint32 {
@@ -6410,14 +6623,18 @@ type StatementLine struct {
 	// A transfer's reference, as in Operation.
 	Reference string `protobuf:"bytes,12,opt,name=reference,proto3" json:"reference,omitempty"`
 	// Set if the reason is trade or trading_fee.
-	Fill          *Fill `protobuf:"bytes,13,opt,name=fill,proto3" json:"fill,omitempty"`
+	Fill *Fill `protobuf:"bytes,13,opt,name=fill,proto3" json:"fill,omitempty"`
+	// The key that signed the transaction, if that is one of this account's.
+	Signer *uint64 `protobuf:"varint,14,opt,name=signer,proto3,oneof" json:"signer,omitempty"`
+	// The key whose approval it used.
+	Approver      *uint64 `protobuf:"varint,15,opt,name=approver,proto3,oneof" json:"approver,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6429,7 +6646,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6442,7 +6659,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{66}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *StatementLine) GetTransaction() uint64 {
@@ -6536,6 +6753,20 @@ func (x *StatementLine) GetFill() *Fill {
 	return nil
 }
 
+func (x *StatementLine) GetSigner() uint64 {
+	if x != nil && x.Signer != nil {
+		return *x.Signer
+	}
+	return 0
+}
+
+func (x *StatementLine) GetApprover() uint64 {
+	if x != nil && x.Approver != nil {
+		return *x.Approver
+	}
+	return 0
+}
+
 // One account's side of a trade.
 type Fill struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -6555,7 +6786,7 @@ type Fill struct {
 
 func (x *Fill) Reset() {
 	*x = Fill{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6567,7 +6798,7 @@ func (x *Fill) String() string {
 func (*Fill) ProtoMessage() {}
 
 func (x *Fill) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6580,7 +6811,7 @@ func (x *Fill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fill.ProtoReflect.Descriptor instead.
 func (*Fill) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{67}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Fill) GetTradeId() string {
@@ -6668,7 +6899,7 @@ type ListTradesRequest struct {
 
 func (x *ListTradesRequest) Reset() {
 	*x = ListTradesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6680,7 +6911,7 @@ func (x *ListTradesRequest) String() string {
 func (*ListTradesRequest) ProtoMessage() {}
 
 func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6693,7 +6924,7 @@ func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesRequest.ProtoReflect.Descriptor instead.
 func (*ListTradesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{68}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListTradesRequest) GetMarket() uint32 {
@@ -6783,7 +7014,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6795,7 +7026,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6808,7 +7039,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{69}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListTradesResponse) GetPosition() *Position {
@@ -6870,7 +7101,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6882,7 +7113,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6895,7 +7126,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{70}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *GetOrderRequest) GetAccount() uint64 {
@@ -6965,7 +7196,7 @@ type GetOrderResponse struct {
 
 func (x *GetOrderResponse) Reset() {
 	*x = GetOrderResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6977,7 +7208,7 @@ func (x *GetOrderResponse) String() string {
 func (*GetOrderResponse) ProtoMessage() {}
 
 func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6990,7 +7221,7 @@ func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
 func (*GetOrderResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{71}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *GetOrderResponse) GetPosition() *Position {
@@ -7076,7 +7307,7 @@ type Candle struct {
 
 func (x *Candle) Reset() {
 	*x = Candle{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7088,7 +7319,7 @@ func (x *Candle) String() string {
 func (*Candle) ProtoMessage() {}
 
 func (x *Candle) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7101,7 +7332,7 @@ func (x *Candle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candle.ProtoReflect.Descriptor instead.
 func (*Candle) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{72}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Candle) GetTimeMs() int64 {
@@ -7180,7 +7411,7 @@ type ListCandlesRequest struct {
 
 func (x *ListCandlesRequest) Reset() {
 	*x = ListCandlesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7192,7 +7423,7 @@ func (x *ListCandlesRequest) String() string {
 func (*ListCandlesRequest) ProtoMessage() {}
 
 func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7205,7 +7436,7 @@ func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesRequest.ProtoReflect.Descriptor instead.
 func (*ListCandlesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{73}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListCandlesRequest) GetMarket() uint32 {
@@ -7276,7 +7507,7 @@ type ListCandlesResponse struct {
 
 func (x *ListCandlesResponse) Reset() {
 	*x = ListCandlesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7288,7 +7519,7 @@ func (x *ListCandlesResponse) String() string {
 func (*ListCandlesResponse) ProtoMessage() {}
 
 func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7301,7 +7532,7 @@ func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesResponse.ProtoReflect.Descriptor instead.
 func (*ListCandlesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{74}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListCandlesResponse) GetPosition() *Position {
@@ -7366,7 +7597,7 @@ type ListTickersRequest struct {
 
 func (x *ListTickersRequest) Reset() {
 	*x = ListTickersRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7378,7 +7609,7 @@ func (x *ListTickersRequest) String() string {
 func (*ListTickersRequest) ProtoMessage() {}
 
 func (x *ListTickersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7391,7 +7622,7 @@ func (x *ListTickersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTickersRequest.ProtoReflect.Descriptor instead.
 func (*ListTickersRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{75}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListTickersRequest) GetAtLeast() *Position {
@@ -7431,7 +7662,7 @@ type ListTickersResponse struct {
 
 func (x *ListTickersResponse) Reset() {
 	*x = ListTickersResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7443,7 +7674,7 @@ func (x *ListTickersResponse) String() string {
 func (*ListTickersResponse) ProtoMessage() {}
 
 func (x *ListTickersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7456,7 +7687,7 @@ func (x *ListTickersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTickersResponse.ProtoReflect.Descriptor instead.
 func (*ListTickersResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{76}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ListTickersResponse) GetPosition() *Position {
@@ -7511,7 +7742,7 @@ type Ticker struct {
 
 func (x *Ticker) Reset() {
 	*x = Ticker{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7523,7 +7754,7 @@ func (x *Ticker) String() string {
 func (*Ticker) ProtoMessage() {}
 
 func (x *Ticker) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7536,7 +7767,7 @@ func (x *Ticker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticker.ProtoReflect.Descriptor instead.
 func (*Ticker) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{77}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Ticker) GetMarket() uint32 {
@@ -7594,7 +7825,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7606,7 +7837,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7619,7 +7850,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{78}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ListBlocksRequest) GetFrom() uint64 {
@@ -7655,7 +7886,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7667,7 +7898,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7680,7 +7911,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{79}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListBlocksResponse) GetPosition() *Position {
@@ -7742,7 +7973,7 @@ type BlockSummary struct {
 
 func (x *BlockSummary) Reset() {
 	*x = BlockSummary{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7754,7 +7985,7 @@ func (x *BlockSummary) String() string {
 func (*BlockSummary) ProtoMessage() {}
 
 func (x *BlockSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7767,7 +7998,7 @@ func (x *BlockSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockSummary.ProtoReflect.Descriptor instead.
 func (*BlockSummary) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{80}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *BlockSummary) GetHeight() uint64 {
@@ -7924,7 +8155,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7936,7 +8167,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7949,7 +8180,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{81}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ListBatchesRequest) GetFrom() uint64 {
@@ -8011,7 +8242,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8023,7 +8254,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8036,7 +8267,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{82}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ListBatchesResponse) GetPosition() *Position {
@@ -8114,7 +8345,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8126,7 +8357,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8139,7 +8370,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{83}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Batch) GetNumber() uint64 {
@@ -8299,7 +8530,7 @@ type RootClaim struct {
 
 func (x *RootClaim) Reset() {
 	*x = RootClaim{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8311,7 +8542,7 @@ func (x *RootClaim) String() string {
 func (*RootClaim) ProtoMessage() {}
 
 func (x *RootClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8324,7 +8555,7 @@ func (x *RootClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootClaim.ProtoReflect.Descriptor instead.
 func (*RootClaim) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{84}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *RootClaim) GetRoot() string {
@@ -8390,7 +8621,7 @@ type GetDisputeRequest struct {
 
 func (x *GetDisputeRequest) Reset() {
 	*x = GetDisputeRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8402,7 +8633,7 @@ func (x *GetDisputeRequest) String() string {
 func (*GetDisputeRequest) ProtoMessage() {}
 
 func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8415,7 +8646,7 @@ func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeRequest.ProtoReflect.Descriptor instead.
 func (*GetDisputeRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{85}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *GetDisputeRequest) GetBatch() uint64 {
@@ -8486,7 +8717,7 @@ type GetDisputeResponse struct {
 
 func (x *GetDisputeResponse) Reset() {
 	*x = GetDisputeResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8498,7 +8729,7 @@ func (x *GetDisputeResponse) String() string {
 func (*GetDisputeResponse) ProtoMessage() {}
 
 func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8511,7 +8742,7 @@ func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeResponse.ProtoReflect.Descriptor instead.
 func (*GetDisputeResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{86}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *GetDisputeResponse) GetPosition() *Position {
@@ -8679,7 +8910,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8691,7 +8922,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8704,7 +8935,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{87}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -8769,7 +9000,7 @@ type Rival struct {
 
 func (x *Rival) Reset() {
 	*x = Rival{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8781,7 +9012,7 @@ func (x *Rival) String() string {
 func (*Rival) ProtoMessage() {}
 
 func (x *Rival) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8794,7 +9025,7 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rival.ProtoReflect.Descriptor instead.
 func (*Rival) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{88}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Rival) GetStake() uint64 {
@@ -8928,7 +9159,7 @@ type Duel struct {
 
 func (x *Duel) Reset() {
 	*x = Duel{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8940,7 +9171,7 @@ func (x *Duel) String() string {
 func (*Duel) ProtoMessage() {}
 
 func (x *Duel) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8953,7 +9184,7 @@ func (x *Duel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duel.ProtoReflect.Descriptor instead.
 func (*Duel) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{89}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Duel) GetNumber() uint64 {
@@ -9090,7 +9321,7 @@ type Narrowing struct {
 
 func (x *Narrowing) Reset() {
 	*x = Narrowing{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9102,7 +9333,7 @@ func (x *Narrowing) String() string {
 func (*Narrowing) ProtoMessage() {}
 
 func (x *Narrowing) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9115,7 +9346,7 @@ func (x *Narrowing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Narrowing.ProtoReflect.Descriptor instead.
 func (*Narrowing) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{90}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Narrowing) GetHeight() uint64 {
@@ -9179,7 +9410,7 @@ type DecidingStep struct {
 
 func (x *DecidingStep) Reset() {
 	*x = DecidingStep{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9191,7 +9422,7 @@ func (x *DecidingStep) String() string {
 func (*DecidingStep) ProtoMessage() {}
 
 func (x *DecidingStep) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9204,7 +9435,7 @@ func (x *DecidingStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidingStep.ProtoReflect.Descriptor instead.
 func (*DecidingStep) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{91}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *DecidingStep) GetPosition() uint64 {
@@ -9293,7 +9524,7 @@ type GetEscrowRequest struct {
 
 func (x *GetEscrowRequest) Reset() {
 	*x = GetEscrowRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9305,7 +9536,7 @@ func (x *GetEscrowRequest) String() string {
 func (*GetEscrowRequest) ProtoMessage() {}
 
 func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9318,7 +9549,7 @@ func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowRequest.ProtoReflect.Descriptor instead.
 func (*GetEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{92}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *GetEscrowRequest) GetAtLeast() *Position {
@@ -9343,7 +9574,7 @@ type GetEscrowResponse struct {
 
 func (x *GetEscrowResponse) Reset() {
 	*x = GetEscrowResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9355,7 +9586,7 @@ func (x *GetEscrowResponse) String() string {
 func (*GetEscrowResponse) ProtoMessage() {}
 
 func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9368,7 +9599,7 @@ func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowResponse.ProtoReflect.Descriptor instead.
 func (*GetEscrowResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{93}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *GetEscrowResponse) GetPosition() *Position {
@@ -9426,7 +9657,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9438,7 +9669,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9451,7 +9682,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{94}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Escrow) GetAsset() uint32 {
@@ -9497,7 +9728,7 @@ type WatchTransactionsRequest struct {
 
 func (x *WatchTransactionsRequest) Reset() {
 	*x = WatchTransactionsRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9509,7 +9740,7 @@ func (x *WatchTransactionsRequest) String() string {
 func (*WatchTransactionsRequest) ProtoMessage() {}
 
 func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9522,7 +9753,7 @@ func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{95}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *WatchTransactionsRequest) GetFrom() uint64 {
@@ -9562,7 +9793,7 @@ type WatchTransactionsResponse struct {
 
 func (x *WatchTransactionsResponse) Reset() {
 	*x = WatchTransactionsResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9574,7 +9805,7 @@ func (x *WatchTransactionsResponse) String() string {
 func (*WatchTransactionsResponse) ProtoMessage() {}
 
 func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9587,7 +9818,7 @@ func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{96}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *WatchTransactionsResponse) GetNext() uint64 {
@@ -9637,7 +9868,7 @@ type WatchOutcomesRequest struct {
 
 func (x *WatchOutcomesRequest) Reset() {
 	*x = WatchOutcomesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[97]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9649,7 +9880,7 @@ func (x *WatchOutcomesRequest) String() string {
 func (*WatchOutcomesRequest) ProtoMessage() {}
 
 func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[97]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9662,7 +9893,7 @@ func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{97}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *WatchOutcomesRequest) GetFrom() uint64 {
@@ -9718,7 +9949,7 @@ type WatchOutcomesResponse struct {
 
 func (x *WatchOutcomesResponse) Reset() {
 	*x = WatchOutcomesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[98]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9730,7 +9961,7 @@ func (x *WatchOutcomesResponse) String() string {
 func (*WatchOutcomesResponse) ProtoMessage() {}
 
 func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[98]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9743,7 +9974,7 @@ func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{98}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *WatchOutcomesResponse) GetNext() uint64 {
@@ -9857,7 +10088,7 @@ type WatchTradesRequest struct {
 
 func (x *WatchTradesRequest) Reset() {
 	*x = WatchTradesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[99]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9869,7 +10100,7 @@ func (x *WatchTradesRequest) String() string {
 func (*WatchTradesRequest) ProtoMessage() {}
 
 func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[99]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9882,7 +10113,7 @@ func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesRequest.ProtoReflect.Descriptor instead.
 func (*WatchTradesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{99}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *WatchTradesRequest) GetFrom() uint64 {
@@ -9926,7 +10157,7 @@ type WatchTradesResponse struct {
 
 func (x *WatchTradesResponse) Reset() {
 	*x = WatchTradesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[100]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9938,7 +10169,7 @@ func (x *WatchTradesResponse) String() string {
 func (*WatchTradesResponse) ProtoMessage() {}
 
 func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[100]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9951,7 +10182,7 @@ func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesResponse.ProtoReflect.Descriptor instead.
 func (*WatchTradesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{100}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *WatchTradesResponse) GetNext() uint64 {
@@ -10003,7 +10234,7 @@ type WatchOrdersRequest struct {
 
 func (x *WatchOrdersRequest) Reset() {
 	*x = WatchOrdersRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[101]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10015,7 +10246,7 @@ func (x *WatchOrdersRequest) String() string {
 func (*WatchOrdersRequest) ProtoMessage() {}
 
 func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[101]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10028,7 +10259,7 @@ func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersRequest.ProtoReflect.Descriptor instead.
 func (*WatchOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{101}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *WatchOrdersRequest) GetFrom() uint64 {
@@ -10077,7 +10308,7 @@ type WatchOrdersResponse struct {
 
 func (x *WatchOrdersResponse) Reset() {
 	*x = WatchOrdersResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[102]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10089,7 +10320,7 @@ func (x *WatchOrdersResponse) String() string {
 func (*WatchOrdersResponse) ProtoMessage() {}
 
 func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[102]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10102,7 +10333,7 @@ func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersResponse.ProtoReflect.Descriptor instead.
 func (*WatchOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{102}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *WatchOrdersResponse) GetNext() uint64 {
@@ -10163,7 +10394,7 @@ type WatchBookRequest struct {
 
 func (x *WatchBookRequest) Reset() {
 	*x = WatchBookRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[103]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10175,7 +10406,7 @@ func (x *WatchBookRequest) String() string {
 func (*WatchBookRequest) ProtoMessage() {}
 
 func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[103]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10188,7 +10419,7 @@ func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookRequest.ProtoReflect.Descriptor instead.
 func (*WatchBookRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{103}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *WatchBookRequest) GetFrom() uint64 {
@@ -10242,7 +10473,7 @@ type WatchBookResponse struct {
 
 func (x *WatchBookResponse) Reset() {
 	*x = WatchBookResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[104]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10254,7 +10485,7 @@ func (x *WatchBookResponse) String() string {
 func (*WatchBookResponse) ProtoMessage() {}
 
 func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[104]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10267,7 +10498,7 @@ func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookResponse.ProtoReflect.Descriptor instead.
 func (*WatchBookResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{104}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *WatchBookResponse) GetNext() uint64 {
@@ -10324,7 +10555,7 @@ type LevelChange struct {
 
 func (x *LevelChange) Reset() {
 	*x = LevelChange{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[105]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10336,7 +10567,7 @@ func (x *LevelChange) String() string {
 func (*LevelChange) ProtoMessage() {}
 
 func (x *LevelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[105]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10349,7 +10580,7 @@ func (x *LevelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LevelChange.ProtoReflect.Descriptor instead.
 func (*LevelChange) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{105}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *LevelChange) GetSide() OrderSide {
@@ -10384,7 +10615,7 @@ type WatchPaymentsRequest struct {
 
 func (x *WatchPaymentsRequest) Reset() {
 	*x = WatchPaymentsRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[106]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10396,7 +10627,7 @@ func (x *WatchPaymentsRequest) String() string {
 func (*WatchPaymentsRequest) ProtoMessage() {}
 
 func (x *WatchPaymentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[106]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10409,7 +10640,7 @@ func (x *WatchPaymentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPaymentsRequest.ProtoReflect.Descriptor instead.
 func (*WatchPaymentsRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{106}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *WatchPaymentsRequest) GetFrom() uint64 {
@@ -10447,7 +10678,7 @@ type WatchPaymentsResponse struct {
 
 func (x *WatchPaymentsResponse) Reset() {
 	*x = WatchPaymentsResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[107]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10459,7 +10690,7 @@ func (x *WatchPaymentsResponse) String() string {
 func (*WatchPaymentsResponse) ProtoMessage() {}
 
 func (x *WatchPaymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[107]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10472,7 +10703,7 @@ func (x *WatchPaymentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPaymentsResponse.ProtoReflect.Descriptor instead.
 func (*WatchPaymentsResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{107}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *WatchPaymentsResponse) GetNext() uint64 {
@@ -10526,7 +10757,7 @@ type WatchBlocksRequest struct {
 
 func (x *WatchBlocksRequest) Reset() {
 	*x = WatchBlocksRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[108]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10538,7 +10769,7 @@ func (x *WatchBlocksRequest) String() string {
 func (*WatchBlocksRequest) ProtoMessage() {}
 
 func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[108]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10551,7 +10782,7 @@ func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksRequest.ProtoReflect.Descriptor instead.
 func (*WatchBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{108}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *WatchBlocksRequest) GetAfterHeight() uint64 {
@@ -10614,7 +10845,7 @@ type WatchBlocksResponse struct {
 
 func (x *WatchBlocksResponse) Reset() {
 	*x = WatchBlocksResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[109]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10626,7 +10857,7 @@ func (x *WatchBlocksResponse) String() string {
 func (*WatchBlocksResponse) ProtoMessage() {}
 
 func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[109]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10639,7 +10870,7 @@ func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksResponse.ProtoReflect.Descriptor instead.
 func (*WatchBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{109}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *WatchBlocksResponse) GetNext() uint64 {
@@ -10745,7 +10976,7 @@ type BlockEvents struct {
 
 func (x *BlockEvents) Reset() {
 	*x = BlockEvents{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[110]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10757,7 +10988,7 @@ func (x *BlockEvents) String() string {
 func (*BlockEvents) ProtoMessage() {}
 
 func (x *BlockEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[110]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10770,7 +11001,7 @@ func (x *BlockEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockEvents.ProtoReflect.Descriptor instead.
 func (*BlockEvents) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{110}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *BlockEvents) GetTrades() []*Trade {
@@ -10798,7 +11029,7 @@ type EncodedAccountEvents struct {
 
 func (x *EncodedAccountEvents) Reset() {
 	*x = EncodedAccountEvents{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[111]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10810,7 +11041,7 @@ func (x *EncodedAccountEvents) String() string {
 func (*EncodedAccountEvents) ProtoMessage() {}
 
 func (x *EncodedAccountEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[111]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10823,7 +11054,7 @@ func (x *EncodedAccountEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedAccountEvents.ProtoReflect.Descriptor instead.
 func (*EncodedAccountEvents) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{111}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *EncodedAccountEvents) GetAccount() uint64 {
@@ -10852,7 +11083,7 @@ type AccountEvents struct {
 
 func (x *AccountEvents) Reset() {
 	*x = AccountEvents{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[112]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10864,7 +11095,7 @@ func (x *AccountEvents) String() string {
 func (*AccountEvents) ProtoMessage() {}
 
 func (x *AccountEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[112]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10877,7 +11108,7 @@ func (x *AccountEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountEvents.ProtoReflect.Descriptor instead.
 func (*AccountEvents) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{112}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *AccountEvents) GetOrderEvents() []*OrderEvent {
@@ -10904,7 +11135,7 @@ type BookChanges struct {
 
 func (x *BookChanges) Reset() {
 	*x = BookChanges{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[113]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10916,7 +11147,7 @@ func (x *BookChanges) String() string {
 func (*BookChanges) ProtoMessage() {}
 
 func (x *BookChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[113]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10929,7 +11160,7 @@ func (x *BookChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookChanges.ProtoReflect.Descriptor instead.
 func (*BookChanges) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{113}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *BookChanges) GetMarket() uint32 {
@@ -10959,7 +11190,7 @@ type MarketCandle struct {
 
 func (x *MarketCandle) Reset() {
 	*x = MarketCandle{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[114]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10971,7 +11202,7 @@ func (x *MarketCandle) String() string {
 func (*MarketCandle) ProtoMessage() {}
 
 func (x *MarketCandle) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[114]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10984,7 +11215,7 @@ func (x *MarketCandle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketCandle.ProtoReflect.Descriptor instead.
 func (*MarketCandle) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{114}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *MarketCandle) GetMarket() uint32 {
@@ -11018,7 +11249,7 @@ type DownloadSnapshotRequest struct {
 
 func (x *DownloadSnapshotRequest) Reset() {
 	*x = DownloadSnapshotRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[115]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11030,7 +11261,7 @@ func (x *DownloadSnapshotRequest) String() string {
 func (*DownloadSnapshotRequest) ProtoMessage() {}
 
 func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[115]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11043,7 +11274,7 @@ func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{115}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *DownloadSnapshotRequest) GetRecent() bool {
@@ -11063,7 +11294,7 @@ type DownloadSnapshotResponse struct {
 
 func (x *DownloadSnapshotResponse) Reset() {
 	*x = DownloadSnapshotResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[116]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11075,7 +11306,7 @@ func (x *DownloadSnapshotResponse) String() string {
 func (*DownloadSnapshotResponse) ProtoMessage() {}
 
 func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[116]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11088,7 +11319,7 @@ func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{116}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *DownloadSnapshotResponse) GetData() []byte {
@@ -11259,7 +11490,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\aBalance\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x1c\n" +
 	"\tavailable\x18\x02 \x01(\x04R\tavailable\x12\x12\n" +
-	"\x04held\x18\x03 \x01(\x04R\x04held\"\xa5\x02\n" +
+	"\x04held\x18\x03 \x01(\x04R\x04held\"\xd3\x02\n" +
 	"\x03Key\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
@@ -11271,7 +11502,23 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\rnext_sequence\x18\x06 \x01(\x04R\fnextSequence\x120\n" +
 	"\x14next_forced_sequence\x18\a \x01(\x04R\x12nextForcedSequence\x12%\n" +
 	"\x0eopened_account\x18\b \x01(\bR\ropenedAccount\x12\x18\n" +
-	"\alimited\x18\t \x01(\bR\alimited\"\xd1\x01\n" +
+	"\alimited\x18\t \x01(\bR\alimited\x12\x16\n" +
+	"\x06paying\x18\n" +
+	" \x01(\bR\x06paying\x12\x14\n" +
+	"\x05owner\x18\v \x01(\bR\x05owner\"\x9d\x01\n" +
+	"\tAllowance\x12\x14\n" +
+	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x14\n" +
+	"\x05spent\x18\x03 \x01(\x04R\x05spent\x12\x12\n" +
+	"\x04fees\x18\x04 \x01(\x04R\x04fees\x12\x1d\n" +
+	"\n" +
+	"fees_spent\x18\x05 \x01(\x04R\tfeesSpent\x12\x19\n" +
+	"\bnext_day\x18\x06 \x01(\x04R\anextDay\"^\n" +
+	"\bApproval\x12\x16\n" +
+	"\x06sender\x18\x01 \x01(\x04R\x06sender\x12\x1b\n" +
+	"\tstep_hash\x18\x02 \x01(\tR\bstepHash\x12\x1d\n" +
+	"\n" +
+	"last_block\x18\x03 \x01(\x04R\tlastBlock\"\xd1\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\rR\x06market\x12\x14\n" +
 	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x19\n" +
@@ -11283,12 +11530,15 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\tfees_left\x18\b \x01(\x04R\bfeesLeft\"W\n" +
 	"\rGetKeyRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
-	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\"\xc9\x01\n" +
+	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\"\xcf\x02\n" +
 	"\x0eGetKeyResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12\"\n" +
 	"\x03key\x18\x03 \x01(\v2\x10.quayside.v1.KeyR\x03key\x12*\n" +
-	"\x06grants\x18\x04 \x03(\v2\x12.quayside.v1.GrantR\x06grants\"\xa2\x01\n" +
+	"\x06grants\x18\x04 \x03(\v2\x12.quayside.v1.GrantR\x06grants\x124\n" +
+	"\tallowance\x18\x05 \x01(\v2\x16.quayside.v1.AllowanceR\tallowance\x121\n" +
+	"\bapproval\x18\x06 \x01(\v2\x15.quayside.v1.ApprovalR\bapproval\x12\x1b\n" +
+	"\tlast_step\x18\a \x01(\x04R\blastStep\"\xa2\x01\n" +
 	"\x0fFindKeysRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\tR\tpublicKey\x120\n" +
@@ -11557,7 +11807,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"last_block\x18\v \x01(\x04R\tlastBlock\x12#\n" +
 	"\rsignature_tag\x18\x14 \x01(\tR\fsignatureTag\x12!\n" +
-	"\finbox_number\x18\x15 \x01(\x04R\vinboxNumber\"\x80\a\n" +
+	"\finbox_number\x18\x15 \x01(\x04R\vinboxNumber\"\xb1\a\n" +
 	"\tOperation\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x14\n" +
@@ -11584,7 +11834,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"trade_only\x18\r \x01(\bR\ttradeOnly\x12\x19\n" +
 	"\bno_limit\x18\x14 \x01(\bR\anoLimit\x12\x19\n" +
 	"\bmax_fees\x18\x15 \x01(\x04R\amaxFees\x12\x10\n" +
-	"\x03key\x18\x0e \x01(\x04R\x03key\x12\x1c\n" +
+	"\x03key\x18\x0e \x01(\x04R\x03key\x12\x1b\n" +
+	"\tstep_hash\x182 \x01(\tR\bstepHash\x12\x12\n" +
+	"\x04step\x183 \x01(\x04R\x04step\x12\x1c\n" +
 	"\treference\x18\x13 \x01(\tR\treference\x12\x18\n" +
 	"\aaliases\x18\x1e \x03(\x06R\aaliases\x12\x14\n" +
 	"\x05after\x18\x1f \x01(\x04R\x05after\x12*\n" +
@@ -11649,7 +11901,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"signing_id\x18\v \x01(\tR\tsigningId\";\n" +
 	"\vAssetAmount\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x9c\x03\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xf2\x03\n" +
 	"\rStatementLine\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12\x16\n" +
@@ -11664,8 +11916,12 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	" \x01(\x04R\abalance\x12'\n" +
 	"\fcounterparty\x18\v \x01(\x04H\x00R\fcounterparty\x88\x01\x01\x12\x1c\n" +
 	"\treference\x18\f \x01(\tR\treference\x12%\n" +
-	"\x04fill\x18\r \x01(\v2\x11.quayside.v1.FillR\x04fillB\x0f\n" +
-	"\r_counterparty\"\xd2\x01\n" +
+	"\x04fill\x18\r \x01(\v2\x11.quayside.v1.FillR\x04fill\x12\x1b\n" +
+	"\x06signer\x18\x0e \x01(\x04H\x01R\x06signer\x88\x01\x01\x12\x1f\n" +
+	"\bapprover\x18\x0f \x01(\x04H\x02R\bapprover\x88\x01\x01B\x0f\n" +
+	"\r_counterpartyB\t\n" +
+	"\a_signerB\v\n" +
+	"\t_approver\"\xd2\x01\n" +
 	"\x04Fill\x12\x19\n" +
 	"\btrade_id\x18\x01 \x01(\tR\atradeId\x12\x16\n" +
 	"\x06market\x18\x02 \x01(\rR\x06market\x12\x19\n" +
@@ -12214,7 +12470,7 @@ func file_quayside_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_quayside_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 117)
+var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 119)
 var file_quayside_v1_verifier_proto_goTypes = []any{
 	(PostedState)(0),                  // 0: quayside.v1.PostedState
 	(Verdict)(0),                      // 1: quayside.v1.Verdict
@@ -12241,106 +12497,108 @@ var file_quayside_v1_verifier_proto_goTypes = []any{
 	(*GetAccountsResponse)(nil),       // 22: quayside.v1.GetAccountsResponse
 	(*Balance)(nil),                   // 23: quayside.v1.Balance
 	(*Key)(nil),                       // 24: quayside.v1.Key
-	(*Grant)(nil),                     // 25: quayside.v1.Grant
-	(*GetKeyRequest)(nil),             // 26: quayside.v1.GetKeyRequest
-	(*GetKeyResponse)(nil),            // 27: quayside.v1.GetKeyResponse
-	(*FindKeysRequest)(nil),           // 28: quayside.v1.FindKeysRequest
-	(*FindKeysResponse)(nil),          // 29: quayside.v1.FindKeysResponse
-	(*FindReferencesRequest)(nil),     // 30: quayside.v1.FindReferencesRequest
-	(*FindReferencesResponse)(nil),    // 31: quayside.v1.FindReferencesResponse
-	(*UsedReference)(nil),             // 32: quayside.v1.UsedReference
-	(*ListReferencesRequest)(nil),     // 33: quayside.v1.ListReferencesRequest
-	(*ListReferencesResponse)(nil),    // 34: quayside.v1.ListReferencesResponse
-	(*RememberedReference)(nil),       // 35: quayside.v1.RememberedReference
-	(*ListOrdersRequest)(nil),         // 36: quayside.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),        // 37: quayside.v1.ListOrdersResponse
-	(*Order)(nil),                     // 38: quayside.v1.Order
-	(*OrderEvent)(nil),                // 39: quayside.v1.OrderEvent
-	(*ListTradingFeesRequest)(nil),    // 40: quayside.v1.ListTradingFeesRequest
-	(*ListTradingFeesResponse)(nil),   // 41: quayside.v1.ListTradingFeesResponse
-	(*TradingFees)(nil),               // 42: quayside.v1.TradingFees
-	(*GetBookRequest)(nil),            // 43: quayside.v1.GetBookRequest
-	(*GetBookResponse)(nil),           // 44: quayside.v1.GetBookResponse
-	(*Level)(nil),                     // 45: quayside.v1.Level
-	(*GetWithdrawalRequest)(nil),      // 46: quayside.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),     // 47: quayside.v1.GetWithdrawalResponse
-	(*Payout)(nil),                    // 48: quayside.v1.Payout
-	(*Sale)(nil),                      // 49: quayside.v1.Sale
-	(*QuoteWithdrawalRequest)(nil),    // 50: quayside.v1.QuoteWithdrawalRequest
-	(*QuoteWithdrawalResponse)(nil),   // 51: quayside.v1.QuoteWithdrawalResponse
-	(*WithdrawalQuote)(nil),           // 52: quayside.v1.WithdrawalQuote
-	(*OfferSaleRequest)(nil),          // 53: quayside.v1.OfferSaleRequest
-	(*OfferSaleResponse)(nil),         // 54: quayside.v1.OfferSaleResponse
-	(*ProviderTerms)(nil),             // 55: quayside.v1.ProviderTerms
-	(*ProviderAsset)(nil),             // 56: quayside.v1.ProviderAsset
-	(*PostTermsRequest)(nil),          // 57: quayside.v1.PostTermsRequest
-	(*PostTermsResponse)(nil),         // 58: quayside.v1.PostTermsResponse
-	(*CheckPurchaseRequest)(nil),      // 59: quayside.v1.CheckPurchaseRequest
-	(*CheckPurchaseResponse)(nil),     // 60: quayside.v1.CheckPurchaseResponse
-	(*ProviderFunds)(nil),             // 61: quayside.v1.ProviderFunds
-	(*ProveBalanceRequest)(nil),       // 62: quayside.v1.ProveBalanceRequest
-	(*ProveBalanceResponse)(nil),      // 63: quayside.v1.ProveBalanceResponse
-	(*CellProof)(nil),                 // 64: quayside.v1.CellProof
-	(*GetTransactionRequest)(nil),     // 65: quayside.v1.GetTransactionRequest
-	(*KeySequence)(nil),               // 66: quayside.v1.KeySequence
-	(*GetTransactionResponse)(nil),    // 67: quayside.v1.GetTransactionResponse
-	(*Transaction)(nil),               // 68: quayside.v1.Transaction
-	(*Operation)(nil),                 // 69: quayside.v1.Operation
-	(*Trade)(nil),                     // 70: quayside.v1.Trade
-	(*GetStatementRequest)(nil),       // 71: quayside.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),      // 72: quayside.v1.GetStatementResponse
-	(*AssetAmount)(nil),               // 73: quayside.v1.AssetAmount
-	(*StatementLine)(nil),             // 74: quayside.v1.StatementLine
-	(*Fill)(nil),                      // 75: quayside.v1.Fill
-	(*ListTradesRequest)(nil),         // 76: quayside.v1.ListTradesRequest
-	(*ListTradesResponse)(nil),        // 77: quayside.v1.ListTradesResponse
-	(*GetOrderRequest)(nil),           // 78: quayside.v1.GetOrderRequest
-	(*GetOrderResponse)(nil),          // 79: quayside.v1.GetOrderResponse
-	(*Candle)(nil),                    // 80: quayside.v1.Candle
-	(*ListCandlesRequest)(nil),        // 81: quayside.v1.ListCandlesRequest
-	(*ListCandlesResponse)(nil),       // 82: quayside.v1.ListCandlesResponse
-	(*ListTickersRequest)(nil),        // 83: quayside.v1.ListTickersRequest
-	(*ListTickersResponse)(nil),       // 84: quayside.v1.ListTickersResponse
-	(*Ticker)(nil),                    // 85: quayside.v1.Ticker
-	(*ListBlocksRequest)(nil),         // 86: quayside.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),        // 87: quayside.v1.ListBlocksResponse
-	(*BlockSummary)(nil),              // 88: quayside.v1.BlockSummary
-	(*ListBatchesRequest)(nil),        // 89: quayside.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),       // 90: quayside.v1.ListBatchesResponse
-	(*Batch)(nil),                     // 91: quayside.v1.Batch
-	(*RootClaim)(nil),                 // 92: quayside.v1.RootClaim
-	(*GetDisputeRequest)(nil),         // 93: quayside.v1.GetDisputeRequest
-	(*GetDisputeResponse)(nil),        // 94: quayside.v1.GetDisputeResponse
-	(*Round)(nil),                     // 95: quayside.v1.Round
-	(*Rival)(nil),                     // 96: quayside.v1.Rival
-	(*Duel)(nil),                      // 97: quayside.v1.Duel
-	(*Narrowing)(nil),                 // 98: quayside.v1.Narrowing
-	(*DecidingStep)(nil),              // 99: quayside.v1.DecidingStep
-	(*GetEscrowRequest)(nil),          // 100: quayside.v1.GetEscrowRequest
-	(*GetEscrowResponse)(nil),         // 101: quayside.v1.GetEscrowResponse
-	(*Escrow)(nil),                    // 102: quayside.v1.Escrow
-	(*WatchTransactionsRequest)(nil),  // 103: quayside.v1.WatchTransactionsRequest
-	(*WatchTransactionsResponse)(nil), // 104: quayside.v1.WatchTransactionsResponse
-	(*WatchOutcomesRequest)(nil),      // 105: quayside.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil),     // 106: quayside.v1.WatchOutcomesResponse
-	(*WatchTradesRequest)(nil),        // 107: quayside.v1.WatchTradesRequest
-	(*WatchTradesResponse)(nil),       // 108: quayside.v1.WatchTradesResponse
-	(*WatchOrdersRequest)(nil),        // 109: quayside.v1.WatchOrdersRequest
-	(*WatchOrdersResponse)(nil),       // 110: quayside.v1.WatchOrdersResponse
-	(*WatchBookRequest)(nil),          // 111: quayside.v1.WatchBookRequest
-	(*WatchBookResponse)(nil),         // 112: quayside.v1.WatchBookResponse
-	(*LevelChange)(nil),               // 113: quayside.v1.LevelChange
-	(*WatchPaymentsRequest)(nil),      // 114: quayside.v1.WatchPaymentsRequest
-	(*WatchPaymentsResponse)(nil),     // 115: quayside.v1.WatchPaymentsResponse
-	(*WatchBlocksRequest)(nil),        // 116: quayside.v1.WatchBlocksRequest
-	(*WatchBlocksResponse)(nil),       // 117: quayside.v1.WatchBlocksResponse
-	(*BlockEvents)(nil),               // 118: quayside.v1.BlockEvents
-	(*EncodedAccountEvents)(nil),      // 119: quayside.v1.EncodedAccountEvents
-	(*AccountEvents)(nil),             // 120: quayside.v1.AccountEvents
-	(*BookChanges)(nil),               // 121: quayside.v1.BookChanges
-	(*MarketCandle)(nil),              // 122: quayside.v1.MarketCandle
-	(*DownloadSnapshotRequest)(nil),   // 123: quayside.v1.DownloadSnapshotRequest
-	(*DownloadSnapshotResponse)(nil),  // 124: quayside.v1.DownloadSnapshotResponse
+	(*Allowance)(nil),                 // 25: quayside.v1.Allowance
+	(*Approval)(nil),                  // 26: quayside.v1.Approval
+	(*Grant)(nil),                     // 27: quayside.v1.Grant
+	(*GetKeyRequest)(nil),             // 28: quayside.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),            // 29: quayside.v1.GetKeyResponse
+	(*FindKeysRequest)(nil),           // 30: quayside.v1.FindKeysRequest
+	(*FindKeysResponse)(nil),          // 31: quayside.v1.FindKeysResponse
+	(*FindReferencesRequest)(nil),     // 32: quayside.v1.FindReferencesRequest
+	(*FindReferencesResponse)(nil),    // 33: quayside.v1.FindReferencesResponse
+	(*UsedReference)(nil),             // 34: quayside.v1.UsedReference
+	(*ListReferencesRequest)(nil),     // 35: quayside.v1.ListReferencesRequest
+	(*ListReferencesResponse)(nil),    // 36: quayside.v1.ListReferencesResponse
+	(*RememberedReference)(nil),       // 37: quayside.v1.RememberedReference
+	(*ListOrdersRequest)(nil),         // 38: quayside.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),        // 39: quayside.v1.ListOrdersResponse
+	(*Order)(nil),                     // 40: quayside.v1.Order
+	(*OrderEvent)(nil),                // 41: quayside.v1.OrderEvent
+	(*ListTradingFeesRequest)(nil),    // 42: quayside.v1.ListTradingFeesRequest
+	(*ListTradingFeesResponse)(nil),   // 43: quayside.v1.ListTradingFeesResponse
+	(*TradingFees)(nil),               // 44: quayside.v1.TradingFees
+	(*GetBookRequest)(nil),            // 45: quayside.v1.GetBookRequest
+	(*GetBookResponse)(nil),           // 46: quayside.v1.GetBookResponse
+	(*Level)(nil),                     // 47: quayside.v1.Level
+	(*GetWithdrawalRequest)(nil),      // 48: quayside.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),     // 49: quayside.v1.GetWithdrawalResponse
+	(*Payout)(nil),                    // 50: quayside.v1.Payout
+	(*Sale)(nil),                      // 51: quayside.v1.Sale
+	(*QuoteWithdrawalRequest)(nil),    // 52: quayside.v1.QuoteWithdrawalRequest
+	(*QuoteWithdrawalResponse)(nil),   // 53: quayside.v1.QuoteWithdrawalResponse
+	(*WithdrawalQuote)(nil),           // 54: quayside.v1.WithdrawalQuote
+	(*OfferSaleRequest)(nil),          // 55: quayside.v1.OfferSaleRequest
+	(*OfferSaleResponse)(nil),         // 56: quayside.v1.OfferSaleResponse
+	(*ProviderTerms)(nil),             // 57: quayside.v1.ProviderTerms
+	(*ProviderAsset)(nil),             // 58: quayside.v1.ProviderAsset
+	(*PostTermsRequest)(nil),          // 59: quayside.v1.PostTermsRequest
+	(*PostTermsResponse)(nil),         // 60: quayside.v1.PostTermsResponse
+	(*CheckPurchaseRequest)(nil),      // 61: quayside.v1.CheckPurchaseRequest
+	(*CheckPurchaseResponse)(nil),     // 62: quayside.v1.CheckPurchaseResponse
+	(*ProviderFunds)(nil),             // 63: quayside.v1.ProviderFunds
+	(*ProveBalanceRequest)(nil),       // 64: quayside.v1.ProveBalanceRequest
+	(*ProveBalanceResponse)(nil),      // 65: quayside.v1.ProveBalanceResponse
+	(*CellProof)(nil),                 // 66: quayside.v1.CellProof
+	(*GetTransactionRequest)(nil),     // 67: quayside.v1.GetTransactionRequest
+	(*KeySequence)(nil),               // 68: quayside.v1.KeySequence
+	(*GetTransactionResponse)(nil),    // 69: quayside.v1.GetTransactionResponse
+	(*Transaction)(nil),               // 70: quayside.v1.Transaction
+	(*Operation)(nil),                 // 71: quayside.v1.Operation
+	(*Trade)(nil),                     // 72: quayside.v1.Trade
+	(*GetStatementRequest)(nil),       // 73: quayside.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),      // 74: quayside.v1.GetStatementResponse
+	(*AssetAmount)(nil),               // 75: quayside.v1.AssetAmount
+	(*StatementLine)(nil),             // 76: quayside.v1.StatementLine
+	(*Fill)(nil),                      // 77: quayside.v1.Fill
+	(*ListTradesRequest)(nil),         // 78: quayside.v1.ListTradesRequest
+	(*ListTradesResponse)(nil),        // 79: quayside.v1.ListTradesResponse
+	(*GetOrderRequest)(nil),           // 80: quayside.v1.GetOrderRequest
+	(*GetOrderResponse)(nil),          // 81: quayside.v1.GetOrderResponse
+	(*Candle)(nil),                    // 82: quayside.v1.Candle
+	(*ListCandlesRequest)(nil),        // 83: quayside.v1.ListCandlesRequest
+	(*ListCandlesResponse)(nil),       // 84: quayside.v1.ListCandlesResponse
+	(*ListTickersRequest)(nil),        // 85: quayside.v1.ListTickersRequest
+	(*ListTickersResponse)(nil),       // 86: quayside.v1.ListTickersResponse
+	(*Ticker)(nil),                    // 87: quayside.v1.Ticker
+	(*ListBlocksRequest)(nil),         // 88: quayside.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),        // 89: quayside.v1.ListBlocksResponse
+	(*BlockSummary)(nil),              // 90: quayside.v1.BlockSummary
+	(*ListBatchesRequest)(nil),        // 91: quayside.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),       // 92: quayside.v1.ListBatchesResponse
+	(*Batch)(nil),                     // 93: quayside.v1.Batch
+	(*RootClaim)(nil),                 // 94: quayside.v1.RootClaim
+	(*GetDisputeRequest)(nil),         // 95: quayside.v1.GetDisputeRequest
+	(*GetDisputeResponse)(nil),        // 96: quayside.v1.GetDisputeResponse
+	(*Round)(nil),                     // 97: quayside.v1.Round
+	(*Rival)(nil),                     // 98: quayside.v1.Rival
+	(*Duel)(nil),                      // 99: quayside.v1.Duel
+	(*Narrowing)(nil),                 // 100: quayside.v1.Narrowing
+	(*DecidingStep)(nil),              // 101: quayside.v1.DecidingStep
+	(*GetEscrowRequest)(nil),          // 102: quayside.v1.GetEscrowRequest
+	(*GetEscrowResponse)(nil),         // 103: quayside.v1.GetEscrowResponse
+	(*Escrow)(nil),                    // 104: quayside.v1.Escrow
+	(*WatchTransactionsRequest)(nil),  // 105: quayside.v1.WatchTransactionsRequest
+	(*WatchTransactionsResponse)(nil), // 106: quayside.v1.WatchTransactionsResponse
+	(*WatchOutcomesRequest)(nil),      // 107: quayside.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),     // 108: quayside.v1.WatchOutcomesResponse
+	(*WatchTradesRequest)(nil),        // 109: quayside.v1.WatchTradesRequest
+	(*WatchTradesResponse)(nil),       // 110: quayside.v1.WatchTradesResponse
+	(*WatchOrdersRequest)(nil),        // 111: quayside.v1.WatchOrdersRequest
+	(*WatchOrdersResponse)(nil),       // 112: quayside.v1.WatchOrdersResponse
+	(*WatchBookRequest)(nil),          // 113: quayside.v1.WatchBookRequest
+	(*WatchBookResponse)(nil),         // 114: quayside.v1.WatchBookResponse
+	(*LevelChange)(nil),               // 115: quayside.v1.LevelChange
+	(*WatchPaymentsRequest)(nil),      // 116: quayside.v1.WatchPaymentsRequest
+	(*WatchPaymentsResponse)(nil),     // 117: quayside.v1.WatchPaymentsResponse
+	(*WatchBlocksRequest)(nil),        // 118: quayside.v1.WatchBlocksRequest
+	(*WatchBlocksResponse)(nil),       // 119: quayside.v1.WatchBlocksResponse
+	(*BlockEvents)(nil),               // 120: quayside.v1.BlockEvents
+	(*EncodedAccountEvents)(nil),      // 121: quayside.v1.EncodedAccountEvents
+	(*AccountEvents)(nil),             // 122: quayside.v1.AccountEvents
+	(*BookChanges)(nil),               // 123: quayside.v1.BookChanges
+	(*MarketCandle)(nil),              // 124: quayside.v1.MarketCandle
+	(*DownloadSnapshotRequest)(nil),   // 125: quayside.v1.DownloadSnapshotRequest
+	(*DownloadSnapshotResponse)(nil),  // 126: quayside.v1.DownloadSnapshotResponse
 }
 var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	8,   // 0: quayside.v1.HistoryRange.from:type_name -> quayside.v1.Position
@@ -12368,229 +12626,231 @@ var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	8,   // 22: quayside.v1.GetKeyResponse.position:type_name -> quayside.v1.Position
 	10,  // 23: quayside.v1.GetKeyResponse.freshness:type_name -> quayside.v1.Freshness
 	24,  // 24: quayside.v1.GetKeyResponse.key:type_name -> quayside.v1.Key
-	25,  // 25: quayside.v1.GetKeyResponse.grants:type_name -> quayside.v1.Grant
-	8,   // 26: quayside.v1.FindKeysRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 27: quayside.v1.FindKeysResponse.position:type_name -> quayside.v1.Position
-	10,  // 28: quayside.v1.FindKeysResponse.freshness:type_name -> quayside.v1.Freshness
-	24,  // 29: quayside.v1.FindKeysResponse.keys:type_name -> quayside.v1.Key
-	8,   // 30: quayside.v1.FindReferencesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 31: quayside.v1.FindReferencesResponse.position:type_name -> quayside.v1.Position
-	10,  // 32: quayside.v1.FindReferencesResponse.freshness:type_name -> quayside.v1.Freshness
-	32,  // 33: quayside.v1.FindReferencesResponse.used:type_name -> quayside.v1.UsedReference
-	8,   // 34: quayside.v1.ListReferencesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 35: quayside.v1.ListReferencesResponse.position:type_name -> quayside.v1.Position
-	10,  // 36: quayside.v1.ListReferencesResponse.freshness:type_name -> quayside.v1.Freshness
-	35,  // 37: quayside.v1.ListReferencesResponse.references:type_name -> quayside.v1.RememberedReference
-	8,   // 38: quayside.v1.ListOrdersRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 39: quayside.v1.ListOrdersResponse.position:type_name -> quayside.v1.Position
-	10,  // 40: quayside.v1.ListOrdersResponse.freshness:type_name -> quayside.v1.Freshness
-	38,  // 41: quayside.v1.ListOrdersResponse.orders:type_name -> quayside.v1.Order
-	2,   // 42: quayside.v1.Order.side:type_name -> quayside.v1.OrderSide
-	2,   // 43: quayside.v1.OrderEvent.side:type_name -> quayside.v1.OrderSide
-	8,   // 44: quayside.v1.ListTradingFeesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 45: quayside.v1.ListTradingFeesResponse.position:type_name -> quayside.v1.Position
-	10,  // 46: quayside.v1.ListTradingFeesResponse.freshness:type_name -> quayside.v1.Freshness
-	42,  // 47: quayside.v1.ListTradingFeesResponse.markets:type_name -> quayside.v1.TradingFees
-	8,   // 48: quayside.v1.GetBookRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 49: quayside.v1.GetBookResponse.position:type_name -> quayside.v1.Position
-	10,  // 50: quayside.v1.GetBookResponse.freshness:type_name -> quayside.v1.Freshness
-	45,  // 51: quayside.v1.GetBookResponse.bids:type_name -> quayside.v1.Level
-	45,  // 52: quayside.v1.GetBookResponse.asks:type_name -> quayside.v1.Level
-	3,   // 53: quayside.v1.GetBookResponse.status:type_name -> quayside.v1.MarketStatus
-	8,   // 54: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 55: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
-	10,  // 56: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
-	48,  // 57: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
-	0,   // 58: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
-	14,  // 59: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
-	49,  // 60: quayside.v1.GetWithdrawalResponse.sale:type_name -> quayside.v1.Sale
-	8,   // 61: quayside.v1.QuoteWithdrawalRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 62: quayside.v1.QuoteWithdrawalResponse.position:type_name -> quayside.v1.Position
-	10,  // 63: quayside.v1.QuoteWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
-	52,  // 64: quayside.v1.QuoteWithdrawalResponse.quotes:type_name -> quayside.v1.WithdrawalQuote
-	8,   // 65: quayside.v1.OfferSaleRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 66: quayside.v1.OfferSaleResponse.position:type_name -> quayside.v1.Position
-	10,  // 67: quayside.v1.OfferSaleResponse.freshness:type_name -> quayside.v1.Freshness
-	49,  // 68: quayside.v1.OfferSaleResponse.sale:type_name -> quayside.v1.Sale
-	56,  // 69: quayside.v1.ProviderTerms.assets:type_name -> quayside.v1.ProviderAsset
-	48,  // 70: quayside.v1.CheckPurchaseResponse.withdrawals:type_name -> quayside.v1.Payout
-	61,  // 71: quayside.v1.CheckPurchaseResponse.funds:type_name -> quayside.v1.ProviderFunds
-	8,   // 72: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 73: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
-	10,  // 74: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
-	23,  // 75: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
-	64,  // 76: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
-	64,  // 77: quayside.v1.ProveBalanceResponse.listed_cells:type_name -> quayside.v1.CellProof
-	66,  // 78: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
-	8,   // 79: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 80: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
-	10,  // 81: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
-	68,  // 82: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
-	0,   // 83: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
-	4,   // 84: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
-	5,   // 85: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
-	69,  // 86: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
-	2,   // 87: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
-	70,  // 88: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
-	39,  // 89: quayside.v1.Operation.order_events:type_name -> quayside.v1.OrderEvent
-	48,  // 90: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
-	2,   // 91: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
-	8,   // 92: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 93: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
-	10,  // 94: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
-	73,  // 95: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
-	73,  // 96: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
-	74,  // 97: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
-	75,  // 98: quayside.v1.StatementLine.fill:type_name -> quayside.v1.Fill
-	2,   // 99: quayside.v1.Fill.side:type_name -> quayside.v1.OrderSide
-	8,   // 100: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 101: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
-	10,  // 102: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	70,  // 103: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
-	8,   // 104: quayside.v1.GetOrderRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 105: quayside.v1.GetOrderResponse.position:type_name -> quayside.v1.Position
-	10,  // 106: quayside.v1.GetOrderResponse.freshness:type_name -> quayside.v1.Freshness
-	38,  // 107: quayside.v1.GetOrderResponse.order:type_name -> quayside.v1.Order
-	39,  // 108: quayside.v1.GetOrderResponse.events:type_name -> quayside.v1.OrderEvent
-	8,   // 109: quayside.v1.ListCandlesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 110: quayside.v1.ListCandlesResponse.position:type_name -> quayside.v1.Position
-	10,  // 111: quayside.v1.ListCandlesResponse.freshness:type_name -> quayside.v1.Freshness
-	80,  // 112: quayside.v1.ListCandlesResponse.candles:type_name -> quayside.v1.Candle
-	8,   // 113: quayside.v1.ListTickersRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 114: quayside.v1.ListTickersResponse.position:type_name -> quayside.v1.Position
-	10,  // 115: quayside.v1.ListTickersResponse.freshness:type_name -> quayside.v1.Freshness
-	85,  // 116: quayside.v1.ListTickersResponse.tickers:type_name -> quayside.v1.Ticker
-	3,   // 117: quayside.v1.Ticker.status:type_name -> quayside.v1.MarketStatus
-	45,  // 118: quayside.v1.Ticker.bid:type_name -> quayside.v1.Level
-	45,  // 119: quayside.v1.Ticker.ask:type_name -> quayside.v1.Level
-	80,  // 120: quayside.v1.Ticker.day:type_name -> quayside.v1.Candle
-	8,   // 121: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 122: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
-	10,  // 123: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
-	88,  // 124: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
-	8,   // 125: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 126: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
-	10,  // 127: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
-	91,  // 128: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
-	0,   // 129: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
-	92,  // 130: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
-	14,  // 131: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
-	1,   // 132: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
-	6,   // 133: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
-	8,   // 134: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 135: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
-	10,  // 136: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
-	91,  // 137: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
-	96,  // 138: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
-	97,  // 139: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
-	95,  // 140: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
-	1,   // 141: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
-	7,   // 142: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
-	98,  // 143: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
-	7,   // 144: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
-	99,  // 145: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
-	8,   // 146: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 147: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
-	10,  // 148: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
-	102, // 149: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
-	10,  // 150: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
-	68,  // 151: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
-	10,  // 152: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
-	10,  // 153: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	70,  // 154: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
-	10,  // 155: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
-	39,  // 156: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
-	10,  // 157: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
-	113, // 158: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
-	2,   // 159: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
-	10,  // 160: quayside.v1.WatchPaymentsResponse.freshness:type_name -> quayside.v1.Freshness
-	74,  // 161: quayside.v1.WatchPaymentsResponse.lines:type_name -> quayside.v1.StatementLine
-	10,  // 162: quayside.v1.WatchBlocksResponse.freshness:type_name -> quayside.v1.Freshness
-	121, // 163: quayside.v1.WatchBlocksResponse.books:type_name -> quayside.v1.BookChanges
-	39,  // 164: quayside.v1.WatchBlocksResponse.ended:type_name -> quayside.v1.OrderEvent
-	85,  // 165: quayside.v1.WatchBlocksResponse.tickers:type_name -> quayside.v1.Ticker
-	122, // 166: quayside.v1.WatchBlocksResponse.candles:type_name -> quayside.v1.MarketCandle
-	70,  // 167: quayside.v1.BlockEvents.trades:type_name -> quayside.v1.Trade
-	119, // 168: quayside.v1.BlockEvents.accounts:type_name -> quayside.v1.EncodedAccountEvents
-	39,  // 169: quayside.v1.AccountEvents.order_events:type_name -> quayside.v1.OrderEvent
-	74,  // 170: quayside.v1.AccountEvents.payments:type_name -> quayside.v1.StatementLine
-	113, // 171: quayside.v1.BookChanges.changes:type_name -> quayside.v1.LevelChange
-	80,  // 172: quayside.v1.MarketCandle.candle:type_name -> quayside.v1.Candle
-	11,  // 173: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
-	15,  // 174: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
-	19,  // 175: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
-	21,  // 176: quayside.v1.VerifierService.GetAccounts:input_type -> quayside.v1.GetAccountsRequest
-	26,  // 177: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
-	28,  // 178: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
-	30,  // 179: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
-	33,  // 180: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
-	36,  // 181: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
-	43,  // 182: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
-	40,  // 183: quayside.v1.VerifierService.ListTradingFees:input_type -> quayside.v1.ListTradingFeesRequest
-	46,  // 184: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
-	62,  // 185: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
-	65,  // 186: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
-	71,  // 187: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
-	76,  // 188: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
-	78,  // 189: quayside.v1.VerifierService.GetOrder:input_type -> quayside.v1.GetOrderRequest
-	83,  // 190: quayside.v1.VerifierService.ListTickers:input_type -> quayside.v1.ListTickersRequest
-	81,  // 191: quayside.v1.VerifierService.ListCandles:input_type -> quayside.v1.ListCandlesRequest
-	50,  // 192: quayside.v1.VerifierService.QuoteWithdrawal:input_type -> quayside.v1.QuoteWithdrawalRequest
-	53,  // 193: quayside.v1.VerifierService.OfferSale:input_type -> quayside.v1.OfferSaleRequest
-	57,  // 194: quayside.v1.VerifierService.PostTerms:input_type -> quayside.v1.PostTermsRequest
-	59,  // 195: quayside.v1.VerifierService.CheckPurchase:input_type -> quayside.v1.CheckPurchaseRequest
-	86,  // 196: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
-	89,  // 197: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
-	93,  // 198: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
-	100, // 199: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
-	103, // 200: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
-	105, // 201: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
-	107, // 202: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
-	109, // 203: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
-	111, // 204: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
-	114, // 205: quayside.v1.VerifierService.WatchPayments:input_type -> quayside.v1.WatchPaymentsRequest
-	116, // 206: quayside.v1.VerifierService.WatchBlocks:input_type -> quayside.v1.WatchBlocksRequest
-	123, // 207: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
-	12,  // 208: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
-	16,  // 209: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
-	20,  // 210: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
-	22,  // 211: quayside.v1.VerifierService.GetAccounts:output_type -> quayside.v1.GetAccountsResponse
-	27,  // 212: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
-	29,  // 213: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
-	31,  // 214: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
-	34,  // 215: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
-	37,  // 216: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
-	44,  // 217: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
-	41,  // 218: quayside.v1.VerifierService.ListTradingFees:output_type -> quayside.v1.ListTradingFeesResponse
-	47,  // 219: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
-	63,  // 220: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
-	67,  // 221: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
-	72,  // 222: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
-	77,  // 223: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
-	79,  // 224: quayside.v1.VerifierService.GetOrder:output_type -> quayside.v1.GetOrderResponse
-	84,  // 225: quayside.v1.VerifierService.ListTickers:output_type -> quayside.v1.ListTickersResponse
-	82,  // 226: quayside.v1.VerifierService.ListCandles:output_type -> quayside.v1.ListCandlesResponse
-	51,  // 227: quayside.v1.VerifierService.QuoteWithdrawal:output_type -> quayside.v1.QuoteWithdrawalResponse
-	54,  // 228: quayside.v1.VerifierService.OfferSale:output_type -> quayside.v1.OfferSaleResponse
-	58,  // 229: quayside.v1.VerifierService.PostTerms:output_type -> quayside.v1.PostTermsResponse
-	60,  // 230: quayside.v1.VerifierService.CheckPurchase:output_type -> quayside.v1.CheckPurchaseResponse
-	87,  // 231: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
-	90,  // 232: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
-	94,  // 233: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
-	101, // 234: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
-	104, // 235: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
-	106, // 236: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
-	108, // 237: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
-	110, // 238: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
-	112, // 239: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
-	115, // 240: quayside.v1.VerifierService.WatchPayments:output_type -> quayside.v1.WatchPaymentsResponse
-	117, // 241: quayside.v1.VerifierService.WatchBlocks:output_type -> quayside.v1.WatchBlocksResponse
-	124, // 242: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
-	208, // [208:243] is the sub-list for method output_type
-	173, // [173:208] is the sub-list for method input_type
-	173, // [173:173] is the sub-list for extension type_name
-	173, // [173:173] is the sub-list for extension extendee
-	0,   // [0:173] is the sub-list for field type_name
+	27,  // 25: quayside.v1.GetKeyResponse.grants:type_name -> quayside.v1.Grant
+	25,  // 26: quayside.v1.GetKeyResponse.allowance:type_name -> quayside.v1.Allowance
+	26,  // 27: quayside.v1.GetKeyResponse.approval:type_name -> quayside.v1.Approval
+	8,   // 28: quayside.v1.FindKeysRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 29: quayside.v1.FindKeysResponse.position:type_name -> quayside.v1.Position
+	10,  // 30: quayside.v1.FindKeysResponse.freshness:type_name -> quayside.v1.Freshness
+	24,  // 31: quayside.v1.FindKeysResponse.keys:type_name -> quayside.v1.Key
+	8,   // 32: quayside.v1.FindReferencesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 33: quayside.v1.FindReferencesResponse.position:type_name -> quayside.v1.Position
+	10,  // 34: quayside.v1.FindReferencesResponse.freshness:type_name -> quayside.v1.Freshness
+	34,  // 35: quayside.v1.FindReferencesResponse.used:type_name -> quayside.v1.UsedReference
+	8,   // 36: quayside.v1.ListReferencesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 37: quayside.v1.ListReferencesResponse.position:type_name -> quayside.v1.Position
+	10,  // 38: quayside.v1.ListReferencesResponse.freshness:type_name -> quayside.v1.Freshness
+	37,  // 39: quayside.v1.ListReferencesResponse.references:type_name -> quayside.v1.RememberedReference
+	8,   // 40: quayside.v1.ListOrdersRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 41: quayside.v1.ListOrdersResponse.position:type_name -> quayside.v1.Position
+	10,  // 42: quayside.v1.ListOrdersResponse.freshness:type_name -> quayside.v1.Freshness
+	40,  // 43: quayside.v1.ListOrdersResponse.orders:type_name -> quayside.v1.Order
+	2,   // 44: quayside.v1.Order.side:type_name -> quayside.v1.OrderSide
+	2,   // 45: quayside.v1.OrderEvent.side:type_name -> quayside.v1.OrderSide
+	8,   // 46: quayside.v1.ListTradingFeesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 47: quayside.v1.ListTradingFeesResponse.position:type_name -> quayside.v1.Position
+	10,  // 48: quayside.v1.ListTradingFeesResponse.freshness:type_name -> quayside.v1.Freshness
+	44,  // 49: quayside.v1.ListTradingFeesResponse.markets:type_name -> quayside.v1.TradingFees
+	8,   // 50: quayside.v1.GetBookRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 51: quayside.v1.GetBookResponse.position:type_name -> quayside.v1.Position
+	10,  // 52: quayside.v1.GetBookResponse.freshness:type_name -> quayside.v1.Freshness
+	47,  // 53: quayside.v1.GetBookResponse.bids:type_name -> quayside.v1.Level
+	47,  // 54: quayside.v1.GetBookResponse.asks:type_name -> quayside.v1.Level
+	3,   // 55: quayside.v1.GetBookResponse.status:type_name -> quayside.v1.MarketStatus
+	8,   // 56: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 57: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
+	10,  // 58: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
+	50,  // 59: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
+	0,   // 60: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
+	14,  // 61: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
+	51,  // 62: quayside.v1.GetWithdrawalResponse.sale:type_name -> quayside.v1.Sale
+	8,   // 63: quayside.v1.QuoteWithdrawalRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 64: quayside.v1.QuoteWithdrawalResponse.position:type_name -> quayside.v1.Position
+	10,  // 65: quayside.v1.QuoteWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
+	54,  // 66: quayside.v1.QuoteWithdrawalResponse.quotes:type_name -> quayside.v1.WithdrawalQuote
+	8,   // 67: quayside.v1.OfferSaleRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 68: quayside.v1.OfferSaleResponse.position:type_name -> quayside.v1.Position
+	10,  // 69: quayside.v1.OfferSaleResponse.freshness:type_name -> quayside.v1.Freshness
+	51,  // 70: quayside.v1.OfferSaleResponse.sale:type_name -> quayside.v1.Sale
+	58,  // 71: quayside.v1.ProviderTerms.assets:type_name -> quayside.v1.ProviderAsset
+	50,  // 72: quayside.v1.CheckPurchaseResponse.withdrawals:type_name -> quayside.v1.Payout
+	63,  // 73: quayside.v1.CheckPurchaseResponse.funds:type_name -> quayside.v1.ProviderFunds
+	8,   // 74: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 75: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
+	10,  // 76: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
+	23,  // 77: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
+	66,  // 78: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
+	66,  // 79: quayside.v1.ProveBalanceResponse.listed_cells:type_name -> quayside.v1.CellProof
+	68,  // 80: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
+	8,   // 81: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 82: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
+	10,  // 83: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
+	70,  // 84: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
+	0,   // 85: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
+	4,   // 86: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
+	5,   // 87: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
+	71,  // 88: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
+	2,   // 89: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
+	72,  // 90: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
+	41,  // 91: quayside.v1.Operation.order_events:type_name -> quayside.v1.OrderEvent
+	50,  // 92: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
+	2,   // 93: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
+	8,   // 94: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 95: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
+	10,  // 96: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
+	75,  // 97: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
+	75,  // 98: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
+	76,  // 99: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
+	77,  // 100: quayside.v1.StatementLine.fill:type_name -> quayside.v1.Fill
+	2,   // 101: quayside.v1.Fill.side:type_name -> quayside.v1.OrderSide
+	8,   // 102: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 103: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
+	10,  // 104: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	72,  // 105: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
+	8,   // 106: quayside.v1.GetOrderRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 107: quayside.v1.GetOrderResponse.position:type_name -> quayside.v1.Position
+	10,  // 108: quayside.v1.GetOrderResponse.freshness:type_name -> quayside.v1.Freshness
+	40,  // 109: quayside.v1.GetOrderResponse.order:type_name -> quayside.v1.Order
+	41,  // 110: quayside.v1.GetOrderResponse.events:type_name -> quayside.v1.OrderEvent
+	8,   // 111: quayside.v1.ListCandlesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 112: quayside.v1.ListCandlesResponse.position:type_name -> quayside.v1.Position
+	10,  // 113: quayside.v1.ListCandlesResponse.freshness:type_name -> quayside.v1.Freshness
+	82,  // 114: quayside.v1.ListCandlesResponse.candles:type_name -> quayside.v1.Candle
+	8,   // 115: quayside.v1.ListTickersRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 116: quayside.v1.ListTickersResponse.position:type_name -> quayside.v1.Position
+	10,  // 117: quayside.v1.ListTickersResponse.freshness:type_name -> quayside.v1.Freshness
+	87,  // 118: quayside.v1.ListTickersResponse.tickers:type_name -> quayside.v1.Ticker
+	3,   // 119: quayside.v1.Ticker.status:type_name -> quayside.v1.MarketStatus
+	47,  // 120: quayside.v1.Ticker.bid:type_name -> quayside.v1.Level
+	47,  // 121: quayside.v1.Ticker.ask:type_name -> quayside.v1.Level
+	82,  // 122: quayside.v1.Ticker.day:type_name -> quayside.v1.Candle
+	8,   // 123: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 124: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
+	10,  // 125: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
+	90,  // 126: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
+	8,   // 127: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 128: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
+	10,  // 129: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
+	93,  // 130: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
+	0,   // 131: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
+	94,  // 132: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
+	14,  // 133: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
+	1,   // 134: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
+	6,   // 135: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
+	8,   // 136: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 137: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
+	10,  // 138: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
+	93,  // 139: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
+	98,  // 140: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
+	99,  // 141: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
+	97,  // 142: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
+	1,   // 143: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
+	7,   // 144: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
+	100, // 145: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
+	7,   // 146: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
+	101, // 147: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
+	8,   // 148: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 149: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
+	10,  // 150: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
+	104, // 151: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
+	10,  // 152: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
+	70,  // 153: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
+	10,  // 154: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
+	10,  // 155: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	72,  // 156: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
+	10,  // 157: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
+	41,  // 158: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
+	10,  // 159: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
+	115, // 160: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
+	2,   // 161: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
+	10,  // 162: quayside.v1.WatchPaymentsResponse.freshness:type_name -> quayside.v1.Freshness
+	76,  // 163: quayside.v1.WatchPaymentsResponse.lines:type_name -> quayside.v1.StatementLine
+	10,  // 164: quayside.v1.WatchBlocksResponse.freshness:type_name -> quayside.v1.Freshness
+	123, // 165: quayside.v1.WatchBlocksResponse.books:type_name -> quayside.v1.BookChanges
+	41,  // 166: quayside.v1.WatchBlocksResponse.ended:type_name -> quayside.v1.OrderEvent
+	87,  // 167: quayside.v1.WatchBlocksResponse.tickers:type_name -> quayside.v1.Ticker
+	124, // 168: quayside.v1.WatchBlocksResponse.candles:type_name -> quayside.v1.MarketCandle
+	72,  // 169: quayside.v1.BlockEvents.trades:type_name -> quayside.v1.Trade
+	121, // 170: quayside.v1.BlockEvents.accounts:type_name -> quayside.v1.EncodedAccountEvents
+	41,  // 171: quayside.v1.AccountEvents.order_events:type_name -> quayside.v1.OrderEvent
+	76,  // 172: quayside.v1.AccountEvents.payments:type_name -> quayside.v1.StatementLine
+	115, // 173: quayside.v1.BookChanges.changes:type_name -> quayside.v1.LevelChange
+	82,  // 174: quayside.v1.MarketCandle.candle:type_name -> quayside.v1.Candle
+	11,  // 175: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
+	15,  // 176: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
+	19,  // 177: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
+	21,  // 178: quayside.v1.VerifierService.GetAccounts:input_type -> quayside.v1.GetAccountsRequest
+	28,  // 179: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
+	30,  // 180: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
+	32,  // 181: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
+	35,  // 182: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
+	38,  // 183: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
+	45,  // 184: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
+	42,  // 185: quayside.v1.VerifierService.ListTradingFees:input_type -> quayside.v1.ListTradingFeesRequest
+	48,  // 186: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
+	64,  // 187: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
+	67,  // 188: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
+	73,  // 189: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
+	78,  // 190: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
+	80,  // 191: quayside.v1.VerifierService.GetOrder:input_type -> quayside.v1.GetOrderRequest
+	85,  // 192: quayside.v1.VerifierService.ListTickers:input_type -> quayside.v1.ListTickersRequest
+	83,  // 193: quayside.v1.VerifierService.ListCandles:input_type -> quayside.v1.ListCandlesRequest
+	52,  // 194: quayside.v1.VerifierService.QuoteWithdrawal:input_type -> quayside.v1.QuoteWithdrawalRequest
+	55,  // 195: quayside.v1.VerifierService.OfferSale:input_type -> quayside.v1.OfferSaleRequest
+	59,  // 196: quayside.v1.VerifierService.PostTerms:input_type -> quayside.v1.PostTermsRequest
+	61,  // 197: quayside.v1.VerifierService.CheckPurchase:input_type -> quayside.v1.CheckPurchaseRequest
+	88,  // 198: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
+	91,  // 199: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
+	95,  // 200: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
+	102, // 201: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
+	105, // 202: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
+	107, // 203: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
+	109, // 204: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
+	111, // 205: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
+	113, // 206: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
+	116, // 207: quayside.v1.VerifierService.WatchPayments:input_type -> quayside.v1.WatchPaymentsRequest
+	118, // 208: quayside.v1.VerifierService.WatchBlocks:input_type -> quayside.v1.WatchBlocksRequest
+	125, // 209: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
+	12,  // 210: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
+	16,  // 211: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
+	20,  // 212: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
+	22,  // 213: quayside.v1.VerifierService.GetAccounts:output_type -> quayside.v1.GetAccountsResponse
+	29,  // 214: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
+	31,  // 215: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
+	33,  // 216: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
+	36,  // 217: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
+	39,  // 218: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
+	46,  // 219: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
+	43,  // 220: quayside.v1.VerifierService.ListTradingFees:output_type -> quayside.v1.ListTradingFeesResponse
+	49,  // 221: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
+	65,  // 222: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
+	69,  // 223: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
+	74,  // 224: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
+	79,  // 225: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
+	81,  // 226: quayside.v1.VerifierService.GetOrder:output_type -> quayside.v1.GetOrderResponse
+	86,  // 227: quayside.v1.VerifierService.ListTickers:output_type -> quayside.v1.ListTickersResponse
+	84,  // 228: quayside.v1.VerifierService.ListCandles:output_type -> quayside.v1.ListCandlesResponse
+	53,  // 229: quayside.v1.VerifierService.QuoteWithdrawal:output_type -> quayside.v1.QuoteWithdrawalResponse
+	56,  // 230: quayside.v1.VerifierService.OfferSale:output_type -> quayside.v1.OfferSaleResponse
+	60,  // 231: quayside.v1.VerifierService.PostTerms:output_type -> quayside.v1.PostTermsResponse
+	62,  // 232: quayside.v1.VerifierService.CheckPurchase:output_type -> quayside.v1.CheckPurchaseResponse
+	89,  // 233: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
+	92,  // 234: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
+	96,  // 235: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
+	103, // 236: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
+	106, // 237: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
+	108, // 238: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
+	110, // 239: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
+	112, // 240: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
+	114, // 241: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
+	117, // 242: quayside.v1.VerifierService.WatchPayments:output_type -> quayside.v1.WatchPaymentsResponse
+	119, // 243: quayside.v1.VerifierService.WatchBlocks:output_type -> quayside.v1.WatchBlocksResponse
+	126, // 244: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
+	210, // [210:245] is the sub-list for method output_type
+	175, // [175:210] is the sub-list for method input_type
+	175, // [175:175] is the sub-list for extension type_name
+	175, // [175:175] is the sub-list for extension extendee
+	0,   // [0:175] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_verifier_proto_init() }
@@ -12601,37 +12861,37 @@ func file_quayside_v1_verifier_proto_init() {
 	file_quayside_v1_verifier_proto_msgTypes[0].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[4].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[11].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[28].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[39].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[57].OneofWrappers = []any{
+	file_quayside_v1_verifier_proto_msgTypes[30].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[41].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[59].OneofWrappers = []any{
 		(*GetTransactionRequest_Id)(nil),
 		(*GetTransactionRequest_KeySequence)(nil),
 		(*GetTransactionRequest_Number)(nil),
 		(*GetTransactionRequest_Deposit)(nil),
 	}
-	file_quayside_v1_verifier_proto_msgTypes[61].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[63].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[66].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[65].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[68].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[70].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[73].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[72].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[75].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[85].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[91].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[95].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[77].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[87].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[93].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[97].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[99].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[101].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[103].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[106].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[105].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[108].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[110].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quayside_v1_verifier_proto_rawDesc), len(file_quayside_v1_verifier_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   117,
+			NumMessages:   119,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

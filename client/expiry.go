@@ -35,13 +35,13 @@ type standing struct {
 }
 
 // Rules says what the rules in force can do. An upgrade only adds to that.
-type Rules struct{ References, Expiry, Grants, EndStates bool }
+type Rules struct{ References, Expiry, Grants, EndStates, Controls bool }
 
 // Rules returns what the chain's rules can do now.
 func (c *Client) Rules(ctx context.Context) (Rules, error) {
 	found, err := c.References(ctx, 0, nil)
 	edition := found.GetRulesEdition()
-	return Rules{References: edition > 0, Expiry: edition > 0, Grants: edition >= grantsEdition, EndStates: edition >= frame.EndStateEdition}, err
+	return Rules{References: edition > 0, Expiry: edition > 0, Grants: edition >= grantsEdition, EndStates: edition >= frame.EndStateEdition, Controls: edition >= frame.ControlsEdition}, err
 }
 
 // References returns those of up to 1,024 references that an account has paid under. It needs no history.
@@ -76,7 +76,8 @@ func (c *Client) expires(ops []Op, asked uint64) bool {
 }
 
 // news is what each edition of the rules adds to a transaction.
-var news = [...]string{1: "references, expiry and spare keys", 2: "the newer kinds of order, replacements, grants and aliases", 3: "highest fees for references, and the newer operations on keys,"}
+var news = [...]string{1: "references, expiry and spare keys", 2: "the newer kinds of order, replacements, grants and aliases", 3: "highest fees for references, and the newer operations on keys,",
+	4: "paying keys, approvals and guards"}
 
 func oldRules(needed, has uint32) error {
 	return fmt.Errorf("%w: %s need edition %d, and it has edition %d", ErrOldRules, news[needed], needed, has)

@@ -193,7 +193,7 @@ func (c *Client) checkOps(ops []Op) error {
 				return err
 			}
 		}
-		if kind := ops[i].Kind; kind == frame.Withdraw || kind == frame.OpenAccount || kind == frame.AddKey || ops[i].OrAdd {
+		if kind := ops[i].Kind; kind == frame.Withdraw || kind == frame.OpenAccount || addsKey(ops[i]) {
 			if err := c.checkOwner(ops[i].PublicKey); err != nil {
 				return err
 			}

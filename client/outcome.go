@@ -17,9 +17,12 @@ var (
 	ErrReferenceTaken = errors.New("the reference was already used for another payee or amount, and nothing was paid")
 	// ErrSimilar is the outcome "similar_reference". It does not mean that this payment has been made: a person must decide that.
 	ErrSimilar = errors.New("an equal payment was made under a reference that looks like this one, and nothing was paid")
+	// ErrOverLimit is the outcome "over_limit".
+	ErrOverLimit = errors.New("this key may not pay that asset, or so much more today")
 )
 
-var meanings = map[string]error{"expired": ErrExpired, "duplicate_reference": ErrRepeated, "reference_conflict": ErrReferenceTaken, "similar_reference": ErrSimilar}
+var meanings = map[string]error{"expired": ErrExpired, "duplicate_reference": ErrRepeated, "reference_conflict": ErrReferenceTaken, "similar_reference": ErrSimilar,
+	"not_approved": ErrNotApproved, "over_limit": ErrOverLimit}
 
 // OutcomeError names the first operation of a posted transaction that was not "ok".
 type OutcomeError struct {

@@ -7,9 +7,15 @@ import (
 	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
-// A forced revocation cannot see a new key or a grant that silent sequencers hold. So those expire, and it outwaits them.
+// A forced revocation cannot see a new key, a grant or an approval that silent sequencers hold. So those expire, and it outwaits them.
 
-func givesRights(op Op) bool { return op.Kind == frame.AddKey || op.OrAdd || op.Kind == frame.Grant }
+func givesRights(op Op) bool {
+	return addsKey(op) || op.Kind == frame.Grant || op.Kind == frame.Approve
+}
+
+func addsKey(op Op) bool {
+	return op.Kind == frame.AddKey || op.OrAdd || op.Kind == frame.AddPayingKey || op.Kind == frame.Guard
+}
 
 func (c *Client) rightsBlocks() uint64 { return 2 * c.genesis.Limits.InboxBlocks }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -15,7 +16,7 @@ import (
 type keyCmd struct {
 	New    keyNewCmd    `cmd:"" help:"Make a key, in a file that only you can read."`
 	Show   keyShowCmd   `cmd:"" help:"Print a key's public half, which is also its ledger address."`
-	Add    keyAddCmd    `cmd:"" help:"Let another key sign for your account, or only trade for it."`
+	Add    keyAddCmd    `cmd:"" help:"Let another key sign for your account, or only trade or pay for it."`
 	Limit  keyLimitCmd  `cmd:"" help:"Set what a trading key may lose, anew."`
 	Revoke keyRevokeCmd `cmd:"" help:"End another key's rights to your account, and its orders."`
 	List   keyListCmd   `cmd:"" help:"List an account's keys."`
@@ -58,12 +59,19 @@ type keyAddCmd struct {
 	watchFlags
 	PublicKey string `arg:"" help:"The other key, as from 'quayside key show'."`
 	limitFlags
+	payFlags
+	proposeFlag
+	keyFeeFlag
 	// It spares the owner choosing a limit, and is the only way on rules older than edition 2. It is off because its thief could trade
 	// away everything. Use it for an account that holds only what the program may lose. See journal/grants.md.
 	NoLimit bool `help:"Let it trade with no limit, so that a thief could lose all that the account holds."`
 	// It makes a key that can replace a lost one; that was not measured. It is off because its thief could
 	// withdraw everything. Use it for an owner's spare key, and not a program's. See journal/bugs/M17-trading-key-called-safe.md.
 	FullRights bool `help:"Let it also transfer, withdraw and change keys. By default it can only place and cancel orders."`
+}
+
+// keyFeeFlag is for the commands that may add a key.
+type keyFeeFlag struct {
 	// It gets a key from a full table; that was not measured. It is off because the price can be 32,768 times the
 	// usual fee. Give it when the command names a price that you accept. See journal/bugs/RU10-a-spare-key-cost-more-than-was-listed.md.
 	MaxFee string `default:"0" help:"Agree to a fee up to this, in the fee's asset. It is needed only once a full key table has raised the fee."`
@@ -83,6 +91,9 @@ func (k keyAddCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
+		if k.Pay != "" {
+			return k.addPaying(ctx, out, c, public)
+		}
 		limits, err := k.wanted(c)
 		if err != nil {
 			return usage(err)
@@ -93,6 +104,9 @@ func (k keyAddCmd) Run(ctx context.Context, out *Output) error {
 		}
 		if err != nil {
 			return err
+		}
+		if k.Propose != "" {
+			return k.proposeTrading(ctx, out, c, public, account, limits)
 		}
 		var done client.Cancelled
 		if limits == nil {
@@ -112,6 +126,8 @@ func (k keyAddCmd) Run(ctx context.Context, out *Output) error {
 // wanted returns the key's limits, or nil if the user has chosen none.
 func (k keyAddCmd) wanted(c *client.Client) ([]client.Limit, error) {
 	switch limited := k.given(); {
+	case k.PayFees != "":
+		return nil, errors.New("--pay-fees needs --pay")
 	case k.FullRights && k.NoLimit, limited && (k.FullRights || k.NoLimit):
 		return nil, errors.New("give only one of a limit, --no-limit and --full-rights")
 	case limited:
@@ -165,9 +181,30 @@ func (k keyAddCmd) addLimited(ctx context.Context, out *Output, c *client.Client
 	return k.setLimits(ctx, out, c, public, entries[0], limits)
 }
 
+// proposeTrading takes two plans, since a grant names its key by a number.
+func (k keyAddCmd) proposeTrading(ctx context.Context, out *Output, c *client.Client, public client.Address, account uint64, limits []client.Limit) error {
+	if limits == nil {
+		return usage(errors.New("a plan can add only a key with limits: give --pay, or " + limitExample + ". To change a guarded account's owners, use `quayside guard`"))
+	} else if err := cmp.Or(checkLimits(ctx, out, c, limits), catchUp(ctx, c, whereKeyWorks(public))); err != nil {
+		return err
+	}
+	entries, err := workingEntries(ctx, c, public, account)
+	if err != nil {
+		return err
+	} else if len(entries) > 0 {
+		return k.proposeLimits(ctx, out, c, k.keyFlags, public, entries[0], limits)
+	}
+	maxFee, err := k.agreeFee(ctx, out, c)
+	if err != nil {
+		return err
+	}
+	out.Progress("This plan only adds the key, which can then place no order. Once it has run, give the same command again to propose the limits.")
+	return k.propose(ctx, out, c, k.keyFlags, client.AddKeyFor(public, true, maxFee))
+}
+
 // agreeFee refuses a spare key that costs more than the usual fee, unless the user has agreed to that.
 // It returns the highest fee to sign for, or 0 for the usual one.
-func (k keyAddCmd) agreeFee(ctx context.Context, out *Output, c *client.Client) (uint64, error) {
+func (k keyFeeFlag) agreeFee(ctx context.Context, out *Output, c *client.Client) (uint64, error) {
 	_, agreed, err := c.ParseAmount(k.MaxFee + " " + c.Genesis().Assets[genesis.BondAsset].Symbol)
 	if err != nil {
 		return 0, usage(err)
@@ -194,7 +231,7 @@ func (k keyAddCmd) agreeFee(ctx context.Context, out *Output, c *client.Client) 
 // checkRights refuses a key that works in the account with other rights. A second entry would not end those.
 func (k keyAddCmd) checkRights(ctx context.Context, c *client.Client, public client.Address, account uint64) error {
 	differs := func(key *api.Key) bool {
-		return key.Account == account && !key.Revoked && (key.TradeOnly == k.FullRights || key.Limited && k.NoLimit)
+		return key.Account == account && !key.Revoked && (key.Paying || key.TradeOnly == k.FullRights || key.Limited && k.NoLimit)
 	}
 	other, err := c.FindKey(ctx, public, differs)
 	if other != nil { // it may just have been revoked
@@ -206,12 +243,20 @@ func (k keyAddCmd) checkRights(ctx context.Context, c *client.Client, public cli
 	if other == nil {
 		return err
 	}
+	return errHasRights(public, other)
+}
+
+func errHasRights(public client.Address, other *api.Key) error {
 	return usage(fmt.Errorf("in account %s, key %s already has %s; to change that, end it with `quayside key revoke`, and then add it",
-		client.FormatAccount(account), public.Short(), rights(other)))
+		client.FormatAccount(other.Account), public.Short(), rights(other)))
 }
 
 func rights(key *api.Key) string {
 	switch {
+	case key.Owner:
+		return "an owner's rights, with a second owner's approval"
+	case key.Paying:
+		return "the right to pay within a daily limit, and no other"
 	case key.Limited:
 		return "the right to trade within its limits, and no other"
 	case key.TradeOnly:
@@ -227,10 +272,15 @@ func describeKey(ctx context.Context, c *client.Client, key *api.Key) ([]string,
 		return []string{line + "revoked"}, nil
 	}
 	lines := []string{line + rights(key)}
-	if !key.Limited {
+	if !key.Limited && !key.Paying && !key.Owner {
 		return lines, nil
 	}
 	found, err := c.Key(ctx, key.Index)
+	if found.GetAllowance() != nil {
+		lines = append(lines, "    "+describeSpending(c, found))
+	} else if a := found.GetApproval(); a != nil {
+		lines = append(lines, fmt.Sprintf("    has approved a plan of key %d, until block %d", a.Sender, a.LastBlock))
+	}
 	for _, g := range found.GetGrants() {
 		lines = append(lines, "    "+describeGrant(c, g))
 	}

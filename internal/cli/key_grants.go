@@ -55,6 +55,15 @@ func (f signerFlags) setLimits(ctx context.Context, out *Output, c *client.Clien
 	return l.done, err
 }
 
+// proposeLimits is [signerFlags.setLimits] for a plan.
+func (f proposeFlag) proposeLimits(ctx context.Context, out *Output, c *client.Client, by keyFlags, public client.Address, entry *api.Key, limits []client.Limit) error {
+	ops, _, err := (&limiting{c: c, public: public, entry: entry, limits: limits}).plan(ctx)
+	if err != nil {
+		return err
+	}
+	return f.propose(ctx, out, c, by, ops...)
+}
+
 func (l *limiting) confirm(ctx context.Context, changesKey func(client.Op) bool, outlast outlasting) error {
 	if err := payrun.AwaitPending(ctx, l.c, l.entry.Account, changesKey); err != nil {
 		return err

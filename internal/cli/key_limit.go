@@ -168,6 +168,7 @@ type keyLimitCmd struct {
 	watchFlags
 	PublicKey string `arg:"" help:"The trading key, as from 'quayside key list'."`
 	limitFlags
+	proposeFlag
 }
 
 func (keyLimitCmd) Help() string {
@@ -206,8 +207,12 @@ func (k keyLimitCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		case len(entries) == 0:
 			return errNoSuchKey(account, public)
+		case slices.ContainsFunc(entries, func(entry *api.Key) bool { return entry.Paying }):
+			return usage(fmt.Errorf("key %s can only pay; to change its limit, end it with `quayside key revoke`, and then add it", public.Short()))
 		case slices.ContainsFunc(entries, func(entry *api.Key) bool { return !entry.TradeOnly }):
 			return usage(fmt.Errorf("key %s has full rights, which no limit can bound; end them with `quayside key revoke`, and then add it", public.Short()))
+		case k.Propose != "":
+			return k.proposeLimits(ctx, out, c, k.keyFlags, public, entries[0], limits)
 		}
 		done, err := k.setLimits(ctx, out, c, public, entries[0], limits)
 		if err != nil {

@@ -140,7 +140,9 @@ func (k keyRevokeCmd) revokeTwins(ctx context.Context, out *Output, c *client.Cl
 
 // addsKey picks the operations that can give a public key an entry.
 func addsKey(public client.Address) func(client.Op) bool {
-	return func(op client.Op) bool { return (op.Kind == frame.AddKey || op.OrAdd) && op.PublicKey == public }
+	return func(op client.Op) bool {
+		return (op.Kind == frame.AddKey || op.OrAdd || op.Kind == frame.AddPayingKey || op.Kind == frame.Guard) && op.PublicKey == public
+	}
 }
 
 // revokePublic succeeds only once the key has no working entry, and none is on its way.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"strings"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/ops/leave"
 )
@@ -15,6 +16,7 @@ import (
 type leaveCmd struct {
 	keyFlags
 	tipFlag
+	proposeFlag
 	From     string   `type:"path" help:"The key file whose ledger address pays the fees and, if nobody asserts the roots, lends a bond. By default, your own."`
 	To       *string  `help:"The ledger address to pay. By default, the key's own."`
 	Dir      string   `type:"path" help:"Where to keep the chain's state. By default, a folder here that is named for the chain."`
@@ -34,11 +36,19 @@ func (l leaveCmd) Run(unhurried context.Context, out *Output) error {
 		if err != nil {
 			return err
 		}
+		if l.Propose != "" {
+			return leave.Propose(unhurried, cfg, func(ctx context.Context, c *client.Client, entry *api.Key, ops []client.Op) error {
+				out.Progress("If the operator is gone, give `approve` and `submit` a --dir each. Then give this command without --propose, to see the money paid out.")
+				return l.writePlan(ctx, out, c, cfg.Key, entry, ops)
+			})
+		}
 		result, err := leave.Run(unhurried, cfg)
 		switch {
 		case errors.Is(err, leave.ErrLacks):
 			out.sent.Store(false) // nothing is in doubt
 			return exitError{err, exitLacks}
+		case errors.Is(err, leave.ErrGuarded):
+			return usage(fmt.Errorf("%w. Add --to ADDRESS --propose FILE", err))
 		case err != nil && out.sent.Load():
 			return fmt.Errorf("%w\nGive the same command again to go on, and soon if it has locked a bond", err)
 		case err != nil:
@@ -55,7 +65,7 @@ func (l leaveCmd) Run(unhurried context.Context, out *Output) error {
 }
 
 func (l leaveCmd) config(ctx context.Context, out *Output, c *client.Client) (cfg leave.Config, err error) {
-	if err := l.offer(c); err != nil {
+	if err := cmp.Or(l.offer(c), l.checkPayee(l.To)); err != nil {
 		return cfg, err
 	}
 	cfg = leave.Config{

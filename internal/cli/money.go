@@ -152,6 +152,7 @@ func accountFromEnvironment(ctx context.Context, c *client.Client, public client
 type transferCmd struct {
 	signerFlags
 	amountArg
+	proposeFlag
 	To        uint64  `required:"" type:"account" placeholder:"ACCOUNT" help:"The account to pay. Give its check letter too, as in 1234Y, to catch a typing error."`
 	Reference *string `help:"Such as an invoice's number. It is public, both statements show it, and your account can pay under it only once."`
 	// It lets a payment go on where the command would stop to ask. It is off because a wrong
@@ -184,6 +185,9 @@ func (t transferCmd) Run(ctx context.Context, out *Output) error {
 		}
 		if err := tellCrowdFee(ctx, out, c, t.To, asset); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
+		}
+		if t.Propose != "" {
+			return t.proposeIf(ctx, out, c, t.keyFlags, check, ops...)
 		}
 		tx, err := t.doIf(ctx, out, c, check, ops...)
 		if err != nil {

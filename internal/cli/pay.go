@@ -23,6 +23,7 @@ type payCmd struct {
 	Results string `placeholder:"CSV" help:"Where to write each row's result. By default, NAME.results.csv beside the file."`
 	Journal string `placeholder:"FILE" help:"The record of what has been sent from this file. By default, NAME.journal beside it."`
 	markFlag
+	proposeFlag
 }
 
 func (payCmd) Help() string {
@@ -35,7 +36,7 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 	name := withoutCSV(p.File)
 	p.Journal, p.Results = cmp.Or(p.Journal, name+".journal"), cmp.Or(p.Results, name+".results.csv")
 	doubts := filepath.Join(filepath.Dir(p.Results), filepath.Base(name)+".doubts.csv")
-	if err := distinctFiles(p.File, p.Key, p.Journal, p.Results, doubts); err != nil {
+	if err := distinctFiles(p.File, p.Key, p.Journal, p.Results, doubts, cmp.Or(p.Propose, name+".plan")); err != nil {
 		return err
 	} else if err := cmp.Or(outfile.Check(p.Journal), outfile.Check(p.Results), outfile.Check(doubts)); err != nil {
 		return usage(err)
@@ -58,6 +59,9 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 		defer key.release()
+		if key.entry.Owner && p.Propose == "" && !p.Check {
+			return errNeedsPlan
+		}
 		var signer *client.Signer
 		for signer == nil || key.renew(ctx, c) {
 			if signer, err = key.signer(ctx, out, c); err != nil {
@@ -68,6 +72,13 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 			}
 		}
 		run := &payrun.Run{Client: c, Signer: signer, File: file, Journal: p.Journal, Tell: out.Progress}
+		proposed := false
+		if p.Propose != "" {
+			run.Propose = func(ops []client.Op) error {
+				proposed = true
+				return p.writePlan(ctx, out, c, key.private, key.entry, ops)
+			}
+		}
 		stop := out.meter("payments", func() (done, due int64) { return run.Done.Load(), run.Due.Load() })
 		out.mayMove()
 		err = run.Pay(ctx, p.Check)
@@ -80,6 +91,8 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 			_ = os.Remove(doubts) // it is out of date, if there is one
 		}
 		switch {
+		case proposed:
+			return err
 		case (inDoubt || errors.Is(err, payrun.ErrRefused)) && run.Due.Load() == 0:
 			return exitError{fmt.Errorf("no payment was sent, because %w", err), exitUsage}
 		case err != nil && !inDoubt && !errors.Is(err, client.ErrOldRules):

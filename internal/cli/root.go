@@ -17,6 +17,10 @@ type root struct {
 	Leave      leaveCmd      `cmd:"" group:"Use" help:"Take all of an account's money out, even with the operator gone."`
 	Send       sendCmd       `cmd:"" group:"Use" help:"Pay an address on the base ledger."`
 	Pay        payCmd        `cmd:"" group:"Use" help:"Pay every row of a CSV file, once."`
+	Guard      guardCmd      `cmd:"" group:"Use" help:"Propose that it take two of three owners to spend from an account."`
+	Unguard    unguardCmd    `cmd:"" group:"Use" help:"Propose that each owner act alone again."`
+	Approve    approveCmd    `cmd:"" group:"Use" help:"Read another key's plan, and approve it."`
+	Submit     submitCmd     `cmd:"" group:"Use" help:"Send your plan, once it is approved."`
 	Markets    marketsCmd    `cmd:"" group:"Use" help:"List the assets, markets and fees."`
 	Book       bookCmd       `cmd:"" group:"Use" help:"Show a market's book."`
 	Trades     tradesCmd     `cmd:"" group:"Use" help:"List or follow a market's trades, or an account's."`

@@ -112,7 +112,10 @@ func (f signerFlags) doIf(ctx context.Context, out *Output, c *client.Client, ch
 		if err != nil {
 			return nil, err
 		}
-		if err := check(key); err != nil {
+		if err = errNeedsPlan; !needsPlan(key.entry, ops) {
+			err = check(key)
+		}
+		if err != nil {
 			key.release()
 			return nil, err
 		}
@@ -184,7 +187,8 @@ var remedies = map[string]string{
 	"would_cross":        "a post-only or forced order may not trade at once",
 	"unfilled":           "no other account had enough on offer at that price",
 	"switch_tripped":     "the account's dead man's switch has tripped; set it again, or to never, with `quayside order cancel-after`",
-	"not_allowed":        "this key can only trade",
+	"not_allowed":        "this key can only trade, or only pay; or the account is guarded, and its owners neither trade nor change but by `quayside guard`",
+	"over_limit":         "see `quayside key list`",
 	"reopening":          "after a pause or an outage, no order may trade until everyone has had time to cancel",
 	"bad_address":        "nobody can own that address",
 	"no_grant":           "this key has no limit for that market, so it may not trade there; its owner can give it one with `quayside key limit`",

@@ -115,6 +115,12 @@ func describeOperation(c *client.Client, tx *api.Transaction, op *api.Operation)
 		return fmt.Sprintf("cancel order %d in %s", op.OrderId, m.Name)
 	case op.Kind == "cancel_all" && known:
 		return "cancel all in " + m.Name
+	case op.Kind == "add_paying_key":
+		return fmt.Sprintf("let key %s pay %s", checksummed(op.PublicKey), describeAllowance(c, uint16(op.Asset), op.Amount, op.MaxFees))
+	case op.Kind == "approve":
+		return fmt.Sprintf("approve step %.16s for key %d, until block %d", printable(op.StepHash), op.Key, op.LastBlock)
+	case op.Kind == "use_approval":
+		return fmt.Sprintf("use the approval of key %d", op.Key)
 	case op.Kind == "revoke_grants":
 		return fmt.Sprintf("revoke the grants of key %d", op.Key)
 	case op.Kind == "revoke_key":

@@ -19,6 +19,7 @@ type withdrawCmd struct {
 	To   *string `help:"The ledger address to pay. By default, the key's own."`
 	Wait bool    `help:"Wait until the money is on the ledger."`
 	fastFlags
+	proposeFlag
 }
 
 func (withdrawCmd) Help() string {
@@ -28,8 +29,10 @@ func (withdrawCmd) Help() string {
 func (w withdrawCmd) Run(unhurried context.Context, out *Output) error {
 	return w.with(unhurried, func(ctx context.Context, c *client.Client) error {
 		asset, units, err := w.parse(c)
-		if err := cmp.Or(err, w.check()); err != nil {
+		if err := cmp.Or(err, w.check(), w.checkPayee(w.To)); err != nil {
 			return err
+		} else if w.Propose != "" && (w.Fast || w.Wait) {
+			return usage(errors.New("a plan sends nothing yet; once it has run, give --fast or --wait to `quayside withdrawal`"))
 		}
 		if w.Quote {
 			return showQuote(ctx, out, c, asset, units)
@@ -37,6 +40,9 @@ func (w withdrawCmd) Run(unhurried context.Context, out *Output) error {
 		to, err := payee(ctx, c, w.To, w.Key)
 		if err != nil {
 			return err
+		}
+		if w.Propose != "" {
+			return w.propose(ctx, out, c, w.keyFlags, client.Withdraw(to, asset, units))
 		}
 		sale := selling{clusterFlags: w.clusterFlags, fastFlags: w.fastFlags, key: w.Key, wait: w.Wait}
 		if w.Fast {

@@ -18,8 +18,8 @@ function unseenCells(): string[] {
   return unseen.map((cell) => cell.textContent);
 }
 
-export async function openStage(blockTime: string) {
-  const devnet = await Devnet.start(blockTime);
+export async function openStage(blockTime: string, flags?: string[]) {
+  const devnet = await Devnet.start(blockTime, 0, flags);
   const client = await openNetwork(devnet.network);
   const browser = await launchChromium();
   after(async () => {

@@ -18,6 +18,8 @@ const line = {
   debit: 50n,
   balance: 123_400n,
   reference: "A-1 @9",
+  signer: 3n,
+  approver: 8n,
 };
 const first = {
   from: 5n,
@@ -45,9 +47,9 @@ test("a month that has ended closes at its end, and any other says that it has n
   const { file } = await read(first, last);
   assert.equal(file.name, "statement-3-2027-03.csv");
   assert.deepEqual((await file.text()).split("\n").slice(1), [
-    ",,,,opening balance,,USD,,,1234.50,,,,,,,",
-    "2027-03-01T00:00:01Z,4,6,,transfer,9,USD,,0.50,1234.00,A-1 @9,A-1,,,,,",
-    "2027-04-01T00:00:00Z,,,,closing balance,,USD,,,1234.00,,,,,,,",
+    ",,,,opening balance,,USD,,,1234.50,,,,,,,,,",
+    "2027-03-01T00:00:01Z,4,6,,transfer,9,USD,,0.50,1234.00,A-1 @9,A-1,,,,,,3,8",
+    "2027-04-01T00:00:00Z,,,,closing balance,,USD,,,1234.00,,,,,,,,,",
     "",
   ]);
   const early = await read(first, { ...last, timeMs: last.timeMs - 1n });

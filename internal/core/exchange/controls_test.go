@@ -219,7 +219,7 @@ func TestRowsCannotBeChangedSwappedRepeatedOrReordered(t *testing.T) {
 		c.expect(exchange.NotApproved, c.ann, step...)
 	}
 	require.EqualValues(t, funds+111, c.Balance(2, usd).Available)
-	_, open := c.Approval(c.bob, c.height)
+	_, open := c.Controls(c.bob).Approval(c.height)
 	require.False(t, open)
 }
 
@@ -232,7 +232,7 @@ func TestAStepRunsOnceHoweverOftenItIsApproved(t *testing.T) {
 	c.expect(exchange.NotApproved, c.ann, step...)
 	step[0].Key = c.cy
 	c.expect(exchange.NotApproved, c.ann, step...)
-	require.Equal(t, step[0].Amount, c.LastStep(c.ann))
+	require.Equal(t, step[0].Amount, c.Controls(c.ann).LastStep())
 }
 
 func TestAnOperatorCannotUseUpAnApprovalByDelayingOrStarvingItsStep(t *testing.T) {
@@ -273,6 +273,9 @@ func TestAGuardedAccountTradesOnlyWithinAnApprovedGrant(t *testing.T) {
 	c.jointly(exchange.OK, frame.Op{Kind: frame.Grant, Key: bot, Price: 100, Lots: 10, Amount: 20})
 	c.expect(exchange.OverBudget, bot, sell(1, 1, 10))
 	c.expect(exchange.OK, bot, sell(1, 98, 10))
+	c.expect(exchange.NotApproved, c.cy, frame.Op{Kind: frame.CancelAfter, LastBlock: c.height})
+	c.expect(exchange.OK, c.cy, frame.Op{Kind: frame.CancelAfter, LastBlock: 1}) // as a forced cancel may
+	c.expect(exchange.SwitchTripped, bot, sell(2, 100, 1))
 	c.expect(exchange.OK, c.cy, frame.Op{Kind: frame.RevokeKey, Key: bot})
 	require.Empty(t, c.Orders(1, 0))
 }
@@ -289,7 +292,7 @@ func TestAClerkCannotPassItsDailyLimitBySplittingForcingOrAnotherAsset(t *testin
 	c.expect(exchange.OverLimit, clerk, pay(2, usd, 1))
 	c.expect(exchange.DuplicateReference, clerk, underInvoice(1, pay(2, usd, 40)))
 
-	allowance, _ := c.Allowance(clerk, c.height)
+	allowance, _ := c.Controls(clerk).Allowance(c.height)
 	require.Equal(t, exchange.Allowance{Amount: 100, Spent: 100, NextDay: exchange.DefaultDayBlocks}, allowance)
 	c.height = allowance.NextDay - 1
 	c.expect(exchange.OverLimit, clerk, pay(2, usd, 1))
@@ -303,7 +306,7 @@ func TestAFailedPaymentCostsAClerkNothingOfItsLimit(t *testing.T) {
 	c := openCompany(t)
 	clerk := c.add(payingKey(credit, 2*funds, 0))
 	c.expect(exchange.InsufficientFunds, clerk, pay(2, credit, funds+1), underInvoice(1, pay(2, credit, funds+1)))
-	allowance, _ := c.Allowance(clerk, c.height)
+	allowance, _ := c.Controls(clerk).Allowance(c.height)
 	require.Zero(t, allowance.Spent)
 }
 

@@ -148,6 +148,7 @@ type (
 	Balance       = rules.Balance
 	Grant         = rules.Grant
 	Allowance     = rules.Allowance
+	Controls      = rules.Controls
 	Approval      = rules.Approval
 	Usage         = rules.Usage
 	Finder        = rules.Finder

@@ -90,7 +90,7 @@ func (c *companies) propose(approver exchange.Key) frame.Op {
 	for i := range slices.Backward(steps) {
 		number := c.step + uint64(i)
 		if c.random.IntN(20) == 0 {
-			number = c.LastStep(sender.Index)
+			number = c.Controls(sender.Index).LastStep()
 		}
 		steps[i] = append([]frame.Op{{Kind: frame.UseApproval, Key: approver.Index, Amount: number, PublicKey: next}}, c.ops(sender)...)
 		next = frame.StepHash(steps[i])

@@ -95,7 +95,7 @@ func (j *judge) key(index uint64) *api.Key {
 	}
 	k := j.exchange.Keys[index]
 	return &api.Key{
-		Index: index, PublicKey: hex.EncodeToString(k.Public[:]), Account: k.Account, OpenedAccount: k.First,
+		Index: index, PublicKey: hex.EncodeToString(k.Public[:]), Account: k.Account, OpenedAccount: k.First, Paying: k.Allowance != nil, Owner: k.Owner && !k.Revoked,
 		TradeOnly: k.TradeOnly, Limited: k.Limited, Revoked: k.Revoked, NextSequence: k.Next, NextForcedSequence: k.NextForced,
 	}
 }

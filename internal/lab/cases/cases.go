@@ -19,6 +19,7 @@ type Table struct {
 	Invoices  []Invoice
 	Owners    []Owner
 	Hints     []Hint
+	Plans     []Plan
 	// DevelopmentKeys must be refused as owners of money on any chain but a devnet.
 	DevelopmentKeys []string `json:"development_keys"`
 	Stories         []Story
@@ -51,6 +52,16 @@ type Invoice struct {
 type Hint struct {
 	Reference, Plain, Aliased string
 	Payee                     uint64
+}
+
+// Plan has its Operations so many Times, a letter for each: p pays 100 cents to account n as INV-n, where n is its place from 0; k adds the
+// proposer's public key as a paying key, with 500 of asset 1 and 2 in fees; g guards with that key; u unguards. The proposer's seed is 32 bytes
+// of 1. It is key 4 of account 3, the chain's id is 1 and zeros, and its signing id 2 and zeros. The last block is 900, the first step 2^60,
+// and the fee for a reference 5.
+type Plan struct {
+	Name, Operations, Code, Refused string
+	Times, Steps                    int
+	Approver                        *uint64
 }
 
 // Owner is a key that has signed so often in its Own account, and in an Other to which it was added later, and where it may be Revoked.

@@ -48,7 +48,7 @@ func keyEntry(public *[32]byte, index uint64) uint64 {
 // Describe returns an entry as the API gives it.
 func Describe(k exchange.Key) *api.Key {
 	return &api.Key{
-		Index: k.Index, PublicKey: hex.EncodeToString(k.PublicKey[:]), Account: k.Account,
+		Index: k.Index, PublicKey: hex.EncodeToString(k.PublicKey[:]), Account: k.Account, Paying: k.Paying, Owner: k.Owner,
 		OpenedAccount: k.First, TradeOnly: k.TradeOnly, Limited: k.Limited, Revoked: k.Revoked, NextSequence: k.NextSequence, NextForcedSequence: k.NextForced,
 	}
 }

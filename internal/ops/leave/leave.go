@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -60,6 +61,7 @@ type run struct {
 	ledger   *ledgerclient.Client
 	verifier apiconnect.VerifierServiceClient
 	result   Result
+	guarded  bool
 
 	backThrough atomic.Uint64          // the last batch that the verifier may back
 	defends     atomic.Bool            // it may back every batch
@@ -101,7 +103,10 @@ func (r *run) leave(ctx context.Context) error {
 		return err
 	}
 	r.noteSold(ctx)
-	return r.noteLeft(ctx, r.result.Account)
+	if err := r.noteLeft(ctx, r.result.Account); err != nil || !r.guarded || len(r.result.Left) == 0 {
+		return err
+	}
+	return fmt.Errorf("the ledger has paid all of the account's withdrawals so far, and %s is left in it: %w", strings.Join(r.result.Left, " and "), ErrGuarded)
 }
 
 func (r *run) getPaid(ctx context.Context) error {
@@ -116,8 +121,10 @@ func (r *run) getPaid(ctx context.Context) error {
 		return err
 	}
 	r.result.Account = entry.Account
-	if err := r.withdraw(ctx, entry); err != nil {
-		return err
+	if r.guarded = entry.Owner; !r.guarded {
+		if err := r.withdraw(ctx, entry); err != nil {
+			return err
+		}
 	}
 	r.fees.Store(new(uint64))
 	emptied, err := r.cursors(ctx)
@@ -148,8 +155,8 @@ func (r *run) entry(ctx context.Context) (entry *api.Key, err error) {
 	} else {
 		entry, err = r.client.OwnKey(ctx, public)
 	}
-	if entry.GetTradeOnly() {
-		return nil, errors.New("this key can only trade; leaving takes one with full rights")
+	if entry.GetTradeOnly() || entry.GetPaying() {
+		return nil, errors.New("this key can only trade, or only pay; leaving takes one with full rights")
 	}
 	return entry, err
 }

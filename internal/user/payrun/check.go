@@ -226,5 +226,8 @@ func (r *Run) checkFunds(ctx context.Context, due []*Row) error {
 				r.File.assets.Format(asset, need[i]), withFees[asset], client.FormatAccount(account.Account), r.File.assets.Format(asset, have[i])))
 		}
 	}
-	return refused(errors.Join(short...))
+	if len(short) > 0 {
+		return refused(errors.Join(short...))
+	}
+	return r.checkAllowance(ctx, need, fees)
 }

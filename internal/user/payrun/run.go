@@ -45,6 +45,8 @@ type Run struct {
 	Journal string // its path
 	// Tell, if set, is told of fees.
 	Tell func(format string, args ...any)
+	// Propose, if set, gets the transfers that are due, and none is sent.
+	Propose func([]client.Op) error
 	// Due and Done count the payments that this run sends, and those with an outcome. Read them at any time.
 	Due, Done atomic.Int64
 
@@ -94,6 +96,12 @@ func (r *Run) Pay(ctx context.Context, checkOnly bool) (err error) {
 	defer r.reviewFees(ctx, fees, due)
 	r.journal.accept(r.File)
 	r.journal.NextTransaction = r.rules.Position.GetTransactions()
+	if r.Propose != nil && len(due) > 0 {
+		if err := r.journal.save(); err != nil {
+			return err
+		}
+		return r.propose(due)
+	}
 	err = r.pay(ctx, due)
 	if r.journal.Finished.IsZero() && r.File.Count(Paid)+r.File.Count(Zero)+r.File.Count(AnsweredPaid) == len(r.File.Rows) {
 		r.journal.Finished = time.Now()

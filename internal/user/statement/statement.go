@@ -1,9 +1,9 @@
 // Package statement writes an account's statement as CSV, and checks as it goes that it adds up.
 //
-//	time,block,transaction,id,reason,counterparty,asset,credit,debit,balance,reference,invoice,market,order,side,price,fee
-//	,,,,opening balance,,USD,,,100.00,,,,,,,
-//	2027-01-05T10:00:02Z,31,7,5bfd...,transfer,42,USD,,12.50,87.50,April @42,April,,,,,
-//	,33,,,closing balance,,USD,,,87.50,,,,,,,
+//	time,block,transaction,id,reason,counterparty,asset,credit,debit,balance,reference,invoice,market,order,side,price,fee,signer,approver
+//	,,,,opening balance,,USD,,,100.00,,,,,,,,,
+//	2027-01-05T10:00:02Z,31,7,5bfd...,transfer,42,USD,,12.50,87.50,April @42,April,,,,,,7,
+//	,33,,,closing balance,,USD,,,87.50,,,,,,,,,
 package statement
 
 import (
@@ -62,7 +62,7 @@ type opened struct {
 func Write(w io.Writer, account uint64, catalog Catalog, before time.Time, pages iter.Seq2[*api.GetStatementResponse, error]) (Summary, error) {
 	out := &writer{
 		Writer: sheet.NewWriter(w, "time", "block", "transaction", "id", "reason", "counterparty", "asset", "credit", "debit", "balance", "reference", "invoice",
-			"market", "order", "side", "price", "fee"),
+			"market", "order", "side", "price", "fee", "signer", "approver"),
 		account: account, catalog: catalog, used: map[uint16]opened{},
 	}
 	summary := Summary{Closing: map[string]string{}}
@@ -118,7 +118,7 @@ func (w *writer) open(asset uint16) error {
 }
 
 func (w *writer) balanceRow(reason, when, block string, asset uint16) {
-	w.Row(when, block, "", "", reason, "", w.used[asset].symbol, "", "", w.used[asset].unit.Plain(w.balances[asset]), "", "", "", "", "", "", "")
+	w.Row(when, block, "", "", reason, "", w.used[asset].symbol, "", "", w.used[asset].unit.Plain(w.balances[asset]), "", "", "", "", "", "", "", "", "")
 }
 
 func (w *writer) page(page *api.GetStatementResponse, from uint64) error {
@@ -137,18 +137,15 @@ func (w *writer) page(page *api.GetStatementResponse, from uint64) error {
 			return err
 		}
 		w.balances[asset] = line.Balance
-		unit, counterparty := w.used[asset].unit, ""
-		if line.Counterparty != nil {
-			counterparty = number(*line.Counterparty)
-		}
+		unit := w.used[asset].unit
 		credit, debit := unit.Plain(line.Credit), ""
 		if line.Debit > 0 {
 			credit, debit = "", unit.Plain(line.Debit)
 		}
 		market, order, side, price, fee := w.trade(line)
 		w.Row(time.UnixMilli(line.TimeMs).UTC().Format(time.RFC3339), number(line.Height), number(line.Transaction), line.TransactionId,
-			line.Reason, counterparty, w.used[asset].symbol, credit, debit, unit.Plain(line.Balance), line.Reference, w.invoice(line),
-			market, order, side, price, fee)
+			line.Reason, numberIfAny(line.Counterparty), w.used[asset].symbol, credit, debit, unit.Plain(line.Balance), line.Reference, w.invoice(line),
+			market, order, side, price, fee, numberIfAny(line.Signer), numberIfAny(line.Approver))
 	}
 	if !slices.Equal(w.byAsset(page.Closing), w.balances) {
 		return wrong(page.Next)
@@ -188,3 +185,10 @@ func (w *writer) invoice(line *api.StatementLine) string {
 }
 
 func number(n uint64) string { return strconv.FormatUint(n, 10) }
+
+func numberIfAny(n *uint64) string {
+	if n == nil {
+		return ""
+	}
+	return number(*n)
+}

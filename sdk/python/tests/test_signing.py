@@ -5,6 +5,7 @@ from devnet import load
 from scripted import CHAIN, KEY
 
 import quayside as q
+from quayside import _operations
 from quayside._sales import sign_sale
 from quayside.v1 import verifier_pb2 as v
 
@@ -25,6 +26,10 @@ def operation(kind, aliases=None, **vector):
     }
     if "asset" in fields:
         fields["amount"] = q.Amount(fields.pop("asset"), fields["amount"])
+    if kind in ("approve", "use_approval"):  # which only a plan makes
+        return getattr(_operations, kind)(
+            **fields | {name: vector[name] for name in ("hash", "next") if name in vector}
+        )
     return getattr(q, "transfer_unless_similar" if aliases else kind.replace("replace", "replace_order"))(**fields)
 
 
@@ -34,7 +39,7 @@ def sign(*operations):
 
 @pytest.mark.parametrize(
     "vector",
-    VECTORS["transactions"] + VECTORS["edition1"] + VECTORS["edition2"] + VECTORS["edition3"],
+    VECTORS["transactions"] + [vector for n in range(1, 5) for vector in VECTORS[f"edition{n}"]],
     ids=lambda vector: vector["name"],
 )
 def test_a_vector_is_reproduced(vector):

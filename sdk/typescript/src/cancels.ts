@@ -13,7 +13,8 @@ export function onlyReduces(operations: readonly Operation[]): boolean {
 }
 
 export const givesRights = (op: Operation) =>
-  op.kind === "add_key" || op.kind === "grant" || (op.kind === "keep_key" && op.add === true);
+  ["add_key", "grant", "add_paying_key", "approve", "guard"].includes(op.kind) ||
+  (op.kind === "keep_key" && op.add === true);
 
 const endsRights = ({ kind }: Operation) => kind.startsWith("revoke_");
 

@@ -118,7 +118,7 @@ function encodeReference(text = ""): { flags: number; bytes: number[] } {
     : { flags: TEXT_REFERENCE, bytes: [shown.length, ...utf8ToBytes(shown)] };
 }
 
-function littleEndian(numbers: bigint[]): Uint8Array {
+export function littleEndian(numbers: bigint[]): Uint8Array {
   const view = new DataView(new ArrayBuffer(8 * numbers.length));
   numbers.forEach((number, i) => view.setBigUint64(8 * i, number, true));
   return new Uint8Array(view.buffer);
@@ -154,7 +154,12 @@ function feeCap(op: Operation): number[] {
 
 /** What comes before an operation whose asset or market does not fit its byte. */
 function highByte(op: Operation): number[] {
-  const number = op.kind === "transfer" || op.kind === "withdraw" ? op.asset : "market" in op ? op.market : 0;
+  const number =
+    op.kind === "transfer" || op.kind === "withdraw" || op.kind === "add_paying_key"
+      ? op.asset
+      : "market" in op
+        ? op.market
+        : 0;
   return number >= 0xff && number !== ALL_MARKETS ? [WIDE_TAG, number >> 8] : [];
 }
 
@@ -208,6 +213,8 @@ const FIELDS: Partial<Record<Operation["kind"], string[]>> = {
   add_key: ["kind", "publicKey", "tradeOnly", "noLimit", "maxFee"],
   keep_key: ["kind", "publicKey", "key", "add", "maxFee"],
   grant: ["kind", "key", "market", "price", "maxLoss", "maxLots", "maxFees"],
+  add_paying_key: ["kind", "publicKey", "asset", "amount", "fees", "maxFee"],
+  guard: ["kind", "publicKey", "key", "maxFee"],
 };
 
 function encodeOperation(op: Operation, follows: number): number[] {
@@ -305,6 +312,38 @@ function encodeOperation(op: Operation, follows: number): number[] {
       ];
     case "sweep":
       return [follows | 13, ...varint("key", op.key)];
+    case "add_paying_key":
+      return [
+        follows | 0x10,
+        byte("asset", op.asset),
+        ...parseOwner(op.publicKey, "publicKey"),
+        ...varint("amount", op.amount),
+        ...varint("fees", op.fees ?? 0),
+        ...varint("maxFee", op.maxFee ?? 0),
+      ];
+    case "approve":
+      return [
+        follows | 0x20,
+        ...varint("sender", op.sender),
+        ...varint("lastBlock", op.lastBlock, 32),
+        ...hex("hash", op.hash, 32),
+      ];
+    case "use_approval":
+      return [
+        follows | 0x30,
+        ...varint("approver", op.approver),
+        ...varint("step", op.step),
+        ...hex("next", op.next, 32),
+      ];
+    case "guard":
+      return [
+        follows | 0x40,
+        ...parseOwner(op.publicKey, "publicKey"),
+        ...varint("key", op.key ?? 0),
+        ...varint("maxFee", op.maxFee ?? 0),
+      ];
+    case "unguard":
+      return [follows | 0x50];
     default:
       throw new InputError(`there is no operation of kind ${JSON.stringify(kind)}`);
   }
@@ -313,6 +352,9 @@ function encodeOperation(op: Operation, follows: number): number[] {
 export function encodeOperations(operations: readonly Operation[]): number[] {
   if (operations.length < 1 || operations.length > MAX_OPERATIONS) {
     throw new InputError(`a transaction has 1 to ${MAX_OPERATIONS} operations, not ${operations.length}`);
+  }
+  if (operations.some(({ kind }, i) => i > 0 && kind === "use_approval")) {
+    throw new InputError("a use_approval must be the first operation");
   }
   return operations.flatMap((op, i) => [
     ...feeCap(op),

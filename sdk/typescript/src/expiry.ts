@@ -21,6 +21,7 @@ const OLDEST_EDITION = 1;
 const NEWS: Record<number, string> = {
   2: "the newer kinds of order, replacements, grants and aliases",
   3: "highest fees for references, and the newer operations on keys,",
+  4: "paying keys, approvals and guards",
 };
 
 const needsEdition2 = (op: Operation) =>
@@ -34,9 +35,18 @@ const needsEdition3 = (op: Operation) =>
   ["revoke_public_key", "keep_key", "revoke_other_keys", "revoke_grants"].includes(op.kind) ||
   (op.kind === "transfer" && (op.maxFee !== undefined || op.checked === true));
 
+const needsEdition4 = ({ kind }: Operation) =>
+  ["add_paying_key", "approve", "use_approval", "guard", "unguard"].includes(kind);
+
 /** Returns the first edition of the rules that can read a transaction. */
 const editionFor = (operations: readonly Operation[]) =>
-  operations.some(needsEdition3) ? 3 : operations.some(needsEdition2) ? 2 : OLDEST_EDITION;
+  operations.some(needsEdition4)
+    ? 4
+    : operations.some(needsEdition3)
+      ? 3
+      : operations.some(needsEdition2)
+        ? 2
+        : OLDEST_EDITION;
 
 /**
  * Chooses a transaction's last block. An order lives for `inbox_blocks` from a height that the ledger has reached,

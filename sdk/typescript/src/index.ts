@@ -33,6 +33,7 @@ export { generatePem, importKey, type SigningKey } from "./keys.js";
 export type { Cursor, Live, LiveUpdate } from "./live.js";
 export * from "./operations.js";
 export { type OpenOrder, OpenOrders } from "./orders.js";
+export { Plan, type PlanTerms } from "./plan.js";
 export { Reader, type FeedOptions, type NumberOptions, type ReaderOptions } from "./reader.js";
 export { type SellOptions, signSale, type UnsignedSale } from "./sales.js";
 export type { Foresight, Sent } from "./sent.js";

@@ -89,7 +89,12 @@ export type Operation =
   | ({ kind: "keep_key" } & KeptKey)
   | { kind: "revoke_other_keys" }
   | { kind: "revoke_grants"; key: Whole }
-  | { kind: "sweep"; key: Whole };
+  | { kind: "sweep"; key: Whole }
+  | { kind: "add_paying_key"; publicKey: string; asset: number; amount: Whole; fees?: Whole; maxFee?: Whole }
+  | { kind: "approve"; sender: Whole; lastBlock: Whole; hash: string }
+  | { kind: "use_approval"; approver: Whole; step: Whole; next: string }
+  | { kind: "guard"; publicKey: string; key?: Whole; maxFee?: Whole }
+  | { kind: "unguard" };
 
 export const MAX_OPERATIONS = 256;
 export const ALL_MARKETS = 65_535;
@@ -269,4 +274,34 @@ export function revokeGrants(key: Whole): Operation {
 /** Goes on removing the ended orders that a revocation or a grant of this key had no work for. */
 export function sweep(key: Whole): Operation {
   return { kind: "sweep", key };
+}
+
+/**
+ * Lets another key transfer up to an amount in a day, and do nothing else. Unless that is in asset 0, `fees` is what it
+ * may pay besides for references and crowded room. It needs edition 4 of the rules, as do those below.
+ */
+export function addPayingKey(
+  publicKey: string,
+  { asset, units }: Amount,
+  options: { fees?: Whole; maxFee?: Whole } = {},
+): Operation {
+  return { ...options, kind: "add_paying_key", publicKey, asset, amount: units };
+}
+
+/**
+ * For a plan that names its approver. It makes the sender, the approver and this key the owners, of whom it then takes
+ * two to spend. It revokes all other keys, and ends all orders. The key is found or added as by {@link setKeys}.
+ */
+export function guard(third: string, options: { key?: Whole; maxFee?: Whole } = {}): Operation {
+  return { ...options, kind: "guard", publicKey: third };
+}
+
+/** For a plan. It lets each owner act alone again. */
+export function unguard(): Operation {
+  return { kind: "unguard" };
+}
+
+/** Takes back what its signer has approved for a sender. */
+export function revokeApproval(sender: Whole): Operation {
+  return { kind: "approve", sender, lastBlock: 2 ** 32 - 1, hash: "00".repeat(32) };
 }

@@ -22,6 +22,7 @@ import { checkCall } from "./names.js";
 import { ALL_MARKETS, cancel, cancelAll, type Operation, type Whole, withdraw } from "./operations.js";
 import { Outbox } from "./outbox.js";
 import { passHeaders } from "./pass.js";
+import { findApprover, mayApprove, Plan, stepsDone, termsFor } from "./plan.js";
 import type { Reader } from "./reader.js";
 import { feeLimit, seekApproval, type SellOptions, tellsFate } from "./sales.js";
 import { type Sent, Tracker } from "./sent.js";
@@ -204,6 +205,58 @@ export class Signer {
       }
     }
     return posted;
+  }
+
+  /**
+   * Makes a plan of any number of operations for a second key to approve, and sends nothing. It is good for a week, or
+   * until a later plan of this key has begun to run. It needs edition 4 of the rules.
+   */
+  async propose(operations: readonly Operation[], options: CallOptions & { approver?: Whole } = {}): Promise<Plan> {
+    checkCall(options, "approver");
+    const { approver, ...call } = options;
+    operations.forEach((op) => this.#checkOwner(op));
+    return new Plan(await termsFor(this.#parts.reader, this.#parts.entry, approver, call), operations);
+  }
+
+  /** Approves those steps of another key's plan that have not run, in place of this key's last approval. */
+  async approve(plan: Plan, options: CallOptions = {}): Promise<Transaction> {
+    checkCall(options);
+    if (!mayApprove(plan, this.#parts.entry)) {
+      throw new InputError(
+        "this key cannot approve the plan: that takes a second one with full rights, and any that it names",
+      );
+    }
+    return this.execute(plan.approval(await stepsDone(this.#parts.reader, plan, options)), options);
+  }
+
+  /**
+   * Sends those steps of this key's approved plan that have not run. It returns their records, whose outcomes need not
+   * all be `ok`. After any error it is safe to call again.
+   */
+  async submit(plan: Plan, options?: CallOptions): Promise<Transaction[]> {
+    checkCall(options);
+    if (plan.terms.sender !== this.key) {
+      throw new InputError("only the key that has proposed a plan can send it");
+    }
+    const { reader, clientLife } = this.#parts;
+    return clientLife.run(options, async (signal) => {
+      const call = { signal, timeoutMs: Infinity };
+      const done = await stepsDone(reader, plan, call);
+      const approver = done < plan.steps.length ? await findApprover(reader, plan, done, call) : 0n;
+      const [sent, records]: [Sent[], Transaction[]] = [[], []];
+      try {
+        for (let n = done; n < plan.steps.length; n++) {
+          sent.push(await this.send(plan.step(n, approver), call));
+        }
+        for (const one of sent) {
+          records.push(await one.outcome(call));
+        }
+      } catch (error) {
+        const some = sent[0] && error instanceof NotTakenError && plan.steps.length - done > 1 && sent[0].id;
+        throw some ? new UnknownFateError(some, new Error(`some steps may have run: ${error.message}`)) : error;
+      }
+      return records;
+    });
   }
 
   /**

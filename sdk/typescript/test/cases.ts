@@ -36,6 +36,15 @@ interface Table {
   amounts: { text: string; units?: number; refused?: string }[];
   addresses: { name: string; text: string; refused?: string; bare?: boolean }[];
   owners: { name: string; own: number; other: number; revoked: boolean; signs: boolean; cancels: boolean }[];
+  plans: {
+    name: string;
+    operations: string;
+    times: number;
+    approver?: number;
+    steps?: number;
+    code?: string;
+    refused?: string;
+  }[];
   hints: { reference: string; payee: number; plain: string; aliased: string }[];
   invoices: {
     typed: string;

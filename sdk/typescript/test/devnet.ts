@@ -49,10 +49,10 @@ export class Devnet {
   ) {}
 
   /** `quayside devnet` stops when a node dies, so it only founds the chain, and the nodes are started from here. */
-  static async start(blockTime = "200ms", relays = 0): Promise<Devnet> {
+  static async start(blockTime = "200ms", relays = 0, flags: string[] = []): Promise<Devnet> {
     const folder = await mkdtemp(join(tmpdir(), "quayside-ts-"));
     await run("go", ["build", "-o", folder, "./cmd/quayside"], { cwd: repository });
-    const args = ["devnet", "--json", "--block-time", blockTime, "--relays", String(relays)];
+    const args = ["devnet", "--json", "--block-time", blockTime, "--relays", String(relays), ...flags];
     const founder = spawn(join(folder, "quayside"), args, { cwd: folder });
     const exited = once(founder, "exit");
     const [line] = (await once(createInterface(founder.stdout), "line")) as [string];
@@ -64,7 +64,7 @@ export class Devnet {
     }
     if (!(await devnet.#claimPorts())) {
       await devnet.close();
-      return Devnet.start(blockTime, relays);
+      return Devnet.start(blockTime, relays, flags);
     }
     const all = (["ledger", "sequencer", "verifier", "challenger", "relay"] as const).flatMap((role) =>
       devnet.#addressesOf(role).map((_, i) => devnet.restart(role, i)),

@@ -25,7 +25,13 @@ const key = await importKey(vectorPem);
 test("every vector is reproduced", async () => {
   assert.equal(key.publicKey, vectors.publicKey);
   assert.ok(vectors.transactions.length >= 10);
-  for (const vector of [...vectors.transactions, ...vectors.edition1, ...vectors.edition2, ...vectors.edition3]) {
+  for (const vector of [
+    ...vectors.transactions,
+    ...vectors.edition1,
+    ...vectors.edition2,
+    ...vectors.edition3,
+    ...vectors.edition4,
+  ]) {
     const { domain, sequence, lastBlock, ops: operations } = vector;
     const tx = { chainId: vectors.chain, domain, key: vector.key, sequence, lastBlock, operations };
     const { id, bytes } = await signTransaction(key, tx);

@@ -8,6 +8,7 @@ interface File {
   edition1: File["transactions"];
   edition2: File["transactions"];
   edition3: File["transactions"];
+  edition4: File["transactions"];
   aliases: { reference: string; aliases: bigint[] }[];
   transactions: (Omit<UnsignedTransaction, "chainId" | "operations"> & {
     name: string;
@@ -30,6 +31,10 @@ const WIDE = [
   "maxLoss",
   "maxFees",
   "after",
+  "fees",
+  "sender",
+  "approver",
+  "step",
 ];
 const PKCS8_HEAD = "302e020100300506032b657004220420";
 

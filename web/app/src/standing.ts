@@ -81,7 +81,7 @@ export async function readStanding(client: Client): Promise<Standing> {
 }
 
 export const liveKey = (state: verifier.GetAccountResponse, publicKey?: string) =>
-  state.keys.find((key) => key.publicKey === publicKey && !key.revoked && !key.tradeOnly);
+  state.keys.find((key) => key.publicKey === publicKey && !key.revoked && !key.tradeOnly && !key.paying);
 
 export const hasHad = (state: verifier.GetAccountResponse, publicKey: string) =>
   state.keys.some((key) => key.publicKey === publicKey);

@@ -122,14 +122,40 @@ function Orders({ account, count }: { account: bigint; count: number }) {
   );
 }
 
-function Rights({ of: { revoked, tradeOnly, limited } }: { of: verifier.Key }) {
+function Rights({ of: { index, revoked, tradeOnly, limited, paying, owner } }: { of: verifier.Key }) {
   const trading = limited ? "trading, within limits" : "trading, no limit";
+  const full = owner ? "owner, with a second" : "full";
   return revoked ? (
     <Badge tone="bad">revoked</Badge>
+  ) : paying ? (
+    <Paying index={index} />
   ) : (
-    <Badge tone={tradeOnly ? "plain" : "info"}>{tradeOnly ? trading : "full"}</Badge>
+    <Badge tone={tradeOnly ? "plain" : "info"}>{tradeOnly ? trading : full}</Badge>
   );
 }
+
+function Paying({ index }: { index: bigint }) {
+  const chain = useChain();
+  const allowance = usePoll(
+    (call) => chain.reader.key(index, call),
+    [index],
+    () => 5 * chain.blockMs,
+  ).data?.allowance;
+  return (
+    <>
+      <Badge tone="plain">paying</Badge>
+      {allowance && (
+        <div class="quiet">
+          {bare(chain.amount(allowance.asset, allowance.spent))} of {chain.amount(allowance.asset, allowance.amount)}{" "}
+          today
+        </div>
+      )}
+    </>
+  );
+}
+
+const signedBy = ({ signer, approver }: verifier.StatementLine) =>
+  signer !== undefined && `key ${signer}${approver === undefined ? "" : `, approved by ${approver}`}`;
 
 /** The latest lines before a transaction, in whole transactions. A verifier counts only from the end, so this reads on until it has them. */
 async function linesBefore(reader: Reader, account: bigint, before: bigint | undefined, call: CallOptions) {
@@ -177,6 +203,7 @@ function Statement({ account }: { account: bigint }) {
                 head: "With",
                 cell: ({ counterparty }) => counterparty !== undefined && <AccountLink to={counterparty} />,
               },
+              { head: "Signed by", kind: "prose", cell: signedBy },
               { head: "Change", kind: "number", cell: change },
               { head: "Balance", kind: "number", cell: ({ asset, balance }) => chain.amount(asset, balance) },
             ]}

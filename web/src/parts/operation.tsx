@@ -110,6 +110,28 @@ export function OperationText({ op }: { op: verifier.Operation }) {
       return <>revoke key {op.key}</>;
     case "revoke_grants":
       return <>revoke the grants of key {op.key}</>;
+    case "add_paying_key":
+      return (
+        <>
+          let key <Address of={op.publicKey} /> pay up to {amount()} a day
+        </>
+      );
+    case "approve":
+      return (
+        <>
+          {/^0*$/.test(op.stepHash)
+            ? "take back an approval"
+            : `approve a plan of key ${op.key}, until block ${op.lastBlock}`}
+        </>
+      );
+    case "use_approval":
+      return <>use the approval of key {op.key}</>;
+    case "guard":
+      return (
+        <>
+          guard the account, with <Address of={op.publicKey} /> as the third owner
+        </>
+      );
     case "keep_key":
     case "revoke_public_key":
       return (
@@ -163,7 +185,8 @@ export function hasAccount({ effect, route, operations }: verifier.Transaction):
 
 /** A transaction on one line: its first operation, or why it has none. */
 export function TransactionText({ tx }: { tx: verifier.Transaction }) {
-  const [first, ...rest] = tx.operations;
+  const approved = tx.operations.length > 1 && tx.operations[0]?.kind === "use_approval";
+  const [first, ...rest] = tx.operations.slice(approved ? 1 : 0);
   if (tx.route === verifier.Route.UPGRADE) {
     return <span class="quiet">the ledger’s notice of a change or a pause</span>;
   }

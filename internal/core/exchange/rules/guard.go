@@ -33,6 +33,10 @@ func (x *exchange) checkControls(op *frame.Op) Outcome {
 	switch op.Kind {
 	case frame.Approve, frame.Cancel, frame.CancelAll, frame.Sweep, frame.RevokeGrants:
 		return OK
+	case frame.CancelAfter:
+		if isPast(uint32(op.LastBlock), x.height) { // it only ends the orders
+			return OK
+		}
 	case frame.RevokeKey:
 		var key keyCell
 		return allowedIf(op.Key == x.signer || !x.loadLiveKey(op.Key, &key) || !key.isOwner())

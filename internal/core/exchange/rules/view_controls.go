@@ -2,6 +2,29 @@
 
 package rules
 
+// Controls is a copy of what limits a key and what it has approved. Both depend on the block that is asked about.
+type Controls struct {
+	allowance allowanceCell // of a paying key
+	approval  approvalCell  // of any other
+	terms     terms
+}
+
+// Controls returns a key's. They are empty if there is no such key.
+func (v View) Controls(index uint64) (c Controls) {
+	key, exists := v.Key(index)
+	switch c.terms = *read[terms](v, termsIndex); {
+	case !exists:
+	case key.Paying:
+		c.allowance = *read[allowanceCell](v, controlIndex(index))
+	default:
+		c.approval = *read[approvalCell](v, controlIndex(index))
+		if sender, _ := v.Key(uint64(c.approval.sender) - 1); key.Revoked || sender.Revoked {
+			clear(c.approval.hash[:])
+		}
+	}
+	return c
+}
+
 // Allowance is what a paying key may spend in a day, and has spent in one.
 type Allowance struct {
 	Asset            uint16
@@ -10,14 +33,15 @@ type Allowance struct {
 	NextDay          uint64 // the block in which its count starts anew
 }
 
-// Allowance returns a key's for the block at height, if it is a paying key.
-func (v View) Allowance(index, height uint64) (Allowance, bool) {
-	if key, _ := v.Key(index); !key.Paying {
+// Allowance returns a paying key's, for the block at height. The ledger's clock can have begun the next day ahead of that.
+func (c Controls) Allowance(height uint64) (Allowance, bool) {
+	a := &c.allowance
+	if a.amount == 0 {
 		return Allowance{}, false
 	}
-	a, t := read[allowanceCell](v, controlIndex(index)), read[terms](v, termsIndex)
-	spent, fees := a.on(t.day(height))
-	return Allowance{a.asset, a.amount, a.fees, spent, fees, (height/uint64(t.dayBlocks) + 1) * uint64(t.dayBlocks)}, true
+	day := max(c.terms.day(height), a.day)
+	spent, fees := a.on(day)
+	return Allowance{a.asset, a.amount, a.fees, spent, fees, (uint64(day) + 1) * uint64(c.terms.dayBlocks)}, true
 }
 
 // Approval is a step that one key lets another send.
@@ -27,23 +51,14 @@ type Approval struct {
 	LastBlock uint64
 }
 
-// Approval returns the one that a key has given, if it could be used in the block at height.
-func (v View) Approval(index, height uint64) (Approval, bool) {
-	a := v.approvalCell(index)
-	sender := uint64(a.sender) - 1
-	open := a.hash != [32]byte{} && a.isOpenTo(sender, height, read[terms](v, termsIndex)) && !v.key(index).Revoked && !v.key(sender).Revoked
-	if !open {
+// Approval returns the one that the key has given, if it could be used in the block at height.
+func (c Controls) Approval(height uint64) (Approval, bool) {
+	a, sender := &c.approval, uint64(c.approval.sender)-1
+	if a.hash == [32]byte{} || !a.isOpenTo(sender, height, &c.terms) {
 		return Approval{}, false
 	}
 	return Approval{a.hash, sender, uint64(a.lastBlock)}, true
 }
 
-// LastStep returns the number of the last approved step that a key has sent, or 0.
-func (v View) LastStep(index uint64) uint64 { return v.approvalCell(index).lastStep }
-
-func (v View) approvalCell(index uint64) *approvalCell {
-	if key, exists := v.Key(index); !exists || key.Paying {
-		return new(approvalCell)
-	}
-	return read[approvalCell](v, controlIndex(index))
-}
+// LastStep returns the number of the last approved step that the key has sent, or 0.
+func (c Controls) LastStep() uint64 { return c.approval.lastStep }

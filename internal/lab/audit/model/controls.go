@@ -94,7 +94,7 @@ func (x *Exchange) refusal(signer uint64, o *op) string {
 	case key.Owner && (among(placeOrder, replace, keepKey, revokeOtherKeys) || slices.ContainsFunc(x.keysOf(key.Account), namesOwner)),
 		key.Owner && o.kind == addKey && o.flags&(tradeOnlyFlag|noLimitFlag) != tradeOnlyFlag:
 		return outcomeBarred
-	case x.standing.approved:
+	case x.standing.approved, o.kind == cancelAfter && past(o.lastBlock, x.height):
 	case among(guard, unguard), key.Owner && !among(approve, cancel, cancelAll, sweep, revokeKey, revokePublicKey, revokeGrants):
 		return outcomeUnheard
 	}

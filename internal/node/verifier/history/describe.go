@@ -101,8 +101,12 @@ func describeOp(op *frame.Op) *api.Operation {
 		out.Amount, out.MaxFees = op.Amount, op.MaxFee
 	case frame.PlaceOrder, frame.Replace:
 		out.Side, out.TimeInForce = orderevents.Side(op.Side), op.TimeInForce.String()
-	case frame.Withdraw, frame.OpenAccount, frame.AddKey, frame.KeepKey, frame.RevokePublicKey:
+	case frame.Withdraw, frame.OpenAccount, frame.AddKey, frame.KeepKey, frame.RevokePublicKey, frame.Guard:
 		out.PublicKey = hex.EncodeToString(op.PublicKey[:])
+	case frame.AddPayingKey:
+		out.PublicKey, out.Amount, out.MaxFees, out.Lots = hex.EncodeToString(op.PublicKey[:]), op.Amount, op.Lots, 0
+	case frame.Approve, frame.UseApproval:
+		out.StepHash, out.Step, out.Amount = hex.EncodeToString(op.PublicKey[:]), op.Amount, 0
 	}
 	return out
 }
@@ -139,15 +143,15 @@ type decodedTx struct {
 	ops  []frame.Op
 }
 
-func (d *decodedTx) reference(body []byte, op int) string {
+func (d *decodedTx) op(body []byte, n int) *frame.Op {
 	if len(d.ops) == 0 {
 		tx, _ := frame.ParseBody(body)
 		d.ops = tx.AppendOps(d.ops)
 	}
-	if op >= len(d.ops) {
-		return ""
+	if n >= len(d.ops) {
+		return new(frame.Op)
 	}
-	return d.ops[op].Reference.String()
+	return &d.ops[n]
 }
 
 // line describes a Credited or Debited event.
@@ -176,7 +180,13 @@ func (p *page) line(chain frame.ChainID, v *event, last *decodedTx) *api.Stateme
 		line.Counterparty = new(v.Other)
 	}
 	if v.Reason == exchange.ByTransfer {
-		line.Reference = last.reference(tx.body, int(v.Op))
+		line.Reference = last.op(tx.body, int(v.Op)).Reference.String()
+	}
+	if tx.signed() && tx.account == v.Account {
+		line.Signer = new(tx.key)
+		if first := last.op(tx.body, 0); first.Kind == frame.UseApproval { // nothing moves unless it was good
+			line.Approver = new(first.Key)
+		}
 	}
 	return line
 }

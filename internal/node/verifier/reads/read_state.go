@@ -32,14 +32,21 @@ func (s *Service) GetKey(ctx context.Context, r *api.GetKeyRequest) (*api.GetKey
 	var key exchange.Key
 	var exists bool
 	var grants []exchange.Grant
+	var controls exchange.Controls
 	h := s.ReadHead(func(v exchange.View) {
 		key, exists = v.Key(r.Index)
-		grants = v.Grants(r.Index)
+		grants, controls = v.Grants(r.Index), v.Controls(r.Index)
 	})
 	if !exists {
 		return nil, s.notFound(h.Height, "there is no key %d as of block %d", r.Index, h.Height)
 	}
-	out := &api.GetKeyResponse{Key: keyindex.Describe(key)}
+	out := &api.GetKeyResponse{Key: keyindex.Describe(key), LastStep: controls.LastStep()}
+	if a, has := controls.Allowance(h.Height + 1); has {
+		out.Allowance = &api.Allowance{Asset: uint32(a.Asset), Amount: a.Amount, Spent: a.Spent, Fees: a.Fees, FeesSpent: a.FeesSpent, NextDay: a.NextDay}
+	}
+	if a, has := controls.Approval(h.Height + 1); has {
+		out.Approval = &api.Approval{Sender: a.Sender, StepHash: hex.EncodeToString(a.Hash[:]), LastBlock: a.LastBlock}
+	}
 	for _, g := range grants {
 		out.Grants = append(out.Grants, &api.Grant{
 			Market: uint32(g.Market), Price: g.Price, MaxLoss: g.MaxLoss, Lost: g.Lost, Reserved: g.Reserved, MayBuy: g.MayBuy, MaySell: g.MaySell, FeesLeft: g.FeesLeft,

@@ -24,7 +24,8 @@ def only_reduces(operations: Sequence[Operation]) -> bool:
 
 
 def _gives_rights(op: Operation) -> bool:
-    return op.kind in ("add_key", "grant") or (op.kind == "keep_key" and bool(op.owner))
+    kinds = ("add_key", "grant", "add_paying_key", "approve", "guard")
+    return op.kind in kinds or (op.kind == "keep_key" and bool(op.owner))
 
 
 def is_urgent(operations: Sequence[Operation]) -> bool:

@@ -13,6 +13,7 @@ from .errors import InputError
 ALL_MARKETS = 65_535
 MAX_OPERATIONS = 256
 CAPS_EDITION = 3
+CONTROLS_EDITION = 4
 
 Side = Literal["buy", "sell"]
 TimeInForce = Literal["gtc", "ioc", "fok", "post_only"]
@@ -273,6 +274,47 @@ def revoke_grants(key: int) -> Operation:
 def sweep(key: int) -> Operation:
     """Goes on removing the ended orders that a revocation or a grant of this key had no work for."""
     return Operation("sweep", 0x0D, varint("key", key), edition=2)
+
+
+def add_paying_key(public_key: str, amount: Amount, *, fees: int = 0, max_fee: int = 0) -> Operation:
+    """Lets another key transfer up to an amount in a day, and do nothing else. `max_fee` is as for `add_key`.
+
+    Unless the amount is in asset 0, `fees` is what it may pay besides for references and crowded room.
+    """
+    asset, units = _amount(amount)
+    owner = parse_owner(public_key, "public_key")
+    fields = owner + units + varint("fees", fees) + varint("max_fee", max_fee)
+    return Operation("add_paying_key", 0x10, fields, asset, owner=owner.hex(), edition=CONTROLS_EDITION)
+
+
+def approve(sender: int, *, last_block: int, hash: str) -> Operation:
+    fields = varint("sender", sender) + varint("last_block", last_block, 32) + bytes.fromhex(hash)
+    return Operation("approve", 0x20, fields, edition=CONTROLS_EDITION)
+
+
+def use_approval(approver: int, *, step: int, next: str) -> Operation:
+    fields = varint("approver", approver) + varint("step", step) + bytes.fromhex(next)
+    return Operation("use_approval", 0x30, fields, edition=CONTROLS_EDITION)
+
+
+def revoke_approval(sender: int) -> Operation:
+    """Takes back what its signer has approved for a sender."""
+    return approve(sender, last_block=2**32 - 1, hash="00" * 32)
+
+
+def guard(public_key: str, *, key: int = 0, max_fee: int = 0) -> Operation:
+    """For a plan that names its approver. It makes the sender, the approver and this key the account's owners.
+
+    It then takes two to spend. All other keys and all orders end. The key is found or added as by `keep_key`.
+    """
+    owner = parse_owner(public_key, "public_key")
+    fields = owner + varint("key", key) + varint("max_fee", max_fee)
+    return Operation("guard", 0x40, fields, owner=owner.hex(), edition=CONTROLS_EDITION)
+
+
+def unguard() -> Operation:
+    """For a plan. It lets each owner act alone again."""
+    return Operation("unguard", 0x50, b"", edition=CONTROLS_EDITION)
 
 
 def block(last_block: int) -> int:

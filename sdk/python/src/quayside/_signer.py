@@ -13,6 +13,7 @@ from ._catalog import Amount
 from ._expiry import Expiry, LastBlock, covers, is_urgent, leading_cancels, only_reduces
 from ._operations import ALL_MARKETS, Operation, block, cancel, cancel_after, cancel_all, cap_fee, withdraw
 from ._outbox import Outbox
+from ._plans import Plan, find_approver, may_approve, steps_done, terms_for
 from ._reader import Reader
 from ._ring import left
 from ._sales import fee_limit, quotes
@@ -183,6 +184,45 @@ class Signer:
             if posted and posted.operations[0].outcome not in ("more", "out_of_work"):
                 raise OutcomeError(posted, 0)
             last = await self.send(cancel_all(market), timeout=left(deadline))
+
+    async def propose(self, *operations: Operation, approver: int | None = None, timeout: float | None = None) -> Plan:
+        """Makes a plan of any number of operations for a second key to approve, and sends nothing.
+
+        It is good for a week, or until a later plan of this key has begun to run. It needs edition 4 of the rules.
+        """
+        plan = Plan(await terms_for(self._reader, self.key, approver, self._verifiers.deadline(timeout)), operations)
+        for step in plan.steps:
+            self._draft(step, None, None)  # which checks whom they pay
+        return plan
+
+    async def approve(self, plan: Plan, *, timeout: float | None = None) -> Transaction:
+        """Approves those steps of another key's plan that have not run, in place of this key's last approval."""
+        deadline = self._verifiers.deadline(timeout)
+        if not may_approve(plan, (await self._reader.key(self.key, timeout=left(deadline))).key):
+            raise InputError(
+                "this key cannot approve the plan: that takes a second one with full rights, and any that it names"
+            )
+        return await self.execute(plan.approval(await steps_done(self._reader, plan, deadline)), timeout=left(deadline))
+
+    async def submit(self, plan: Plan, *, timeout: float | None = None) -> list[Transaction]:
+        """Sends those steps of this key's approved plan that have not run. After any error it is safe to call again.
+
+        It returns their records, whose outcomes need not all be `ok`.
+        """
+        deadline = self._verifiers.deadline(timeout)
+        if plan.terms.sender != self.key:
+            raise InputError("only the key that has proposed a plan can send it")
+        rest = range(await steps_done(self._reader, plan, deadline), len(plan.steps))
+        approver = await find_approver(self._reader, plan, rest[0], deadline) if rest else 0
+        sent: list[Sent] = []
+        try:
+            while len(sent) < len(rest):
+                sent.append(await self.send(*plan.step(rest[len(sent)], approver), timeout=left(deadline)))
+            return [await one.outcome(timeout=left(deadline)) for one in sent]
+        except NotTakenError as error:
+            if sent and len(rest) > 1:
+                raise sent[0]._unknown(QuaysideError(f"some steps may have run: {error}")) from error
+            raise
 
     async def withdraw_fast(self, amount: Amount, *, max_fee: Amount, timeout: float | None = None) -> tuple[int, Sale]:
         """Withdraws to the key's own ledger address, sells the withdrawal, and returns its number and its sale.

@@ -158,6 +158,9 @@ class Signer(_Wrapper[_signer.Signer]):
 
     execute = _waits(_signer.Signer.execute)
     cancel_everything = _waits(_signer.Signer.cancel_everything)
+    propose = _waits(_signer.Signer.propose)
+    approve = _waits(_signer.Signer.approve)
+    submit = _waits(_signer.Signer.submit)
     withdraw_fast = _waits(_signer.Signer.withdraw_fast)
     close = _calls(_signer.Signer.close)
 

@@ -114,7 +114,8 @@ export function Account() {
             .map((key) => (
               <li>
                 <span>
-                  {names.get(key.publicKey) ?? (key.tradeOnly ? "A trading program" : unnamed)}
+                  {names.get(key.publicKey) ??
+                    (key.tradeOnly ? "A trading program" : key.paying ? "A key with a daily limit" : unnamed)}
                   {spared.includes(key) && <small>It stays until the new spare key works.</small>}
                   <small>
                     <Hash of={key.publicKey} />

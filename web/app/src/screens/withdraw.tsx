@@ -62,7 +62,8 @@ function feeFor({ client, available }: Session, { asset, units }: Money): bigint
   if (units > available(asset)) {
     throw new Error(`you have only ${money(asset, available(asset))} available`);
   }
-  if (available(0) < fee && units === available(asset)) {
+  const onlyTheFee = asset === 0 && available(0) === fee && client.chain.rulesEdition >= 4;
+  if ((available(0) < fee || onlyTheFee) && units === available(asset)) {
     return 0n;
   }
   if (available(0) < fee) {

@@ -4,7 +4,7 @@ import { bare } from "../../../src/format.js";
 
 const COLUMNS = [
   ...(["time", "block", "transaction", "id", "reason", "counterparty", "asset", "credit", "debit", "balance"] as const),
-  ...(["reference", "invoice", "market", "order", "side", "price", "fee"] as const),
+  ...(["reference", "invoice", "market", "order", "side", "price", "fee", "signer", "approver"] as const),
 ];
 
 type Row = Partial<Record<(typeof COLUMNS)[number], string | number | bigint>>;
@@ -84,7 +84,7 @@ export class Sheet {
   }
 
   #entry(line: verifier.StatementLine): Row {
-    const { asset, credit, debit, transaction, reason, counterparty, reference, fill } = line;
+    const { asset, credit, debit, transaction, reason, counterparty, reference, fill, signer, approver } = line;
     const payee = debit > 0n ? (counterparty ?? 0n) : this.account;
     return {
       time: instant(line.timeMs),
@@ -97,6 +97,8 @@ export class Sheet {
       ...this.#balance(asset, line.balance),
       reference,
       invoice: invoiceOf(reference, payee),
+      signer,
+      approver,
       ...(fill && this.#trade(fill, asset)),
     };
   }

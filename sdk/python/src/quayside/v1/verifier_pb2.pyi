@@ -399,7 +399,7 @@ class Balance(_message.Message):
     def __init__(self, asset: _Optional[int] = ..., available: _Optional[int] = ..., held: _Optional[int] = ...) -> None: ...
 
 class Key(_message.Message):
-    __slots__ = ("index", "public_key", "account", "trade_only", "revoked", "next_sequence", "next_forced_sequence", "opened_account", "limited")
+    __slots__ = ("index", "public_key", "account", "trade_only", "revoked", "next_sequence", "next_forced_sequence", "opened_account", "limited", "paying", "owner")
     INDEX_FIELD_NUMBER: _ClassVar[int]
     PUBLIC_KEY_FIELD_NUMBER: _ClassVar[int]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
@@ -409,6 +409,8 @@ class Key(_message.Message):
     NEXT_FORCED_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     OPENED_ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     LIMITED_FIELD_NUMBER: _ClassVar[int]
+    PAYING_FIELD_NUMBER: _ClassVar[int]
+    OWNER_FIELD_NUMBER: _ClassVar[int]
     index: int
     public_key: str
     account: int
@@ -418,7 +420,35 @@ class Key(_message.Message):
     next_forced_sequence: int
     opened_account: bool
     limited: bool
-    def __init__(self, index: _Optional[int] = ..., public_key: _Optional[str] = ..., account: _Optional[int] = ..., trade_only: _Optional[bool] = ..., revoked: _Optional[bool] = ..., next_sequence: _Optional[int] = ..., next_forced_sequence: _Optional[int] = ..., opened_account: _Optional[bool] = ..., limited: _Optional[bool] = ...) -> None: ...
+    paying: bool
+    owner: bool
+    def __init__(self, index: _Optional[int] = ..., public_key: _Optional[str] = ..., account: _Optional[int] = ..., trade_only: _Optional[bool] = ..., revoked: _Optional[bool] = ..., next_sequence: _Optional[int] = ..., next_forced_sequence: _Optional[int] = ..., opened_account: _Optional[bool] = ..., limited: _Optional[bool] = ..., paying: _Optional[bool] = ..., owner: _Optional[bool] = ...) -> None: ...
+
+class Allowance(_message.Message):
+    __slots__ = ("asset", "amount", "spent", "fees", "fees_spent", "next_day")
+    ASSET_FIELD_NUMBER: _ClassVar[int]
+    AMOUNT_FIELD_NUMBER: _ClassVar[int]
+    SPENT_FIELD_NUMBER: _ClassVar[int]
+    FEES_FIELD_NUMBER: _ClassVar[int]
+    FEES_SPENT_FIELD_NUMBER: _ClassVar[int]
+    NEXT_DAY_FIELD_NUMBER: _ClassVar[int]
+    asset: int
+    amount: int
+    spent: int
+    fees: int
+    fees_spent: int
+    next_day: int
+    def __init__(self, asset: _Optional[int] = ..., amount: _Optional[int] = ..., spent: _Optional[int] = ..., fees: _Optional[int] = ..., fees_spent: _Optional[int] = ..., next_day: _Optional[int] = ...) -> None: ...
+
+class Approval(_message.Message):
+    __slots__ = ("sender", "step_hash", "last_block")
+    SENDER_FIELD_NUMBER: _ClassVar[int]
+    STEP_HASH_FIELD_NUMBER: _ClassVar[int]
+    LAST_BLOCK_FIELD_NUMBER: _ClassVar[int]
+    sender: int
+    step_hash: str
+    last_block: int
+    def __init__(self, sender: _Optional[int] = ..., step_hash: _Optional[str] = ..., last_block: _Optional[int] = ...) -> None: ...
 
 class Grant(_message.Message):
     __slots__ = ("market", "price", "max_loss", "lost", "reserved", "may_buy", "may_sell", "fees_left")
@@ -449,16 +479,22 @@ class GetKeyRequest(_message.Message):
     def __init__(self, index: _Optional[int] = ..., at_least: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
 
 class GetKeyResponse(_message.Message):
-    __slots__ = ("position", "freshness", "key", "grants")
+    __slots__ = ("position", "freshness", "key", "grants", "allowance", "approval", "last_step")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     FRESHNESS_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     GRANTS_FIELD_NUMBER: _ClassVar[int]
+    ALLOWANCE_FIELD_NUMBER: _ClassVar[int]
+    APPROVAL_FIELD_NUMBER: _ClassVar[int]
+    LAST_STEP_FIELD_NUMBER: _ClassVar[int]
     position: Position
     freshness: Freshness
     key: Key
     grants: _containers.RepeatedCompositeFieldContainer[Grant]
-    def __init__(self, position: _Optional[_Union[Position, _Mapping]] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., key: _Optional[_Union[Key, _Mapping]] = ..., grants: _Optional[_Iterable[_Union[Grant, _Mapping]]] = ...) -> None: ...
+    allowance: Allowance
+    approval: Approval
+    last_step: int
+    def __init__(self, position: _Optional[_Union[Position, _Mapping]] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., key: _Optional[_Union[Key, _Mapping]] = ..., grants: _Optional[_Iterable[_Union[Grant, _Mapping]]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., approval: _Optional[_Union[Approval, _Mapping]] = ..., last_step: _Optional[int] = ...) -> None: ...
 
 class FindKeysRequest(_message.Message):
     __slots__ = ("public_key", "at_least", "from_index", "public_keys")
@@ -1020,7 +1056,7 @@ class Transaction(_message.Message):
     def __init__(self, number: _Optional[int] = ..., height: _Optional[int] = ..., batch: _Optional[int] = ..., id: _Optional[str] = ..., route: _Optional[_Union[Route, str]] = ..., effect: _Optional[_Union[Effect, str]] = ..., account: _Optional[int] = ..., key: _Optional[int] = ..., sequence: _Optional[int] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., last_block: _Optional[int] = ..., signature_tag: _Optional[str] = ..., inbox_number: _Optional[int] = ...) -> None: ...
 
 class Operation(_message.Message):
-    __slots__ = ("kind", "outcome", "asset", "amount", "to", "maker_rate", "taker_rate", "market", "side", "price", "lots", "order_id", "time_in_force", "last_block", "slippage", "public_key", "trade_only", "no_limit", "max_fees", "key", "reference", "aliases", "after", "trades", "order_events", "withdrawal", "new_account", "new_key")
+    __slots__ = ("kind", "outcome", "asset", "amount", "to", "maker_rate", "taker_rate", "market", "side", "price", "lots", "order_id", "time_in_force", "last_block", "slippage", "public_key", "trade_only", "no_limit", "max_fees", "key", "step_hash", "step", "reference", "aliases", "after", "trades", "order_events", "withdrawal", "new_account", "new_key")
     KIND_FIELD_NUMBER: _ClassVar[int]
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
     ASSET_FIELD_NUMBER: _ClassVar[int]
@@ -1041,6 +1077,8 @@ class Operation(_message.Message):
     NO_LIMIT_FIELD_NUMBER: _ClassVar[int]
     MAX_FEES_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    STEP_HASH_FIELD_NUMBER: _ClassVar[int]
+    STEP_FIELD_NUMBER: _ClassVar[int]
     REFERENCE_FIELD_NUMBER: _ClassVar[int]
     ALIASES_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
@@ -1069,6 +1107,8 @@ class Operation(_message.Message):
     no_limit: bool
     max_fees: int
     key: int
+    step_hash: str
+    step: int
     reference: str
     aliases: _containers.RepeatedScalarFieldContainer[int]
     after: int
@@ -1077,7 +1117,7 @@ class Operation(_message.Message):
     withdrawal: Payout
     new_account: int
     new_key: int
-    def __init__(self, kind: _Optional[str] = ..., outcome: _Optional[str] = ..., asset: _Optional[int] = ..., amount: _Optional[int] = ..., to: _Optional[int] = ..., maker_rate: _Optional[int] = ..., taker_rate: _Optional[int] = ..., market: _Optional[int] = ..., side: _Optional[_Union[OrderSide, str]] = ..., price: _Optional[int] = ..., lots: _Optional[int] = ..., order_id: _Optional[int] = ..., time_in_force: _Optional[str] = ..., last_block: _Optional[int] = ..., slippage: _Optional[int] = ..., public_key: _Optional[str] = ..., trade_only: _Optional[bool] = ..., no_limit: _Optional[bool] = ..., max_fees: _Optional[int] = ..., key: _Optional[int] = ..., reference: _Optional[str] = ..., aliases: _Optional[_Iterable[int]] = ..., after: _Optional[int] = ..., trades: _Optional[_Iterable[_Union[Trade, _Mapping]]] = ..., order_events: _Optional[_Iterable[_Union[OrderEvent, _Mapping]]] = ..., withdrawal: _Optional[_Union[Payout, _Mapping]] = ..., new_account: _Optional[int] = ..., new_key: _Optional[int] = ...) -> None: ...
+    def __init__(self, kind: _Optional[str] = ..., outcome: _Optional[str] = ..., asset: _Optional[int] = ..., amount: _Optional[int] = ..., to: _Optional[int] = ..., maker_rate: _Optional[int] = ..., taker_rate: _Optional[int] = ..., market: _Optional[int] = ..., side: _Optional[_Union[OrderSide, str]] = ..., price: _Optional[int] = ..., lots: _Optional[int] = ..., order_id: _Optional[int] = ..., time_in_force: _Optional[str] = ..., last_block: _Optional[int] = ..., slippage: _Optional[int] = ..., public_key: _Optional[str] = ..., trade_only: _Optional[bool] = ..., no_limit: _Optional[bool] = ..., max_fees: _Optional[int] = ..., key: _Optional[int] = ..., step_hash: _Optional[str] = ..., step: _Optional[int] = ..., reference: _Optional[str] = ..., aliases: _Optional[_Iterable[int]] = ..., after: _Optional[int] = ..., trades: _Optional[_Iterable[_Union[Trade, _Mapping]]] = ..., order_events: _Optional[_Iterable[_Union[OrderEvent, _Mapping]]] = ..., withdrawal: _Optional[_Union[Payout, _Mapping]] = ..., new_account: _Optional[int] = ..., new_key: _Optional[int] = ...) -> None: ...
 
 class Trade(_message.Message):
     __slots__ = ("transaction", "height", "market", "price", "lots", "taker_side", "taker", "taker_order", "maker", "maker_order", "taker_fee", "maker_fee", "id", "time_ms")
@@ -1166,7 +1206,7 @@ class AssetAmount(_message.Message):
     def __init__(self, asset: _Optional[int] = ..., amount: _Optional[int] = ...) -> None: ...
 
 class StatementLine(_message.Message):
-    __slots__ = ("transaction", "operation", "height", "time_ms", "transaction_id", "reason", "asset", "credit", "debit", "balance", "counterparty", "reference", "fill")
+    __slots__ = ("transaction", "operation", "height", "time_ms", "transaction_id", "reason", "asset", "credit", "debit", "balance", "counterparty", "reference", "fill", "signer", "approver")
     TRANSACTION_FIELD_NUMBER: _ClassVar[int]
     OPERATION_FIELD_NUMBER: _ClassVar[int]
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
@@ -1180,6 +1220,8 @@ class StatementLine(_message.Message):
     COUNTERPARTY_FIELD_NUMBER: _ClassVar[int]
     REFERENCE_FIELD_NUMBER: _ClassVar[int]
     FILL_FIELD_NUMBER: _ClassVar[int]
+    SIGNER_FIELD_NUMBER: _ClassVar[int]
+    APPROVER_FIELD_NUMBER: _ClassVar[int]
     transaction: int
     operation: int
     height: int
@@ -1193,7 +1235,9 @@ class StatementLine(_message.Message):
     counterparty: int
     reference: str
     fill: Fill
-    def __init__(self, transaction: _Optional[int] = ..., operation: _Optional[int] = ..., height: _Optional[int] = ..., time_ms: _Optional[int] = ..., transaction_id: _Optional[str] = ..., reason: _Optional[str] = ..., asset: _Optional[int] = ..., credit: _Optional[int] = ..., debit: _Optional[int] = ..., balance: _Optional[int] = ..., counterparty: _Optional[int] = ..., reference: _Optional[str] = ..., fill: _Optional[_Union[Fill, _Mapping]] = ...) -> None: ...
+    signer: int
+    approver: int
+    def __init__(self, transaction: _Optional[int] = ..., operation: _Optional[int] = ..., height: _Optional[int] = ..., time_ms: _Optional[int] = ..., transaction_id: _Optional[str] = ..., reason: _Optional[str] = ..., asset: _Optional[int] = ..., credit: _Optional[int] = ..., debit: _Optional[int] = ..., balance: _Optional[int] = ..., counterparty: _Optional[int] = ..., reference: _Optional[str] = ..., fill: _Optional[_Union[Fill, _Mapping]] = ..., signer: _Optional[int] = ..., approver: _Optional[int] = ...) -> None: ...
 
 class Fill(_message.Message):
     __slots__ = ("trade_id", "market", "order_id", "side", "price", "lots", "fee", "maker")

@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/ops/leave"
+	"github.com/tidewell/quayside/internal/user/amount"
+	"github.com/tidewell/quayside/internal/user/payrun"
+)
+
+// planFlags are for the commands that take up a plan.
+type planFlags struct {
+	signerFlags
+	Plan string `arg:"" help:"A file that a command has written with --propose."`
+	Dir  string `type:"path" help:"If the operator is gone: replay the chain in this folder, as 'leave' does, and use --force."`
+}
+
+// withPlan runs use once reads include all that the account's keys have on their way. It gives the flags the plan's account.
+func (f *planFlags) withPlan(unhurried context.Context, out *Output, use func(context.Context, *client.Client, *client.Plan, client.Progress) error) error {
+	plan, err := readPlan(f.Plan)
+	if err != nil {
+		return planError(err)
+	} else if f.Account != nil && *f.Account != plan.Account {
+		return usage(fmt.Errorf("the plan is for account %s, and not %s", client.FormatAccount(plan.Account), client.FormatAccount(*f.Account)))
+	}
+	f.Account, f.Force = &plan.Account, f.Force || f.Dir != ""
+	settled := func(ctx context.Context, c *client.Client) error {
+		if err := catchUp(ctx, c, "how far the plan has come"); err != nil {
+			return err
+		} else if _, err := c.Progress(ctx, plan); err != nil {
+			return planError(err)
+		}
+		if err := payrun.AwaitPending(ctx, c, plan.Account, isOfPlan); err != nil && !errors.Is(err, payrun.ErrHeld) { // no step can run twice
+			return err
+		}
+		at, err := c.Progress(ctx, plan)
+		if err == nil {
+			err = use(ctx, c, plan, at)
+		}
+		return planError(err)
+	}
+	return f.with(unhurried, func(ctx context.Context, c *client.Client) error {
+		if f.Dir == "" {
+			return settled(ctx, c)
+		}
+		n, err := f.load()
+		if err != nil {
+			return err
+		}
+		return leave.WithVerifier(unhurried, leave.Config{Network: n, Dir: f.Dir, Patience: f.Timeout, Log: slog.New(slog.DiscardHandler), Tell: out.Progress}, settled)
+	})
+}
+
+func isOfPlan(op client.Op) bool { return op.Kind == frame.Approve || op.Kind == frame.UseApproval }
+
+type approveCmd struct {
+	planFlags
+	Code   string `xor:"answer" help:"Sign, if this is still the plan that was shown with that code."`
+	Revoke bool   `xor:"answer" help:"Take back your approval of the steps that have not run."`
+}
+
+func (approveCmd) Help() string {
+	return "Without --code it lists every operation, and signs nothing. A key has one approval at a time. It needs edition 4 of the rules.\n\n" +
+		"Example:\n\n  quayside approve --key bob.key march.plan"
+}
+
+func (a approveCmd) Run(ctx context.Context, out *Output) error {
+	return a.withPlan(ctx, out, func(ctx context.Context, c *client.Client, plan *client.Plan, at client.Progress) error {
+		if a.Code != "" && a.Code != plan.Code() {
+			return usage(fmt.Errorf("nothing was signed: that is not the code of %s, so it may have changed. Read it again, without --code", a.Plan))
+		} else if at.Done == len(plan.Steps) {
+			return out.Result(map[string]any{"steps": at.Done, "steps_done": at.Done}, "All of the plan has run already. Nothing was signed.")
+		}
+		key, err := a.hold(ctx, out, c)
+		if err != nil {
+			return err
+		}
+		key.release()
+		if err := plan.CheckApprover(key.entry); err != nil {
+			return err
+		} else if a.Revoke {
+			return a.revoke(ctx, out, c, plan)
+		}
+		text, err := describePlan(ctx, c, plan, at.Done)
+		if err != nil {
+			return err
+		}
+		own, err := c.Key(ctx, key.entry.Index)
+		if err != nil {
+			return err
+		} else if own.Approval != nil && own.Approval.StepHash != client.Address(plan.Approval(at.Done).PublicKey).String() {
+			out.Progress("This takes the place of your approval of another plan, which has not all run. You can approve the rest of that one again.")
+		}
+		if a.Code == "" {
+			return a.show(out, c, plan, at, text)
+		}
+		tx, err := a.do(ctx, out, c, plan.Approval(at.Done))
+		if err != nil {
+			return err
+		}
+		return out.Result(tx, "In block %d you have approved %s.\nKey %s can now run `quayside submit %s`.", tx.Height, text.summary(), plan.PublicKey.Short(), a.Plan)
+	})
+}
+
+func (a approveCmd) show(out *Output, c *client.Client, plan *client.Plan, at client.Progress, text planText) error {
+	ran := ""
+	if at.Done > 0 {
+		ran = fmt.Sprintf(" Its first %s steps have run, and are left out.", amount.Count(at.Done))
+	}
+	result := map[string]any{
+		"code": plan.Code(), "account": plan.Account, "sender": plan.Sender, "last_block": plan.LastBlock,
+		"steps": len(plan.Steps), "steps_done": at.Done, "operations": text.lines, "totals": text.totals,
+	}
+	all := ""
+	if len(text.lines) > 1 {
+		all = fmt.Sprintf("That is %s. ", text.summary())
+	}
+	return out.Result(result, "Key %s proposes this for account %s, to run by block %d, in about %v.%s\n  %s\n%sNothing is signed yet. To approve exactly this, add --code %s",
+		plan.PublicKey.Checksummed(), client.FormatAccount(plan.Account), plan.LastBlock, blocksTime(c, plan.LastBlock-at.Height), ran, strings.Join(text.lines, "\n  "), all, plan.Code())
+}
+
+func (a approveCmd) revoke(ctx context.Context, out *Output, c *client.Client, plan *client.Plan) error {
+	tx, err := a.do(ctx, out, c, client.RevokeApproval(plan.Sender))
+	if err != nil {
+		return err
+	}
+	at, err := c.Progress(ctx, plan)
+	if err != nil {
+		return err
+	}
+	other := ""
+	if at.Approver != nil {
+		other = fmt.Sprintf(" But key %d has approved the rest.", *at.Approver)
+	}
+	return out.Result(tx, "From block %d you approve nothing. Of the plan's %s steps, %s have run.%s", tx.Height, amount.Count(len(plan.Steps)), amount.Count(at.Done), other)
+}

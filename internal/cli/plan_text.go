@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/client"
+	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/user/amount"
+)
+
+// planText is some steps of a plan in words. It leaves out nothing that could move money or give a right.
+type planText struct {
+	lines  []string          // one for each operation
+	sums   map[uint16]uint64 // of the transfers and withdrawals, by asset
+	totals []string
+}
+
+func (t planText) summary() string {
+	if len(t.lines) == 1 {
+		return "one operation: " + t.lines[0]
+	} else if len(t.totals) == 0 {
+		return amount.Count(len(t.lines)) + " operations"
+	}
+	return fmt.Sprintf("%s operations, which pay %s in all", amount.Count(len(t.lines)), strings.Join(t.totals, " and "))
+}
+
+// describePlan fails for an operation that it cannot show whole.
+func describePlan(ctx context.Context, c *client.Client, plan *client.Plan, from int) (t planText, _ error) {
+	listed, err := c.Catalog(ctx)
+	if err != nil {
+		return t, err
+	}
+	account, err := c.AccountWithAllKeys(ctx, plan.Account)
+	if err != nil {
+		return t, err
+	}
+	w := planWords{c, plan, account.Keys}
+	t.sums = map[uint16]uint64{}
+	for _, step := range plan.Steps[from:] {
+		for _, op := range step {
+			line := ""
+			if int(op.Asset) < len(listed.Assets) && (int(op.Market) < len(listed.Markets) || op.Kind == frame.CancelAll) {
+				line = w.describe(op)
+			}
+			if op.Kind == frame.Transfer || op.Kind == frame.Withdraw {
+				if t.sums[op.Asset] > math.MaxUint64-op.Amount {
+					return t, usage(fmt.Errorf("the plan pays more of asset %d than can exist", op.Asset))
+				}
+				t.sums[op.Asset] += op.Amount
+			}
+			if t.lines = append(t.lines, line); line == "" {
+				return t, usage(fmt.Errorf("operation %d of the plan, a %s, is of a kind that no command proposes, or names what does not exist", len(t.lines), op.Kind))
+			}
+		}
+	}
+	for _, asset := range slices.Sorted(maps.Keys(t.sums)) {
+		t.totals = append(t.totals, c.FormatAmount(asset, t.sums[asset]))
+	}
+	return t, nil
+}
+
+type planWords struct {
+	*client.Client
+	plan *client.Plan
+	keys []*api.Key
+}
+
+// describe returns "" for an operation that it does not know.
+func (w planWords) describe(op client.Op) string {
+	address, fee := client.Address(op.PublicKey).Checksummed(), ""
+	if op.MaxFee > 0 {
+		fee = ", for a fee of up to " + w.FormatAmount(genesis.BondAsset, op.MaxFee)
+	}
+	switch {
+	case op.Kind == frame.Transfer && op.HasReference():
+		return fmt.Sprintf("pay %s to account %s, as %q%s", w.FormatAmount(op.Asset, op.Amount), client.FormatAccount(op.Account), op.Reference, fee)
+	case op.Kind == frame.Transfer:
+		return fmt.Sprintf("pay %s to account %s", w.FormatAmount(op.Asset, op.Amount), client.FormatAccount(op.Account))
+	case op.Kind == frame.Withdraw:
+		return fmt.Sprintf("withdraw %s to %s, whose key can then spend it alone", w.FormatAmount(op.Asset, op.Amount), address)
+	case op.Kind == frame.AddPayingKey:
+		return fmt.Sprintf("let key %s pay anybody %s%s", address, describeAllowance(w.Client, op.Asset, op.Amount, op.Lots), fee)
+	case op.Kind == frame.AddKey:
+		return fmt.Sprintf("give key %s %s%s", address, rights(&api.Key{TradeOnly: op.TradeOnly, Limited: op.TradeOnly && !op.NoLimit}), fee)
+	case op.Kind == frame.CancelAll && op.Market == client.AllMarkets:
+		return "cancel all orders"
+	case op.Kind == frame.Unguard:
+		return "end the guard, so that each owner can spend everything alone"
+	case op.Kind == frame.Guard && w.key(*w.plan.Approver) != "":
+		return fmt.Sprintf("let any two of %s, %s and key %s spend everything, revoke all other keys, and end all orders%s",
+			w.key(w.plan.Sender), w.key(*w.plan.Approver), address, fee)
+	case w.key(op.Key) == "":
+	case op.Kind == frame.RevokeKey:
+		return "revoke " + w.key(op.Key)
+	case op.Kind == frame.RevokeGrants:
+		return "end the limits and orders of " + w.key(op.Key)
+	case op.Kind == frame.Grant:
+		m, _ := w.MarketInfo(op.Market)
+		return fmt.Sprintf("let %s lose %s in %s against a price of %s, with a position of up to %s, and pay %s in crowd fees", w.key(op.Key),
+			w.FormatAmount(m.Quote, op.Amount), m.Name, w.FormatPrice(op.Market, op.Price), w.FormatLots(op.Market, op.Lots), w.FormatAmount(genesis.BondAsset, op.MaxFee))
+	}
+	return ""
+}
+
+// key returns "" for a number that the account does not have yet, since that could go to any key.
+func (w planWords) key(index uint64) string {
+	if at := slices.IndexFunc(w.keys, func(key *api.Key) bool { return key.Index == index }); at >= 0 {
+		return "key " + checksummed(w.keys[at].PublicKey)
+	}
+	return ""
+}
+
+func describeAllowance(c *client.Client, asset uint16, daily, fees uint64) string {
+	if asset == genesis.BondAsset {
+		return fmt.Sprintf("up to %s a day, fees included", c.FormatAmount(asset, daily))
+	}
+	return fmt.Sprintf("up to %s a day, with up to %s in fees", c.FormatAmount(asset, daily), c.FormatAmount(genesis.BondAsset, fees))
+}

@@ -1,0 +1,72 @@
+import pytest
+from devnet import Bank, Devnet, load
+
+import quayside as q
+
+KEY = q.PrivateKey(b"\1" * 32).public_key
+KINDS = {
+    "p": lambda n: q.transfer(n, q.Amount(0, 100), reference=f"INV-{n}"),
+    "k": lambda _: q.add_paying_key(KEY, q.Amount(1, 500), fees=2),
+    "g": lambda _: q.guard(KEY),
+    "u": lambda _: q.unguard(),
+}
+
+
+@pytest.mark.parametrize("case", load("internal/lab/cases/cases.json")["plans"], ids=lambda case: case["name"])
+def test_a_plan_is_that_of_the_other_clients(case):
+    ids = {"chain_id": "01".ljust(40, "0"), "signing_id": "02".ljust(40, "0"), "account": 3, "sender": 4}
+    terms = q.PlanTerms(
+        **ids, public_key=KEY, approver=case.get("approver"), last_block=900, first_step=2**60, reference_fee=5
+    )
+    operations = [KINDS[kind](n) for n, kind in enumerate(case["operations"] * case["times"])]
+    if "refused" in case:
+        with pytest.raises(q.InputError, match=case["refused"]):
+            q.Plan(terms, operations)
+    else:
+        plan = q.Plan(terms, operations)
+        assert (len(plan.steps), plan.code) == (case["steps"], case["code"])
+
+
+async def test_before_edition_4_no_plan_is_made(bank):
+    with pytest.raises(q.OldRulesError, match="needs edition 4"):
+        await bank.signer.propose(q.unguard())
+
+
+async def test_a_program_guards_its_account_has_its_plans_approved_and_gives_a_clerk_a_limit(tmp_path):
+    async with Devnet(tmp_path, "--draft").started("200ms") as devnet, await q.Client.open(devnet.network) as client:
+        b, c, d = (q.create_key_file(tmp_path / f"{name}.key") for name in ("bob", "cy", "clerk"))
+        a, ann = await (await Bank.found(devnet, client)).open("100 USD")
+        await ann.execute(q.add_key(b.public_key, trade_only=False))
+        bob = await client.signer(b, account=ann.account)
+
+        first = await ann.propose(
+            q.guard(c.public_key), q.add_paying_key(d.public_key, q.Amount(0, 50)), approver=bob.key
+        )
+        with pytest.raises(q.NotTakenError, match="needs the approval of a second key"):
+            await ann.submit(first)
+        with pytest.raises(q.InputError, match="cannot approve"):
+            await ann.approve(first)
+        await bob.approve(first)
+        with pytest.raises(q.InputError, match="only the key that has proposed"):
+            await bob.submit(first)
+        assert len(await ann.submit(first)) == 2
+        assert await ann.submit(first) == []
+        with pytest.raises(q.OutcomeError, match="not_approved"):
+            await ann.execute(q.transfer(0, q.Amount(0, 1)))
+
+        clerk = await client.signer(d, account=ann.account)
+        await clerk.execute(q.transfer(0, q.Amount(0, 30)))
+        with pytest.raises(q.OutcomeError, match="over_limit"):
+            await clerk.execute(q.transfer(0, q.Amount(0, 21)))
+        assert (await client.key(clerk.key)).allowance.spent == 30
+
+        rows = [q.transfer(0, q.Amount(0, 1), reference=f"INV-{n}") for n in range(200)]
+        march = await ann.propose(*rows)
+        (tmp_path / "march.plan").write_text(march.file(a))
+        await devnet.quayside("approve", "--key", "cy.key", "march.plan", "--code", march.code)
+        cy = await client.signer(c, account=ann.account)
+        await ann.execute(*march.step(0, cy.key))
+        rest = await ann.submit(q.Plan(march.terms, rows))
+        assert [op.outcome for step in rest for op in step.operations[1:]] == ["ok"] * 137
+        with pytest.raises(q.NotTakenError, match="has since sent a later plan"):
+            await ann.submit(first)
