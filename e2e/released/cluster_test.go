@@ -186,7 +186,7 @@ func (c *cluster) read(method, request string) (answer any) {
 var passing = []string{
 	"position", "freshness", "lagBlocks", "replayMs", "blocksToFinal", "filled", "orderEvents",
 	"GetTransaction.state", "GetStatement.next", "GetStatement.signingId", "ListBatches.finalBatch", "ListTradingFees.gathered",
-	"trades.id", "trades.timeMs", "lines.fill", "ListTrades.more", "ListTrades.next", "GetWithdrawal.transaction",
+	"trades.id", "trades.timeMs", "lines.fill", "lines.signer", "ListTrades.more", "ListTrades.next", "GetWithdrawal.transaction",
 }
 
 func strip(value any, method, holder string) {
