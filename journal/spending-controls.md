@@ -48,3 +48,11 @@ limit on a frame's overhead (4,046,532 of 4,030,463). Behind `default` the same 
 | 128 guards that seek and add their third key | 1.3 million | 77 |
 | one step of 254 long references | 2.2 million | 370 |
 | paying keys' transfers | 3.5 million | 293 |
+
+A paying key's transfer edits one more cell. `BenchmarkPayingKeys` in `internal/core/execute`, with 1.5 million accounts, gave these medians of
+15 blocks on a busy machine, whose host withheld under 0.1% of its time:
+
+| ns for a payment | by a full key | by a paying key |
+| --- | --- | --- |
+| at first | 309 | 574 |
+| with the scout fetching that cell | 364 | 443 |

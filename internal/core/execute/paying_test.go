@@ -15,7 +15,8 @@ import (
 // BenchmarkPayingKeys times single payments between any two accounts, signed by their first keys and by paying keys in turn.
 func BenchmarkPayingKeys(b *testing.B) {
 	accounts, setup, store := uint64(*benchAccounts), workload.Setup(), state.New()
-	setup.Edition, setup.Room.NewKeys = frame.ControlsEdition, uint32(accounts)
+	setup.Edition, setup.Room = frame.ControlsEdition, exchange.DefaultRoom()
+	setup.Room.NewKeys = uint32(accounts)
 	population := workload.NewPopulation(1, int(accounts))
 	_, err := exchange.Open(store, setup, population.Opening())
 	require.NoError(b, err)
