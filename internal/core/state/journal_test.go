@@ -3,6 +3,7 @@ package state
 import (
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,5 +39,28 @@ func TestATrialChangesNothingAndGivesItsChanges(t *testing.T) {
 		require.Equal(t, after.root(), witness.Root())
 		require.NoError(t, s.Patch(w.Cut().AppendTo(nil)))
 		agree(t, s, after)
+	}
+}
+
+func TestTheKernelPacksTheBytesThatGoDoes(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for _, count := range []int{1, 2, 17, 300, 20_000} {
+		lane, follower := New().Lane(), New()
+		for range count {
+			i := At(random.Uint64N(Regions-1)/7*7, random.Uint64N(1<<random.IntN(19)))
+			for range 1 << random.IntN(9) >> 1 { // so some cells change in every byte, and some sections in none
+				lane.Edit(i)[random.IntN(CellBytes)] ^= 1
+			}
+			if lane.Edit(i); random.IntN(3000) == 0 {
+				lane.Fold()
+			}
+		}
+		wave := lane.Cut()
+		e, plain := wave.edits, journalWriter{}
+		plain.pack(new(keySorter).sort(e.indexes), slices.Clone(e.cells), e.foldEnds(nil))
+		want := plain.close()
+		require.Equal(t, string(want), string(wave.AppendTo(nil)), "%d cells", count)
+		require.NoError(t, follower.Patch(want))
+		require.Equal(t, lane.store.Root(), follower.Root())
 	}
 }

@@ -49,8 +49,8 @@ type Event struct {
 	Kind                  EventKind
 	Reason                Reason
 	Op                    uint8 // which operation of its transaction caused it
-	Asset, Market         uint16
 	Side                  frame.Side
+	Asset, Market         uint16
 	OrderID, OtherOrderID uint32
 	Account, Other        uint64
 	Price, Amount, After  uint64
