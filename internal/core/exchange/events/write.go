@@ -14,6 +14,9 @@ import (
 // EndFrame closes the frame that the transactions since the last belong to.
 func (r *Recorder) EndFrame(verdict Verdict) {
 	if r != nil {
+		if len(r.Frames)%writtenAhead == 0 { // a trial has one for each transaction
+			willWrite(r.Frames)
+		}
 		r.Frames = append(r.Frames, FrameResult{Verdict: verdict, FirstTx: r.frameTx, Txs: len(r.Txs) - r.frameTx})
 		r.frameTx = len(r.Txs)
 	}
