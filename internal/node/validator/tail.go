@@ -17,9 +17,13 @@ func (n *node) keepTail(ctx context.Context) {
 		return
 	}
 	var trimming sync.WaitGroup
+	trimmed := k.Top()
 	defer trimming.Wait()
 	trimming.Go(func() { // a failure is only logged, since a store that lets nothing be deleted loses no block by that
-		k.repeat(ctx, &k.trimming, nil, "the archive keeps a second copy of old blocks, under tail/", k.Trim)
+		k.repeat(ctx, &k.trimming, nil, "the archive keeps a second copy of old blocks, under tail/", func(ctx context.Context) (err error) {
+			trimmed, err = k.Trim(ctx, trimmed)
+			return err
+		})
 	})
 	tail, found := k.Tail(), false
 	k.repeat(ctx, &k.copying, nil, "a restore would lose this node's recent blocks", func(ctx context.Context) error {

@@ -33,26 +33,30 @@ func (s *Store) Newest(ctx context.Context, from, through uint64, own func(heigh
 	return 0, nil
 }
 
-// Trim removes the tail's files for the whole spans that the catalog lists, from the highest down to one that is gone already.
+// Trim removes the tail's files for the whole spans that the catalog lists, from the highest down to one that is gone already
+// and ends by the block trimmed. A tail that was behind has skipped some. It returns the block through which it has looked.
 // In an archive that nodes share, one node's volume stands for all their files.
-func (s *Store) Trim(ctx context.Context) error {
-	tail := s.Tail()
-	for end := (s.Top() + 1) / s.Span * s.Span; end > 0; end -= s.Span {
+func (s *Store) Trim(ctx context.Context, trimmed uint64) (through uint64, _ error) {
+	tail, top := s.Tail(), (s.Top()+1)/s.Span*s.Span
+	for end := top; end > 0; end -= s.Span {
 		files, err := s.Archive.ListAll(ctx, tail.dirOf(end-1))
-		if err != nil || len(files) == 0 {
-			return err
+		if err != nil {
+			return trimmed, err
+		}
+		if len(files) == 0 && end-1 <= trimmed {
+			break
 		}
 		if from, err := s.RunBelow(end); err != nil || from > s.SpanStart(end-1) {
-			return err
+			return trimmed, err
 		}
 		for _, f := range files {
 			if _, ours := tail.parse(f); !ours {
 				continue
 			}
 			if err := s.Archive.Remove(ctx, f); err != nil {
-				return err
+				return trimmed, err
 			}
 		}
 	}
-	return nil
+	return max(top, 1) - 1, nil
 }
