@@ -85,7 +85,7 @@ func TestACatalogOfManyPagesSurvivesAPowerLoss(t *testing.T) {
 }
 
 func FuzzVolumeName(f *testing.F) {
-	s := &Store{prefix: "chain"}
+	s := &Store{dirBlocks: dirBlocks, prefix: "chain"}
 	f.Add(s.File(Volume{First: 1000, Last: 1999, FirstChunk: 3, LastChunk: 9}).Name)
 	f.Fuzz(func(t *testing.T, name string) {
 		if v, ok := s.parse(archive.File{Name: name}); ok {
