@@ -7966,7 +7966,9 @@ type BlockSummary struct {
 	LagBlocks uint64 `protobuf:"varint,17,opt,name=lag_blocks,json=lagBlocks,proto3" json:"lag_blocks,omitempty"`
 	ReplayMs  uint32 `protobuf:"varint,18,opt,name=replay_ms,json=replayMs,proto3" json:"replay_ms,omitempty"`
 	// How many items of the ledger's inbox are in the posted order after it.
-	InboxPlaced   uint64 `protobuf:"varint,30,opt,name=inbox_placed,json=inboxPlaced,proto3" json:"inbox_placed,omitempty"`
+	InboxPlaced uint64 `protobuf:"varint,30,opt,name=inbox_placed,json=inboxPlaced,proto3" json:"inbox_placed,omitempty"`
+	// From edition 4, the heights that its transactions ran at, in order. It is empty if that was the block's own, after one first frame.
+	Clocks        []*BlockClock `protobuf:"bytes,31,rep,name=clocks,proto3" json:"clocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8134,6 +8136,77 @@ func (x *BlockSummary) GetInboxPlaced() uint64 {
 	return 0
 }
 
+func (x *BlockSummary) GetClocks() []*BlockClock {
+	if x != nil {
+		return x.Clocks
+	}
+	return nil
+}
+
+// BlockClock holds from a transaction until the block's next BlockClock.
+type BlockClock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That transaction's number.
+	Transaction uint64 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// What last blocks were compared with. It is the block's height, or at most 9 more.
+	Clock uint64 `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	// From here on, all accounts and keys that were made earlier could be named.
+	First         bool `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockClock) Reset() {
+	*x = BlockClock{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockClock) ProtoMessage() {}
+
+func (x *BlockClock) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockClock.ProtoReflect.Descriptor instead.
+func (*BlockClock) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{83}
+}
+
+func (x *BlockClock) GetTransaction() uint64 {
+	if x != nil {
+		return x.Transaction
+	}
+	return 0
+}
+
+func (x *BlockClock) GetClock() uint64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *BlockClock) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
+}
+
 type ListBatchesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first batch. 0 means the latest `limit` batches.
@@ -8155,7 +8228,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8167,7 +8240,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8180,7 +8253,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{83}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ListBatchesRequest) GetFrom() uint64 {
@@ -8242,7 +8315,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8254,7 +8327,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8267,7 +8340,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{84}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListBatchesResponse) GetPosition() *Position {
@@ -8345,7 +8418,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8357,7 +8430,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8370,7 +8443,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{85}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Batch) GetNumber() uint64 {
@@ -8530,7 +8603,7 @@ type RootClaim struct {
 
 func (x *RootClaim) Reset() {
 	*x = RootClaim{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8542,7 +8615,7 @@ func (x *RootClaim) String() string {
 func (*RootClaim) ProtoMessage() {}
 
 func (x *RootClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8555,7 +8628,7 @@ func (x *RootClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootClaim.ProtoReflect.Descriptor instead.
 func (*RootClaim) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{86}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *RootClaim) GetRoot() string {
@@ -8621,7 +8694,7 @@ type GetDisputeRequest struct {
 
 func (x *GetDisputeRequest) Reset() {
 	*x = GetDisputeRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8633,7 +8706,7 @@ func (x *GetDisputeRequest) String() string {
 func (*GetDisputeRequest) ProtoMessage() {}
 
 func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8646,7 +8719,7 @@ func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeRequest.ProtoReflect.Descriptor instead.
 func (*GetDisputeRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{87}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *GetDisputeRequest) GetBatch() uint64 {
@@ -8717,7 +8790,7 @@ type GetDisputeResponse struct {
 
 func (x *GetDisputeResponse) Reset() {
 	*x = GetDisputeResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8729,7 +8802,7 @@ func (x *GetDisputeResponse) String() string {
 func (*GetDisputeResponse) ProtoMessage() {}
 
 func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8742,7 +8815,7 @@ func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeResponse.ProtoReflect.Descriptor instead.
 func (*GetDisputeResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{88}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *GetDisputeResponse) GetPosition() *Position {
@@ -8910,7 +8983,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8922,7 +8995,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8935,7 +9008,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{89}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -9000,7 +9073,7 @@ type Rival struct {
 
 func (x *Rival) Reset() {
 	*x = Rival{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9012,7 +9085,7 @@ func (x *Rival) String() string {
 func (*Rival) ProtoMessage() {}
 
 func (x *Rival) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9025,7 +9098,7 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rival.ProtoReflect.Descriptor instead.
 func (*Rival) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{90}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Rival) GetStake() uint64 {
@@ -9159,7 +9232,7 @@ type Duel struct {
 
 func (x *Duel) Reset() {
 	*x = Duel{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9171,7 +9244,7 @@ func (x *Duel) String() string {
 func (*Duel) ProtoMessage() {}
 
 func (x *Duel) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9184,7 +9257,7 @@ func (x *Duel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duel.ProtoReflect.Descriptor instead.
 func (*Duel) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{91}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Duel) GetNumber() uint64 {
@@ -9321,7 +9394,7 @@ type Narrowing struct {
 
 func (x *Narrowing) Reset() {
 	*x = Narrowing{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9333,7 +9406,7 @@ func (x *Narrowing) String() string {
 func (*Narrowing) ProtoMessage() {}
 
 func (x *Narrowing) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9346,7 +9419,7 @@ func (x *Narrowing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Narrowing.ProtoReflect.Descriptor instead.
 func (*Narrowing) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{92}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Narrowing) GetHeight() uint64 {
@@ -9410,7 +9483,7 @@ type DecidingStep struct {
 
 func (x *DecidingStep) Reset() {
 	*x = DecidingStep{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9422,7 +9495,7 @@ func (x *DecidingStep) String() string {
 func (*DecidingStep) ProtoMessage() {}
 
 func (x *DecidingStep) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9435,7 +9508,7 @@ func (x *DecidingStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidingStep.ProtoReflect.Descriptor instead.
 func (*DecidingStep) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{93}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *DecidingStep) GetPosition() uint64 {
@@ -9524,7 +9597,7 @@ type GetEscrowRequest struct {
 
 func (x *GetEscrowRequest) Reset() {
 	*x = GetEscrowRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9536,7 +9609,7 @@ func (x *GetEscrowRequest) String() string {
 func (*GetEscrowRequest) ProtoMessage() {}
 
 func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9549,7 +9622,7 @@ func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowRequest.ProtoReflect.Descriptor instead.
 func (*GetEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{94}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *GetEscrowRequest) GetAtLeast() *Position {
@@ -9574,7 +9647,7 @@ type GetEscrowResponse struct {
 
 func (x *GetEscrowResponse) Reset() {
 	*x = GetEscrowResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9586,7 +9659,7 @@ func (x *GetEscrowResponse) String() string {
 func (*GetEscrowResponse) ProtoMessage() {}
 
 func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9599,7 +9672,7 @@ func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowResponse.ProtoReflect.Descriptor instead.
 func (*GetEscrowResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{95}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *GetEscrowResponse) GetPosition() *Position {
@@ -9657,7 +9730,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9669,7 +9742,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9682,7 +9755,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{96}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Escrow) GetAsset() uint32 {
@@ -9728,7 +9801,7 @@ type WatchTransactionsRequest struct {
 
 func (x *WatchTransactionsRequest) Reset() {
 	*x = WatchTransactionsRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[97]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9740,7 +9813,7 @@ func (x *WatchTransactionsRequest) String() string {
 func (*WatchTransactionsRequest) ProtoMessage() {}
 
 func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[97]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9753,7 +9826,7 @@ func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{97}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *WatchTransactionsRequest) GetFrom() uint64 {
@@ -9793,7 +9866,7 @@ type WatchTransactionsResponse struct {
 
 func (x *WatchTransactionsResponse) Reset() {
 	*x = WatchTransactionsResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[98]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9805,7 +9878,7 @@ func (x *WatchTransactionsResponse) String() string {
 func (*WatchTransactionsResponse) ProtoMessage() {}
 
 func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[98]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9818,7 +9891,7 @@ func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{98}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *WatchTransactionsResponse) GetNext() uint64 {
@@ -9868,7 +9941,7 @@ type WatchOutcomesRequest struct {
 
 func (x *WatchOutcomesRequest) Reset() {
 	*x = WatchOutcomesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[99]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9880,7 +9953,7 @@ func (x *WatchOutcomesRequest) String() string {
 func (*WatchOutcomesRequest) ProtoMessage() {}
 
 func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[99]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9893,7 +9966,7 @@ func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{99}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *WatchOutcomesRequest) GetFrom() uint64 {
@@ -9949,7 +10022,7 @@ type WatchOutcomesResponse struct {
 
 func (x *WatchOutcomesResponse) Reset() {
 	*x = WatchOutcomesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[100]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9961,7 +10034,7 @@ func (x *WatchOutcomesResponse) String() string {
 func (*WatchOutcomesResponse) ProtoMessage() {}
 
 func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[100]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9974,7 +10047,7 @@ func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{100}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *WatchOutcomesResponse) GetNext() uint64 {
@@ -10088,7 +10161,7 @@ type WatchTradesRequest struct {
 
 func (x *WatchTradesRequest) Reset() {
 	*x = WatchTradesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[101]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10100,7 +10173,7 @@ func (x *WatchTradesRequest) String() string {
 func (*WatchTradesRequest) ProtoMessage() {}
 
 func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[101]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10113,7 +10186,7 @@ func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesRequest.ProtoReflect.Descriptor instead.
 func (*WatchTradesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{101}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *WatchTradesRequest) GetFrom() uint64 {
@@ -10157,7 +10230,7 @@ type WatchTradesResponse struct {
 
 func (x *WatchTradesResponse) Reset() {
 	*x = WatchTradesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[102]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10169,7 +10242,7 @@ func (x *WatchTradesResponse) String() string {
 func (*WatchTradesResponse) ProtoMessage() {}
 
 func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[102]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10182,7 +10255,7 @@ func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesResponse.ProtoReflect.Descriptor instead.
 func (*WatchTradesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{102}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *WatchTradesResponse) GetNext() uint64 {
@@ -10234,7 +10307,7 @@ type WatchOrdersRequest struct {
 
 func (x *WatchOrdersRequest) Reset() {
 	*x = WatchOrdersRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[103]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10246,7 +10319,7 @@ func (x *WatchOrdersRequest) String() string {
 func (*WatchOrdersRequest) ProtoMessage() {}
 
 func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[103]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10259,7 +10332,7 @@ func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersRequest.ProtoReflect.Descriptor instead.
 func (*WatchOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{103}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *WatchOrdersRequest) GetFrom() uint64 {
@@ -10308,7 +10381,7 @@ type WatchOrdersResponse struct {
 
 func (x *WatchOrdersResponse) Reset() {
 	*x = WatchOrdersResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[104]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10320,7 +10393,7 @@ func (x *WatchOrdersResponse) String() string {
 func (*WatchOrdersResponse) ProtoMessage() {}
 
 func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[104]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10333,7 +10406,7 @@ func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersResponse.ProtoReflect.Descriptor instead.
 func (*WatchOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{104}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *WatchOrdersResponse) GetNext() uint64 {
@@ -10394,7 +10467,7 @@ type WatchBookRequest struct {
 
 func (x *WatchBookRequest) Reset() {
 	*x = WatchBookRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[105]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10406,7 +10479,7 @@ func (x *WatchBookRequest) String() string {
 func (*WatchBookRequest) ProtoMessage() {}
 
 func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[105]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10419,7 +10492,7 @@ func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookRequest.ProtoReflect.Descriptor instead.
 func (*WatchBookRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{105}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *WatchBookRequest) GetFrom() uint64 {
@@ -10473,7 +10546,7 @@ type WatchBookResponse struct {
 
 func (x *WatchBookResponse) Reset() {
 	*x = WatchBookResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[106]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10485,7 +10558,7 @@ func (x *WatchBookResponse) String() string {
 func (*WatchBookResponse) ProtoMessage() {}
 
 func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[106]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10498,7 +10571,7 @@ func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookResponse.ProtoReflect.Descriptor instead.
 func (*WatchBookResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{106}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *WatchBookResponse) GetNext() uint64 {
@@ -10555,7 +10628,7 @@ type LevelChange struct {
 
 func (x *LevelChange) Reset() {
 	*x = LevelChange{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[107]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10567,7 +10640,7 @@ func (x *LevelChange) String() string {
 func (*LevelChange) ProtoMessage() {}
 
 func (x *LevelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[107]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10580,7 +10653,7 @@ func (x *LevelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LevelChange.ProtoReflect.Descriptor instead.
 func (*LevelChange) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{107}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *LevelChange) GetSide() OrderSide {
@@ -10615,7 +10688,7 @@ type WatchPaymentsRequest struct {
 
 func (x *WatchPaymentsRequest) Reset() {
 	*x = WatchPaymentsRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[108]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10627,7 +10700,7 @@ func (x *WatchPaymentsRequest) String() string {
 func (*WatchPaymentsRequest) ProtoMessage() {}
 
 func (x *WatchPaymentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[108]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10640,7 +10713,7 @@ func (x *WatchPaymentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPaymentsRequest.ProtoReflect.Descriptor instead.
 func (*WatchPaymentsRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{108}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *WatchPaymentsRequest) GetFrom() uint64 {
@@ -10678,7 +10751,7 @@ type WatchPaymentsResponse struct {
 
 func (x *WatchPaymentsResponse) Reset() {
 	*x = WatchPaymentsResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[109]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10690,7 +10763,7 @@ func (x *WatchPaymentsResponse) String() string {
 func (*WatchPaymentsResponse) ProtoMessage() {}
 
 func (x *WatchPaymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[109]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10703,7 +10776,7 @@ func (x *WatchPaymentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPaymentsResponse.ProtoReflect.Descriptor instead.
 func (*WatchPaymentsResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{109}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *WatchPaymentsResponse) GetNext() uint64 {
@@ -10757,7 +10830,7 @@ type WatchBlocksRequest struct {
 
 func (x *WatchBlocksRequest) Reset() {
 	*x = WatchBlocksRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[110]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10769,7 +10842,7 @@ func (x *WatchBlocksRequest) String() string {
 func (*WatchBlocksRequest) ProtoMessage() {}
 
 func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[110]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10782,7 +10855,7 @@ func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksRequest.ProtoReflect.Descriptor instead.
 func (*WatchBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{110}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *WatchBlocksRequest) GetAfterHeight() uint64 {
@@ -10845,7 +10918,7 @@ type WatchBlocksResponse struct {
 
 func (x *WatchBlocksResponse) Reset() {
 	*x = WatchBlocksResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[111]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10857,7 +10930,7 @@ func (x *WatchBlocksResponse) String() string {
 func (*WatchBlocksResponse) ProtoMessage() {}
 
 func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[111]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10870,7 +10943,7 @@ func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksResponse.ProtoReflect.Descriptor instead.
 func (*WatchBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{111}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *WatchBlocksResponse) GetNext() uint64 {
@@ -10976,7 +11049,7 @@ type BlockEvents struct {
 
 func (x *BlockEvents) Reset() {
 	*x = BlockEvents{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[112]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10988,7 +11061,7 @@ func (x *BlockEvents) String() string {
 func (*BlockEvents) ProtoMessage() {}
 
 func (x *BlockEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[112]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11001,7 +11074,7 @@ func (x *BlockEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockEvents.ProtoReflect.Descriptor instead.
 func (*BlockEvents) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{112}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *BlockEvents) GetTrades() []*Trade {
@@ -11029,7 +11102,7 @@ type EncodedAccountEvents struct {
 
 func (x *EncodedAccountEvents) Reset() {
 	*x = EncodedAccountEvents{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[113]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11041,7 +11114,7 @@ func (x *EncodedAccountEvents) String() string {
 func (*EncodedAccountEvents) ProtoMessage() {}
 
 func (x *EncodedAccountEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[113]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11054,7 +11127,7 @@ func (x *EncodedAccountEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedAccountEvents.ProtoReflect.Descriptor instead.
 func (*EncodedAccountEvents) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{113}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *EncodedAccountEvents) GetAccount() uint64 {
@@ -11083,7 +11156,7 @@ type AccountEvents struct {
 
 func (x *AccountEvents) Reset() {
 	*x = AccountEvents{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[114]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11095,7 +11168,7 @@ func (x *AccountEvents) String() string {
 func (*AccountEvents) ProtoMessage() {}
 
 func (x *AccountEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[114]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11108,7 +11181,7 @@ func (x *AccountEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountEvents.ProtoReflect.Descriptor instead.
 func (*AccountEvents) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{114}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *AccountEvents) GetOrderEvents() []*OrderEvent {
@@ -11135,7 +11208,7 @@ type BookChanges struct {
 
 func (x *BookChanges) Reset() {
 	*x = BookChanges{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[115]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11147,7 +11220,7 @@ func (x *BookChanges) String() string {
 func (*BookChanges) ProtoMessage() {}
 
 func (x *BookChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[115]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11160,7 +11233,7 @@ func (x *BookChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookChanges.ProtoReflect.Descriptor instead.
 func (*BookChanges) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{115}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *BookChanges) GetMarket() uint32 {
@@ -11190,7 +11263,7 @@ type MarketCandle struct {
 
 func (x *MarketCandle) Reset() {
 	*x = MarketCandle{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[116]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11202,7 +11275,7 @@ func (x *MarketCandle) String() string {
 func (*MarketCandle) ProtoMessage() {}
 
 func (x *MarketCandle) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[116]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11215,7 +11288,7 @@ func (x *MarketCandle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketCandle.ProtoReflect.Descriptor instead.
 func (*MarketCandle) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{116}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *MarketCandle) GetMarket() uint32 {
@@ -11249,7 +11322,7 @@ type DownloadSnapshotRequest struct {
 
 func (x *DownloadSnapshotRequest) Reset() {
 	*x = DownloadSnapshotRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[117]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11261,7 +11334,7 @@ func (x *DownloadSnapshotRequest) String() string {
 func (*DownloadSnapshotRequest) ProtoMessage() {}
 
 func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[117]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11274,7 +11347,7 @@ func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{117}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *DownloadSnapshotRequest) GetRecent() bool {
@@ -11294,7 +11367,7 @@ type DownloadSnapshotResponse struct {
 
 func (x *DownloadSnapshotResponse) Reset() {
 	*x = DownloadSnapshotResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[118]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11306,7 +11379,7 @@ func (x *DownloadSnapshotResponse) String() string {
 func (*DownloadSnapshotResponse) ProtoMessage() {}
 
 func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[118]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11319,7 +11392,7 @@ func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{118}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *DownloadSnapshotResponse) GetData() []byte {
@@ -12030,7 +12103,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\x12ListBlocksResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x121\n" +
-	"\x06blocks\x18\x03 \x03(\v2\x19.quayside.v1.BlockSummaryR\x06blocks\"\xed\x04\n" +
+	"\x06blocks\x18\x03 \x03(\v2\x19.quayside.v1.BlockSummaryR\x06blocks\"\x9e\x05\n" +
 	"\fBlockSummary\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1d\n" +
@@ -12058,7 +12131,13 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"lag_blocks\x18\x11 \x01(\x04R\tlagBlocks\x12\x1b\n" +
 	"\treplay_ms\x18\x12 \x01(\rR\breplayMs\x12!\n" +
-	"\finbox_placed\x18\x1e \x01(\x04R\vinboxPlaced\"\xc0\x01\n" +
+	"\finbox_placed\x18\x1e \x01(\x04R\vinboxPlaced\x12/\n" +
+	"\x06clocks\x18\x1f \x03(\v2\x17.quayside.v1.BlockClockR\x06clocks\"Z\n" +
+	"\n" +
+	"BlockClock\x12 \n" +
+	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x14\n" +
+	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\bR\x05first\"\xc0\x01\n" +
 	"\x12ListBatchesRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x120\n" +
@@ -12470,7 +12549,7 @@ func file_quayside_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_quayside_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 119)
+var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 120)
 var file_quayside_v1_verifier_proto_goTypes = []any{
 	(PostedState)(0),                  // 0: quayside.v1.PostedState
 	(Verdict)(0),                      // 1: quayside.v1.Verdict
@@ -12563,42 +12642,43 @@ var file_quayside_v1_verifier_proto_goTypes = []any{
 	(*ListBlocksRequest)(nil),         // 88: quayside.v1.ListBlocksRequest
 	(*ListBlocksResponse)(nil),        // 89: quayside.v1.ListBlocksResponse
 	(*BlockSummary)(nil),              // 90: quayside.v1.BlockSummary
-	(*ListBatchesRequest)(nil),        // 91: quayside.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),       // 92: quayside.v1.ListBatchesResponse
-	(*Batch)(nil),                     // 93: quayside.v1.Batch
-	(*RootClaim)(nil),                 // 94: quayside.v1.RootClaim
-	(*GetDisputeRequest)(nil),         // 95: quayside.v1.GetDisputeRequest
-	(*GetDisputeResponse)(nil),        // 96: quayside.v1.GetDisputeResponse
-	(*Round)(nil),                     // 97: quayside.v1.Round
-	(*Rival)(nil),                     // 98: quayside.v1.Rival
-	(*Duel)(nil),                      // 99: quayside.v1.Duel
-	(*Narrowing)(nil),                 // 100: quayside.v1.Narrowing
-	(*DecidingStep)(nil),              // 101: quayside.v1.DecidingStep
-	(*GetEscrowRequest)(nil),          // 102: quayside.v1.GetEscrowRequest
-	(*GetEscrowResponse)(nil),         // 103: quayside.v1.GetEscrowResponse
-	(*Escrow)(nil),                    // 104: quayside.v1.Escrow
-	(*WatchTransactionsRequest)(nil),  // 105: quayside.v1.WatchTransactionsRequest
-	(*WatchTransactionsResponse)(nil), // 106: quayside.v1.WatchTransactionsResponse
-	(*WatchOutcomesRequest)(nil),      // 107: quayside.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil),     // 108: quayside.v1.WatchOutcomesResponse
-	(*WatchTradesRequest)(nil),        // 109: quayside.v1.WatchTradesRequest
-	(*WatchTradesResponse)(nil),       // 110: quayside.v1.WatchTradesResponse
-	(*WatchOrdersRequest)(nil),        // 111: quayside.v1.WatchOrdersRequest
-	(*WatchOrdersResponse)(nil),       // 112: quayside.v1.WatchOrdersResponse
-	(*WatchBookRequest)(nil),          // 113: quayside.v1.WatchBookRequest
-	(*WatchBookResponse)(nil),         // 114: quayside.v1.WatchBookResponse
-	(*LevelChange)(nil),               // 115: quayside.v1.LevelChange
-	(*WatchPaymentsRequest)(nil),      // 116: quayside.v1.WatchPaymentsRequest
-	(*WatchPaymentsResponse)(nil),     // 117: quayside.v1.WatchPaymentsResponse
-	(*WatchBlocksRequest)(nil),        // 118: quayside.v1.WatchBlocksRequest
-	(*WatchBlocksResponse)(nil),       // 119: quayside.v1.WatchBlocksResponse
-	(*BlockEvents)(nil),               // 120: quayside.v1.BlockEvents
-	(*EncodedAccountEvents)(nil),      // 121: quayside.v1.EncodedAccountEvents
-	(*AccountEvents)(nil),             // 122: quayside.v1.AccountEvents
-	(*BookChanges)(nil),               // 123: quayside.v1.BookChanges
-	(*MarketCandle)(nil),              // 124: quayside.v1.MarketCandle
-	(*DownloadSnapshotRequest)(nil),   // 125: quayside.v1.DownloadSnapshotRequest
-	(*DownloadSnapshotResponse)(nil),  // 126: quayside.v1.DownloadSnapshotResponse
+	(*BlockClock)(nil),                // 91: quayside.v1.BlockClock
+	(*ListBatchesRequest)(nil),        // 92: quayside.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),       // 93: quayside.v1.ListBatchesResponse
+	(*Batch)(nil),                     // 94: quayside.v1.Batch
+	(*RootClaim)(nil),                 // 95: quayside.v1.RootClaim
+	(*GetDisputeRequest)(nil),         // 96: quayside.v1.GetDisputeRequest
+	(*GetDisputeResponse)(nil),        // 97: quayside.v1.GetDisputeResponse
+	(*Round)(nil),                     // 98: quayside.v1.Round
+	(*Rival)(nil),                     // 99: quayside.v1.Rival
+	(*Duel)(nil),                      // 100: quayside.v1.Duel
+	(*Narrowing)(nil),                 // 101: quayside.v1.Narrowing
+	(*DecidingStep)(nil),              // 102: quayside.v1.DecidingStep
+	(*GetEscrowRequest)(nil),          // 103: quayside.v1.GetEscrowRequest
+	(*GetEscrowResponse)(nil),         // 104: quayside.v1.GetEscrowResponse
+	(*Escrow)(nil),                    // 105: quayside.v1.Escrow
+	(*WatchTransactionsRequest)(nil),  // 106: quayside.v1.WatchTransactionsRequest
+	(*WatchTransactionsResponse)(nil), // 107: quayside.v1.WatchTransactionsResponse
+	(*WatchOutcomesRequest)(nil),      // 108: quayside.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),     // 109: quayside.v1.WatchOutcomesResponse
+	(*WatchTradesRequest)(nil),        // 110: quayside.v1.WatchTradesRequest
+	(*WatchTradesResponse)(nil),       // 111: quayside.v1.WatchTradesResponse
+	(*WatchOrdersRequest)(nil),        // 112: quayside.v1.WatchOrdersRequest
+	(*WatchOrdersResponse)(nil),       // 113: quayside.v1.WatchOrdersResponse
+	(*WatchBookRequest)(nil),          // 114: quayside.v1.WatchBookRequest
+	(*WatchBookResponse)(nil),         // 115: quayside.v1.WatchBookResponse
+	(*LevelChange)(nil),               // 116: quayside.v1.LevelChange
+	(*WatchPaymentsRequest)(nil),      // 117: quayside.v1.WatchPaymentsRequest
+	(*WatchPaymentsResponse)(nil),     // 118: quayside.v1.WatchPaymentsResponse
+	(*WatchBlocksRequest)(nil),        // 119: quayside.v1.WatchBlocksRequest
+	(*WatchBlocksResponse)(nil),       // 120: quayside.v1.WatchBlocksResponse
+	(*BlockEvents)(nil),               // 121: quayside.v1.BlockEvents
+	(*EncodedAccountEvents)(nil),      // 122: quayside.v1.EncodedAccountEvents
+	(*AccountEvents)(nil),             // 123: quayside.v1.AccountEvents
+	(*BookChanges)(nil),               // 124: quayside.v1.BookChanges
+	(*MarketCandle)(nil),              // 125: quayside.v1.MarketCandle
+	(*DownloadSnapshotRequest)(nil),   // 126: quayside.v1.DownloadSnapshotRequest
+	(*DownloadSnapshotResponse)(nil),  // 127: quayside.v1.DownloadSnapshotResponse
 }
 var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	8,   // 0: quayside.v1.HistoryRange.from:type_name -> quayside.v1.Position
@@ -12728,129 +12808,130 @@ var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	8,   // 124: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
 	10,  // 125: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
 	90,  // 126: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
-	8,   // 127: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 128: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
-	10,  // 129: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
-	93,  // 130: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
-	0,   // 131: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
-	94,  // 132: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
-	14,  // 133: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
-	1,   // 134: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
-	6,   // 135: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
-	8,   // 136: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 137: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
-	10,  // 138: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
-	93,  // 139: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
-	98,  // 140: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
-	99,  // 141: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
-	97,  // 142: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
-	1,   // 143: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
-	7,   // 144: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
-	100, // 145: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
-	7,   // 146: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
-	101, // 147: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
-	8,   // 148: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 149: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
-	10,  // 150: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
-	104, // 151: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
-	10,  // 152: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
-	70,  // 153: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
-	10,  // 154: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
-	10,  // 155: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	72,  // 156: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
-	10,  // 157: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
-	41,  // 158: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
-	10,  // 159: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
-	115, // 160: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
-	2,   // 161: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
-	10,  // 162: quayside.v1.WatchPaymentsResponse.freshness:type_name -> quayside.v1.Freshness
-	76,  // 163: quayside.v1.WatchPaymentsResponse.lines:type_name -> quayside.v1.StatementLine
-	10,  // 164: quayside.v1.WatchBlocksResponse.freshness:type_name -> quayside.v1.Freshness
-	123, // 165: quayside.v1.WatchBlocksResponse.books:type_name -> quayside.v1.BookChanges
-	41,  // 166: quayside.v1.WatchBlocksResponse.ended:type_name -> quayside.v1.OrderEvent
-	87,  // 167: quayside.v1.WatchBlocksResponse.tickers:type_name -> quayside.v1.Ticker
-	124, // 168: quayside.v1.WatchBlocksResponse.candles:type_name -> quayside.v1.MarketCandle
-	72,  // 169: quayside.v1.BlockEvents.trades:type_name -> quayside.v1.Trade
-	121, // 170: quayside.v1.BlockEvents.accounts:type_name -> quayside.v1.EncodedAccountEvents
-	41,  // 171: quayside.v1.AccountEvents.order_events:type_name -> quayside.v1.OrderEvent
-	76,  // 172: quayside.v1.AccountEvents.payments:type_name -> quayside.v1.StatementLine
-	115, // 173: quayside.v1.BookChanges.changes:type_name -> quayside.v1.LevelChange
-	82,  // 174: quayside.v1.MarketCandle.candle:type_name -> quayside.v1.Candle
-	11,  // 175: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
-	15,  // 176: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
-	19,  // 177: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
-	21,  // 178: quayside.v1.VerifierService.GetAccounts:input_type -> quayside.v1.GetAccountsRequest
-	28,  // 179: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
-	30,  // 180: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
-	32,  // 181: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
-	35,  // 182: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
-	38,  // 183: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
-	45,  // 184: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
-	42,  // 185: quayside.v1.VerifierService.ListTradingFees:input_type -> quayside.v1.ListTradingFeesRequest
-	48,  // 186: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
-	64,  // 187: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
-	67,  // 188: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
-	73,  // 189: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
-	78,  // 190: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
-	80,  // 191: quayside.v1.VerifierService.GetOrder:input_type -> quayside.v1.GetOrderRequest
-	85,  // 192: quayside.v1.VerifierService.ListTickers:input_type -> quayside.v1.ListTickersRequest
-	83,  // 193: quayside.v1.VerifierService.ListCandles:input_type -> quayside.v1.ListCandlesRequest
-	52,  // 194: quayside.v1.VerifierService.QuoteWithdrawal:input_type -> quayside.v1.QuoteWithdrawalRequest
-	55,  // 195: quayside.v1.VerifierService.OfferSale:input_type -> quayside.v1.OfferSaleRequest
-	59,  // 196: quayside.v1.VerifierService.PostTerms:input_type -> quayside.v1.PostTermsRequest
-	61,  // 197: quayside.v1.VerifierService.CheckPurchase:input_type -> quayside.v1.CheckPurchaseRequest
-	88,  // 198: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
-	91,  // 199: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
-	95,  // 200: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
-	102, // 201: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
-	105, // 202: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
-	107, // 203: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
-	109, // 204: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
-	111, // 205: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
-	113, // 206: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
-	116, // 207: quayside.v1.VerifierService.WatchPayments:input_type -> quayside.v1.WatchPaymentsRequest
-	118, // 208: quayside.v1.VerifierService.WatchBlocks:input_type -> quayside.v1.WatchBlocksRequest
-	125, // 209: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
-	12,  // 210: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
-	16,  // 211: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
-	20,  // 212: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
-	22,  // 213: quayside.v1.VerifierService.GetAccounts:output_type -> quayside.v1.GetAccountsResponse
-	29,  // 214: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
-	31,  // 215: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
-	33,  // 216: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
-	36,  // 217: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
-	39,  // 218: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
-	46,  // 219: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
-	43,  // 220: quayside.v1.VerifierService.ListTradingFees:output_type -> quayside.v1.ListTradingFeesResponse
-	49,  // 221: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
-	65,  // 222: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
-	69,  // 223: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
-	74,  // 224: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
-	79,  // 225: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
-	81,  // 226: quayside.v1.VerifierService.GetOrder:output_type -> quayside.v1.GetOrderResponse
-	86,  // 227: quayside.v1.VerifierService.ListTickers:output_type -> quayside.v1.ListTickersResponse
-	84,  // 228: quayside.v1.VerifierService.ListCandles:output_type -> quayside.v1.ListCandlesResponse
-	53,  // 229: quayside.v1.VerifierService.QuoteWithdrawal:output_type -> quayside.v1.QuoteWithdrawalResponse
-	56,  // 230: quayside.v1.VerifierService.OfferSale:output_type -> quayside.v1.OfferSaleResponse
-	60,  // 231: quayside.v1.VerifierService.PostTerms:output_type -> quayside.v1.PostTermsResponse
-	62,  // 232: quayside.v1.VerifierService.CheckPurchase:output_type -> quayside.v1.CheckPurchaseResponse
-	89,  // 233: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
-	92,  // 234: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
-	96,  // 235: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
-	103, // 236: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
-	106, // 237: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
-	108, // 238: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
-	110, // 239: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
-	112, // 240: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
-	114, // 241: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
-	117, // 242: quayside.v1.VerifierService.WatchPayments:output_type -> quayside.v1.WatchPaymentsResponse
-	119, // 243: quayside.v1.VerifierService.WatchBlocks:output_type -> quayside.v1.WatchBlocksResponse
-	126, // 244: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
-	210, // [210:245] is the sub-list for method output_type
-	175, // [175:210] is the sub-list for method input_type
-	175, // [175:175] is the sub-list for extension type_name
-	175, // [175:175] is the sub-list for extension extendee
-	0,   // [0:175] is the sub-list for field type_name
+	91,  // 127: quayside.v1.BlockSummary.clocks:type_name -> quayside.v1.BlockClock
+	8,   // 128: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 129: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
+	10,  // 130: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
+	94,  // 131: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
+	0,   // 132: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
+	95,  // 133: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
+	14,  // 134: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
+	1,   // 135: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
+	6,   // 136: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
+	8,   // 137: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 138: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
+	10,  // 139: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
+	94,  // 140: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
+	99,  // 141: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
+	100, // 142: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
+	98,  // 143: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
+	1,   // 144: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
+	7,   // 145: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
+	101, // 146: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
+	7,   // 147: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
+	102, // 148: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
+	8,   // 149: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 150: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
+	10,  // 151: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
+	105, // 152: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
+	10,  // 153: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
+	70,  // 154: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
+	10,  // 155: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
+	10,  // 156: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	72,  // 157: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
+	10,  // 158: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
+	41,  // 159: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
+	10,  // 160: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
+	116, // 161: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
+	2,   // 162: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
+	10,  // 163: quayside.v1.WatchPaymentsResponse.freshness:type_name -> quayside.v1.Freshness
+	76,  // 164: quayside.v1.WatchPaymentsResponse.lines:type_name -> quayside.v1.StatementLine
+	10,  // 165: quayside.v1.WatchBlocksResponse.freshness:type_name -> quayside.v1.Freshness
+	124, // 166: quayside.v1.WatchBlocksResponse.books:type_name -> quayside.v1.BookChanges
+	41,  // 167: quayside.v1.WatchBlocksResponse.ended:type_name -> quayside.v1.OrderEvent
+	87,  // 168: quayside.v1.WatchBlocksResponse.tickers:type_name -> quayside.v1.Ticker
+	125, // 169: quayside.v1.WatchBlocksResponse.candles:type_name -> quayside.v1.MarketCandle
+	72,  // 170: quayside.v1.BlockEvents.trades:type_name -> quayside.v1.Trade
+	122, // 171: quayside.v1.BlockEvents.accounts:type_name -> quayside.v1.EncodedAccountEvents
+	41,  // 172: quayside.v1.AccountEvents.order_events:type_name -> quayside.v1.OrderEvent
+	76,  // 173: quayside.v1.AccountEvents.payments:type_name -> quayside.v1.StatementLine
+	116, // 174: quayside.v1.BookChanges.changes:type_name -> quayside.v1.LevelChange
+	82,  // 175: quayside.v1.MarketCandle.candle:type_name -> quayside.v1.Candle
+	11,  // 176: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
+	15,  // 177: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
+	19,  // 178: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
+	21,  // 179: quayside.v1.VerifierService.GetAccounts:input_type -> quayside.v1.GetAccountsRequest
+	28,  // 180: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
+	30,  // 181: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
+	32,  // 182: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
+	35,  // 183: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
+	38,  // 184: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
+	45,  // 185: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
+	42,  // 186: quayside.v1.VerifierService.ListTradingFees:input_type -> quayside.v1.ListTradingFeesRequest
+	48,  // 187: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
+	64,  // 188: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
+	67,  // 189: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
+	73,  // 190: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
+	78,  // 191: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
+	80,  // 192: quayside.v1.VerifierService.GetOrder:input_type -> quayside.v1.GetOrderRequest
+	85,  // 193: quayside.v1.VerifierService.ListTickers:input_type -> quayside.v1.ListTickersRequest
+	83,  // 194: quayside.v1.VerifierService.ListCandles:input_type -> quayside.v1.ListCandlesRequest
+	52,  // 195: quayside.v1.VerifierService.QuoteWithdrawal:input_type -> quayside.v1.QuoteWithdrawalRequest
+	55,  // 196: quayside.v1.VerifierService.OfferSale:input_type -> quayside.v1.OfferSaleRequest
+	59,  // 197: quayside.v1.VerifierService.PostTerms:input_type -> quayside.v1.PostTermsRequest
+	61,  // 198: quayside.v1.VerifierService.CheckPurchase:input_type -> quayside.v1.CheckPurchaseRequest
+	88,  // 199: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
+	92,  // 200: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
+	96,  // 201: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
+	103, // 202: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
+	106, // 203: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
+	108, // 204: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
+	110, // 205: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
+	112, // 206: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
+	114, // 207: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
+	117, // 208: quayside.v1.VerifierService.WatchPayments:input_type -> quayside.v1.WatchPaymentsRequest
+	119, // 209: quayside.v1.VerifierService.WatchBlocks:input_type -> quayside.v1.WatchBlocksRequest
+	126, // 210: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
+	12,  // 211: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
+	16,  // 212: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
+	20,  // 213: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
+	22,  // 214: quayside.v1.VerifierService.GetAccounts:output_type -> quayside.v1.GetAccountsResponse
+	29,  // 215: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
+	31,  // 216: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
+	33,  // 217: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
+	36,  // 218: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
+	39,  // 219: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
+	46,  // 220: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
+	43,  // 221: quayside.v1.VerifierService.ListTradingFees:output_type -> quayside.v1.ListTradingFeesResponse
+	49,  // 222: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
+	65,  // 223: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
+	69,  // 224: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
+	74,  // 225: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
+	79,  // 226: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
+	81,  // 227: quayside.v1.VerifierService.GetOrder:output_type -> quayside.v1.GetOrderResponse
+	86,  // 228: quayside.v1.VerifierService.ListTickers:output_type -> quayside.v1.ListTickersResponse
+	84,  // 229: quayside.v1.VerifierService.ListCandles:output_type -> quayside.v1.ListCandlesResponse
+	53,  // 230: quayside.v1.VerifierService.QuoteWithdrawal:output_type -> quayside.v1.QuoteWithdrawalResponse
+	56,  // 231: quayside.v1.VerifierService.OfferSale:output_type -> quayside.v1.OfferSaleResponse
+	60,  // 232: quayside.v1.VerifierService.PostTerms:output_type -> quayside.v1.PostTermsResponse
+	62,  // 233: quayside.v1.VerifierService.CheckPurchase:output_type -> quayside.v1.CheckPurchaseResponse
+	89,  // 234: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
+	93,  // 235: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
+	97,  // 236: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
+	104, // 237: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
+	107, // 238: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
+	109, // 239: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
+	111, // 240: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
+	113, // 241: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
+	115, // 242: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
+	118, // 243: quayside.v1.VerifierService.WatchPayments:output_type -> quayside.v1.WatchPaymentsResponse
+	120, // 244: quayside.v1.VerifierService.WatchBlocks:output_type -> quayside.v1.WatchBlocksResponse
+	127, // 245: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
+	211, // [211:246] is the sub-list for method output_type
+	176, // [176:211] is the sub-list for method input_type
+	176, // [176:176] is the sub-list for extension type_name
+	176, // [176:176] is the sub-list for extension extendee
+	0,   // [0:176] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_verifier_proto_init() }
@@ -12876,22 +12957,22 @@ func file_quayside_v1_verifier_proto_init() {
 	file_quayside_v1_verifier_proto_msgTypes[72].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[75].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[77].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[87].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[93].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[97].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[99].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[101].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[103].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[105].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[108].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[110].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[88].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[94].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[98].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[100].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[102].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[104].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[106].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[109].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[111].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quayside_v1_verifier_proto_rawDesc), len(file_quayside_v1_verifier_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   119,
+			NumMessages:   120,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

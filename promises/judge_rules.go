@@ -82,17 +82,17 @@ type replay struct {
 	model  *Model
 	probes []probe // by position
 	next   int     // the number of the transaction to run
+	clock  Num     // of the last
 	made   int     // withdrawals before it
 	parted bool    // the model and the chain differ, and so would all that follows
 }
 
 func (j *Judge) judgeRules(probes []probe) {
 	p, frames := &replay{Judge: j, model: newModel(j.start), probes: probes}, j.framesByFirst()
+	clocks := j.clocksByHeight()
 	for p.look(); p.next < len(j.posted) && !p.parted; {
 		tx := &j.posted[p.next]
-		if p.next == 0 || j.posted[p.next-1].Height != tx.Height {
-			p.model.BeginBlock(uint64(tx.Height), 0) // no scenario fills the outbox
-		}
+		p.setClock(tx, clocks[tx.Height])
 		frame, read := frames[tx.Number]
 		switch {
 		case tx.Route == upgraded:

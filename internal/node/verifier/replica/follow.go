@@ -192,6 +192,7 @@ func NewBlock(followed *follow.Block) *Block {
 		OrdinarySlots:    uint32(effects.Lanes[ledger.OrdinaryLane].Slots),
 		FirstTransaction: postedBefore, Transactions: uint32(after.Transactions - postedBefore),
 		FinalBatch: after.Final.Batch, WithdrawalsPaid: after.Paid, Duels: uint32(after.Duels), InboxPlaced: after.InboxPlaced,
+		Clocks: clocksOf(effects, postedBefore),
 	}
 	for _, lane := range effects.Lanes {
 		summary.Bytes += uint64(lane.Bytes)

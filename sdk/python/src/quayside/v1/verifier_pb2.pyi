@@ -1453,7 +1453,7 @@ class ListBlocksResponse(_message.Message):
     def __init__(self, position: _Optional[_Union[Position, _Mapping]] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., blocks: _Optional[_Iterable[_Union[BlockSummary, _Mapping]]] = ...) -> None: ...
 
 class BlockSummary(_message.Message):
-    __slots__ = ("height", "time_ms", "game_slots", "data_slots", "ordinary_slots", "bytes", "frame_bytes", "first_transaction", "transactions", "operations", "ok_operations", "trades", "sealed_batch", "final_batch", "withdrawals_paid", "duels", "lag_blocks", "replay_ms", "inbox_placed")
+    __slots__ = ("height", "time_ms", "game_slots", "data_slots", "ordinary_slots", "bytes", "frame_bytes", "first_transaction", "transactions", "operations", "ok_operations", "trades", "sealed_batch", "final_batch", "withdrawals_paid", "duels", "lag_blocks", "replay_ms", "inbox_placed", "clocks")
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     TIME_MS_FIELD_NUMBER: _ClassVar[int]
     GAME_SLOTS_FIELD_NUMBER: _ClassVar[int]
@@ -1473,6 +1473,7 @@ class BlockSummary(_message.Message):
     LAG_BLOCKS_FIELD_NUMBER: _ClassVar[int]
     REPLAY_MS_FIELD_NUMBER: _ClassVar[int]
     INBOX_PLACED_FIELD_NUMBER: _ClassVar[int]
+    CLOCKS_FIELD_NUMBER: _ClassVar[int]
     height: int
     time_ms: int
     game_slots: int
@@ -1492,7 +1493,18 @@ class BlockSummary(_message.Message):
     lag_blocks: int
     replay_ms: int
     inbox_placed: int
-    def __init__(self, height: _Optional[int] = ..., time_ms: _Optional[int] = ..., game_slots: _Optional[int] = ..., data_slots: _Optional[int] = ..., ordinary_slots: _Optional[int] = ..., bytes: _Optional[int] = ..., frame_bytes: _Optional[int] = ..., first_transaction: _Optional[int] = ..., transactions: _Optional[int] = ..., operations: _Optional[int] = ..., ok_operations: _Optional[int] = ..., trades: _Optional[int] = ..., sealed_batch: _Optional[int] = ..., final_batch: _Optional[int] = ..., withdrawals_paid: _Optional[int] = ..., duels: _Optional[int] = ..., lag_blocks: _Optional[int] = ..., replay_ms: _Optional[int] = ..., inbox_placed: _Optional[int] = ...) -> None: ...
+    clocks: _containers.RepeatedCompositeFieldContainer[BlockClock]
+    def __init__(self, height: _Optional[int] = ..., time_ms: _Optional[int] = ..., game_slots: _Optional[int] = ..., data_slots: _Optional[int] = ..., ordinary_slots: _Optional[int] = ..., bytes: _Optional[int] = ..., frame_bytes: _Optional[int] = ..., first_transaction: _Optional[int] = ..., transactions: _Optional[int] = ..., operations: _Optional[int] = ..., ok_operations: _Optional[int] = ..., trades: _Optional[int] = ..., sealed_batch: _Optional[int] = ..., final_batch: _Optional[int] = ..., withdrawals_paid: _Optional[int] = ..., duels: _Optional[int] = ..., lag_blocks: _Optional[int] = ..., replay_ms: _Optional[int] = ..., inbox_placed: _Optional[int] = ..., clocks: _Optional[_Iterable[_Union[BlockClock, _Mapping]]] = ...) -> None: ...
+
+class BlockClock(_message.Message):
+    __slots__ = ("transaction", "clock", "first")
+    TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    CLOCK_FIELD_NUMBER: _ClassVar[int]
+    FIRST_FIELD_NUMBER: _ClassVar[int]
+    transaction: int
+    clock: int
+    first: bool
+    def __init__(self, transaction: _Optional[int] = ..., clock: _Optional[int] = ..., first: _Optional[bool] = ...) -> None: ...
 
 class ListBatchesRequest(_message.Message):
     __slots__ = ("limit", "at_least", "disputed", "partial", "periods")
