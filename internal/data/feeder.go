@@ -38,6 +38,9 @@ type Posting struct {
 // Each sends at once to the validators that it takes for its own, and a little later offers
 // to all the others. So a wrong guess or a dead sequencer costs only that delay.
 type Feeder struct {
+	// Leads reports whether this sequencer does. A leader has each chunk first, and the least to spare, so it lets a follower help before it.
+	Leads func() bool
+
 	to        Validators
 	blockTime time.Duration
 	share     Share
@@ -52,7 +55,7 @@ type Feeder struct {
 
 // NewFeeder returns a feeder with nothing to post.
 func NewFeeder(to Validators, blockTime time.Duration, share Share) *Feeder {
-	f := &Feeder{to: to, blockTime: blockTime, share: share, trips: make([]roundTrips, to.Nodes()), problems: make([]error, to.Nodes())}
+	f := &Feeder{Leads: func() bool { return false }, to: to, blockTime: blockTime, share: share, trips: make([]roundTrips, to.Nodes()), problems: make([]error, to.Nodes())}
 	f.postings.Store(new([]Posting))
 	return f
 }
@@ -131,13 +134,16 @@ func (f *feed) owns() bool {
 
 // due returns the chunks to offer now, and whether any are unposted.
 func (f *feed) due(prompt bool, now time.Time) (due []Posting, waiting bool) {
-	postings, again := *f.postings.Load(), map[ledger.Label]time.Time{}
+	postings, again, delay := *f.postings.Load(), map[ledger.Label]time.Time{}, helpAfter(f.blockTime)
+	if f.Leads() {
+		delay *= 2
+	}
 	for _, p := range postings {
 		at, offered := f.again[p.Label]
 		if offered {
 			again[p.Label] = at
 		} else if !prompt {
-			at = p.Since.Add(helpAfter(f.blockTime))
+			at = p.Since.Add(delay)
 		}
 		if !now.Before(at) && len(due) < ledgerclient.MaxOffered {
 			due = append(due, p)

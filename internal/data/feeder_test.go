@@ -28,6 +28,7 @@ type wire struct {
 	sites         []int // of the validators
 	down          *atomic.Int32
 	sent, sentFar atomic.Int32
+	leads         atomic.Bool
 	feeder        *Feeder
 	stop          context.CancelFunc
 }
@@ -86,6 +87,7 @@ func startFeeding(t *testing.T, sequencerSites, validatorSites []int) *feeding {
 	for place, site := range sequencerSites {
 		w := &wire{stores: f.stores, site: site, sites: validatorSites, down: &f.down}
 		w.feeder = NewFeeder(w, 2*time.Second, Nearest(place, len(sequencerSites)))
+		w.feeder.Leads = w.leads.Load
 		var ctx context.Context
 		ctx, w.stop = context.WithCancel(t.Context())
 		feeders.Go(func() { w.feeder.Run(ctx) })
@@ -149,6 +151,24 @@ func TestSequencersShareTheValidatorsAndCoverForEachOther(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFollowerCoversForADeadPeerBeforeTheLeaderDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFeeding(t, []int{0, 0, 0}, []int{0, 0, 0, 0, 0, 0, 0})
+		f.wires[1].leads.Store(true)
+		f.cut(2)
+		time.Sleep(adoptBlocks * 2 * time.Second)
+		f.wires[0].stop()
+		f.last = f.stores[0].after(f.last, 0, 0)
+		f.postings = append(f.postings, Posting{f.last.Label, f.last.data, time.Now()})
+		for _, w := range f.wires[1:] { // the leader has it first
+			w.feeder.Post(f.postings)
+			time.Sleep(10 * localTrip)
+		}
+		sent, _ := f.cut(0)
+		require.Equal(t, []int{0, 2, 5}, sent)
+	})
 }
 
 func TestTheLeaderSendsNoMoreCopiesThanItsPeers(t *testing.T) {

@@ -227,6 +227,7 @@ func open(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, sto
 	n.preview = preview.New(n.signingID, n.view, n.replica)
 	n.poster = &poster.Poster{Genesis: g, Chain: n.signingID, Ledger: n.ledger, Replica: n.replica, View: n.view,
 		KeyFiles: []string{filepath.Join(homeDir, OperatorKeyFile), filepath.Join(homeDir, NextOperatorKeyFile)},
+		Leads:    func() bool { return n.member.Leader() == cfg.Name },
 		Share:    poster.ShareOf(cfg.Name, members, func() string { return n.member.Leader() })}
 	n.gate = intake.New(admission{n}, n.signingID)
 	n.gate.Pace(g.BlockTime())

@@ -37,6 +37,7 @@ type Poster struct {
 	KeyFiles []string // one of which should hold the key that the ledger names
 	// Share picks the validators that this node feeds first.
 	Share data.Share
+	Leads func() bool
 
 	references
 	key  ed25519.PrivateKey
@@ -65,6 +66,7 @@ func (p *Poster) Waited() time.Duration {
 // Run posts until ctx ends.
 func (p *Poster) Run(ctx context.Context) {
 	p.feeder = data.NewFeeder(p.Ledger, p.Genesis.BlockTime(), p.Share)
+	p.feeder.Leads = p.Leads
 	p.Ledger.Reuse(p.atHand)
 	var feeding sync.WaitGroup
 	defer feeding.Wait()
