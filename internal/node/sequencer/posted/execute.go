@@ -72,7 +72,6 @@ func (v *View) executeSpan(height uint64, frames []frame.Placed, made, authentic
 			timer.Busy()
 		}
 		txs := group[0].Entries
-		signers.WarmKeys(len(txs), func(i int) uint64 { return txs[i].Key })
 		timer.Wait("readers")
 		v.cells.Lock()
 		timer.Busy()

@@ -2,6 +2,8 @@ package posted
 
 import (
 	"math"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
@@ -14,6 +16,9 @@ import (
 // signersPerPage fill several huge pages, since they are read at random.
 const signersPerPage = 1 << 18
 
+// changesAtOnce are worth waking a core for. Each is a miss in a line that readers hold, which would cost the run a tenth of its time.
+const changesAtOnce = 1 << 12
+
 // Signers is what it takes to accept a transaction, copied out of the posted state so that reading it never waits for a block's run.
 // Any goroutine may read it. It has all of block [View.Ran], and may have some of the next.
 type Signers struct {
@@ -21,9 +26,11 @@ type Signers struct {
 	count   atomic.Uint64 // rises once the keys below it are written
 	edition atomic.Uint32
 
-	// These are the writer's, and last for a block.
-	revokers map[uint64]bool // accounts whose keys have been copied again, and whether they have changed since
-	amended  bool            // any key may have changed
+	// These are the run's, and last for a block.
+	changes, writing []change // which wait, and which writer has
+	writer           sync.WaitGroup
+	revokers         map[uint64]bool // accounts whose keys have been copied again, and whether they have changed since
+	amended          bool            // any key may have changed
 }
 
 type signer struct {
@@ -31,6 +38,11 @@ type signer struct {
 	next    atomic.Uint64
 	account uint32
 	revoked atomic.Bool // written after next and read before it, so that no revoked key shows a spent number as unspent
+}
+
+type change struct {
+	key, next uint64
+	revokes   bool // which is for good
 }
 
 // Signer is a key of the posted state.
@@ -98,16 +110,39 @@ func (s *Signers) grow(cells exchange.View) {
 			key, _ := cells.Key(index)
 			k := &s.at(index)[0]
 			k.public, k.account = key.PublicKey, uint32(key.Account)
-			s.update(key)
+			s.apply(change{index, key.NextSequence, key.Revoked})
 		}
 	})
 	s.count.Store(end)
 }
 
-func (s *Signers) update(key exchange.Key) {
-	k := &s.at(key.Index)[0]
-	k.next.Store(key.NextSequence)
-	k.revoked.Store(key.Revoked)
+func (s *Signers) apply(c change) {
+	k := &s.at(c.key)[0]
+	if k.next.Store(c.next); c.revokes {
+		k.revoked.Store(true)
+	}
+}
+
+func (s *Signers) update(key exchange.Key) { s.note(change{key.Index, key.NextSequence, key.Revoked}) }
+
+func (s *Signers) note(c change) {
+	if s.changes = append(s.changes, c); len(s.changes) == changesAtOnce {
+		s.handOver()
+	}
+}
+
+// handOver has another goroutine write the changes, after all earlier ones.
+func (s *Signers) handOver() {
+	s.writer.Wait()
+	s.changes, s.writing = s.writing[:0], s.changes
+	s.writer.Go(func() {
+		for some := range slices.Chunk(s.writing, frame.MaxSignatures) {
+			s.WarmKeys(len(some), func(i int) uint64 { return some[i].key })
+			for _, c := range some {
+				s.apply(c)
+			}
+		}
+	})
 }
 
 // follow is given each frame once it has run, with its transactions and their results.
@@ -123,10 +158,10 @@ func (s *Signers) follow(cells exchange.View, p *frame.Placed, txs []frame.Entry
 		switch tx := &txs[i]; {
 		case results[i].Status != exchange.Executed || tx.Key >= s.KeyCount():
 		case p.Kind == frame.Sequenced && tx.Desk != frame.NoDesk: // it only pays or trades
-			s.at(tx.Key)[0].next.Store(tx.Sequence + 1)
+			s.note(change{key: tx.Key, next: tx.Sequence + 1})
 		default:
 			key, _ := cells.Key(tx.Key)
-			if s.update(key); tx.Revocations+tx.Grants > 0 {
+			if s.update(key); tx.Revocations+tx.Grants+tx.PublicKeys > 0 { // to guard an account revokes its other keys
 				s.followRevocation(cells, key.Account)
 			}
 		}
@@ -147,7 +182,7 @@ func (s *Signers) updateAccount(cells exchange.View, account uint64) {
 	}
 }
 
-// endBlock copies what [Signers.follow] has put off.
+// endBlock returns once all that [Signers.follow] was given can be read.
 func (s *Signers) endBlock(cells exchange.View) {
 	for account, changed := range s.revokers {
 		if changed {
@@ -158,6 +193,8 @@ func (s *Signers) endBlock(cells exchange.View) {
 		key, _ := cells.Key(index)
 		s.update(key)
 	}
+	s.handOver()
+	s.writer.Wait()
 	clear(s.revokers)
 	s.amended = false
 }
