@@ -98,7 +98,7 @@ func (u *unposted) at(number uint64) *placement {
 
 func (u *unposted) add(tx *frame.Tx, account, ticket uint64) {
 	for ops, op := tx.OpReader(), (frame.Op{}); ops.Next(&op); {
-		if op.Kind != frame.PlaceOrder || op.TimeInForce != frame.GoodTillCancelled && op.TimeInForce != frame.PostOnly {
+		if op.Kind != frame.PlaceOrder || !op.TimeInForce.Rests() {
 			continue
 		}
 		if u.added%placementsPerPage == 0 {
