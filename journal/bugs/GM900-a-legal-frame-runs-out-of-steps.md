@@ -39,10 +39,14 @@ deeper tries. The limit on bytes does keep the two maxima apart, since these ord
 Work that takes no bytes meets all 5.41 million of overhead, and fits only under 1,388 a unit. The dearest known is 1,180, with ids that are not deep.
 No upper bound was shown. A forced frame has half the gas and at most 256 operations, so it should fit. Turns and founding markets were not searched again.
 
-**Test.** `machine.TestHeaviestOrdersBesideExpiredOperationsOfOneByteFitTheStepLimit`, which is expected to fail.
+**Test.** `machine.TestHeaviestOrdersBesideExpiredOperationsOfOneByteFitTheStepLimit`, which is expected to fail. Its twin,
+`TestHeaviestOrdersBesideExpiredOperationsLeaveHalfOfTheStepsFromEdition4`, passes.
 
-**What is built** is the last row below, for every chain: a sequencer packs at most 6,144 gas in a frame. The dearest frame of that size, with the
-densest filler, takes 14.50 million steps. Ordinary frames have about 1,400 gas, so they are as before. `TestHeaviestFrameThatASequencerPacksLeavesATenthOfTheSteps`
+**Edition 4 fixes it,** by [a bound that needs no search for the deepest state](../edition-4-prices.md#the-bound-on-steps). A frame does at most
+4,608 gas, and an expired transaction pays. The bug stays open for chains of editions 2 and 3, and no chain is offered edition 4 yet.
+
+**For every chain,** the last row below is built: a sequencer packs at most 4,608 gas in a frame. The dearest frame of that size, with the
+densest filler, takes 12.20 million steps, and took 14.50 at the first limit of 6,144. Ordinary frames have about 1,400 gas, so they are as before. `TestHeaviestFrameThatASequencerPacksLeavesATenthOfTheSteps`
 and the leader's `TestFramesDeclareWhatYoungKeysAndHeavyOperationsCost` check the two halves. A hostile operator can still post a larger one.
 
 Validators could also refuse to store a chunk with such a frame, which changes no stored chain. It would strand the chunks of a sequencer

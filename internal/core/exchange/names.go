@@ -194,6 +194,7 @@ const (
 	DeepPrice           = rules.DeepPrice
 	GrantedPrice        = rules.GrantedPrice
 	ShallowForks        = rules.ShallowForks
+	PricedInstructions  = rules.PricedInstructions
 	UnitInstructions    = rules.UnitInstructions
 )
 

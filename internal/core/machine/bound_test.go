@@ -32,7 +32,7 @@ const (
 	stepsToReadAByte = 12
 
 	// A transaction takes at most these for each unit that it takes of [frame.SafeFrameWork], with stepsToParse.
-	stepsForAUnit = 2_400
+	stepsForAUnit = exchange.PricedInstructions
 	cellsForAUnit = 30 // loaded or stored, stretched too. That bounds the witness, though most are the same few.
 )
 
@@ -64,11 +64,11 @@ const (
 
 // Of the walks that fit a call, the first counts. A load takes longer while edits are under way, since it looks through them.
 var walks = []walk{
-	{"find", "dropQueue", 80, 95, numbersDeep + rootAndLeaf, false},
+	{"find", "dropQueue", 60, findLoad, numbersDeep + rootAndLeaf, false},
 	{"find", "findPrice", 60, findLoad, numbersDeep + rootAndLeaf, false},
 	{"find", "findGrant", 60, findLoad, numbersDeep + rootAndLeaf, false},
 	{"find", "", 60, findLoad, namesDeep + rootAndLeaf, false},
-	{"descend", "dropQueue", 220, 160, numbersDeep, false},
+	{"descend", "dropQueue", 30, 72, numbersDeep, false},
 	{"descend", "queueFor", 60, 110, numbersDeep, true},
 	{"descend", "addGrant", 60, 110, namesDeep, true},
 	{"descend", "approach", 60, 72, namesDeep, true},
@@ -186,8 +186,8 @@ func stretch(t testing.TB, run *Run) (txs []tally, rest tally) {
 	return r.txs, r.open[0]
 }
 
-// requireWithinCeilings is for a frame of the draft, and what its transactions did.
-func requireWithinCeilings(t testing.TB, run *Run, did []exchange.TxResult) {
+// requireWithinCeilings is for a frame of the draft, and what its transactions did. It returns the most steps for a unit.
+func requireWithinCeilings(t testing.TB, run *Run, did []exchange.TxResult) (most uint32) {
 	t.Helper()
 	p := run.frame.Placed
 	txs, rest := stretch(t, run)
@@ -208,11 +208,12 @@ func requireWithinCeilings(t testing.TB, run *Run, did []exchange.TxResult) {
 			work := max(did[n].Work, exchange.FixedWork(&tx))
 			require.LessOrEqual(t, (txs[n].steps+parsing)/work, uint32(stepsForAUnit), "steps for a unit of transaction %d", n)
 			require.LessOrEqual(t, (txs[n].loads+txs[n].stores)/work, uint32(cellsForAUnit), "cells for a unit of transaction %d", n)
-			used += work
+			used, most = used+work, max(most, (txs[n].steps+parsing)/work)
 		}
 	}
 	require.LessOrEqual(t, rest.steps, allowed, "steps outside its transactions")
 	require.LessOrEqual(t, used, uint32(frame.SafeFrameWork))
+	return most
 }
 
 // A frame is parsed before it is known to pay, so this one has each operation in its longest form, and its densest.
@@ -244,14 +245,18 @@ func TestParsingKeepsToItsCeiling(t *testing.T) {
 }
 
 // weighOnTheDraft upgrades a copy of the venue, and runs as many of some transactions as its frame can have the work for.
-func (x *venue) weighOnTheDraft(t testing.TB, txs [][]frame.Op, paid uint64, work uint32) {
+func (x *venue) weighOnTheDraft(t testing.TB, txs [][]frame.Op, paid uint64, work uint32) *exchange.Recorder {
 	draft := &venue{host: exchange.NewHost(x.host.State.Clone()), height: x.height}
 	for edition := draft.host.Edition() + 1; edition <= exchange.Draft; edition++ {
 		item := frame.UpgradeItem{Image: OfEdition(edition).Hash(), DayBlocks: 1, ReferenceRoom: 1}
 		draft.host.Apply(frame.Placed{Kind: frame.Upgrade, Bytes: item.Append(nil)}, true)
 	}
 	draft.reopen()
-	p := frame.Placed{First: true, Paid: paid, Height: x.height, Bytes: withWork(oneKeyFrame(0, affordable(txs, frame.SafeFrameWork)), work)}
-	run := draft.runAlone(t, p)
-	t.Logf("%s on the draft: %d instructions; %d cells", t.Name(), run.end.Steps, run.run.frame.State.Len())
+	data := oneKeyFrame(0, affordable(txs, frame.SafeFrameWork))
+	draft.frames = []frame.Placed{{First: true, Paid: paid, Height: x.height, Bytes: withWork(data, work)}}
+	runs, did := draft.replay(t)
+	require.Equal(t, exchange.Applied, runs[0].verdict)
+	t.Logf("%s on the draft: %d instructions, at most %d stretched for a unit; %d cells",
+		t.Name(), runs[0].end.Steps, runs[0].stretched, runs[0].run.frame.State.Len())
+	return did
 }

@@ -109,10 +109,11 @@ func oneKeyFrame(first uint64, txs [][]frame.Op) []byte {
 
 // replayed is one frame, both ways.
 type replayed struct {
-	run     *Run
-	end     End
-	verdict exchange.Verdict
-	work    uint32
+	run       *Run
+	end       End
+	verdict   exchange.Verdict
+	work      uint32
+	stretched uint32 // the most steps for a unit, on the draft
 }
 
 // replay runs the frames as one batch through a verifier's engine, then each in
@@ -143,7 +144,7 @@ func (x *venue) replay(t testing.TB) ([]replayed, *exchange.Recorder) {
 			r.work += tx.Work
 		}
 		if r.run.image == Draft() {
-			requireWithinCeilings(t, r.run, recorder.TxsOf(recorder.Frames[i]))
+			r.stretched = requireWithinCeilings(t, r.run, recorder.TxsOf(recorder.Frames[i]))
 		}
 		all = append(all, r)
 	}

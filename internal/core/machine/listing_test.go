@@ -26,8 +26,12 @@ func depositOf(account uint64, asset uint16, amount uint64) frame.Placed {
 
 // dealListed is [deal] in three markets at a time, which the admin keeps halting, closing and replacing. Room for balances is short.
 func dealListed(t *testing.T, seed uint64, frames int) *exchange.Recorder {
+	return dealListedOn(t, exchange.Edition, seed, frames)
+}
+
+func dealListedOn(t *testing.T, edition uint32, seed uint64, frames int) *exchange.Recorder {
 	setup := testSetup(exchange.Room{NewKeys: 200, Orders: 3 + 40*uint32(seed%2), CrowdFee: 5, Outbox: 1000})
-	setup.DayBlocks, setup.ReferenceRoom = 2, 24
+	setup.Edition, setup.DayBlocks, setup.ReferenceRoom = edition, 2, 24
 	x, random := newExchangeWith(setup, slices.Repeat([][32]byte{publicKey(0)}, 3)), rand.New(rand.NewPCG(seed, 2))
 	view, n := exchange.NewView(x.host.State), random.Uint64N
 	add := func(p frame.Placed) {
@@ -95,6 +99,13 @@ func TestGuestNativeAndModelAgreeOnListings(t *testing.T) {
 	require.Subset(t, outcomes, []exchange.Outcome{exchange.MarketHalted, exchange.MarketClosed, exchange.StateFull, exchange.Refunded, exchange.More})
 	require.True(t, slices.ContainsFunc(events, func(e exchange.Event) bool { return e.Reason == exchange.ByClosing }))
 	require.True(t, slices.ContainsFunc(events, func(e exchange.Event) bool { return e.Kind == exchange.Filled && e.Market >= 255 }))
+}
+
+func TestGuestNativeAndModelAgreeOnListingsInTheDraft(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		dealListedOn(t, exchange.Draft, seed, 900)
+	}
 }
 
 func FuzzListings(f *testing.F) {

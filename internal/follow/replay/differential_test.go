@@ -202,7 +202,7 @@ func (c *hostileChain) dispute(e *Engine, number uint64, seen *tally) {
 			t.Fatalf("batch %d, frame %d: the guest gives %+v, %v, and the rules %v: %x", number, f, end, err, b.roots[f+1], w.Frame.Bytes)
 		}
 		if w.Frame.Kind != frame.Upgrade {
-			require.LessOrEqual(t, end.Steps, ceiling(len(w.Frame.Bytes), b.work[f]), "batch %d, frame %d: %x", number, f, w.Frame.Bytes)
+			require.LessOrEqual(t, end.Steps, ceiling(len(w.Frame.Bytes), b.work[f], b.image), "batch %d, frame %d: %x", number, f, w.Frame.Bytes)
 		}
 		seen.emulated, seen.mostSteps = seen.emulated+1, max(seen.mostSteps, end.Steps)
 		steps := []uint32{0, c.rng.Uint32N(end.Steps), end.Steps - 1, machine.FrameSteps - 1}
@@ -220,8 +220,11 @@ func (c *hostileChain) dispute(e *Engine, number uint64, seen *tally) {
 }
 
 // ceiling is the most steps that a frame may take, if the largest is to fit the machine.
-func ceiling(size int, work uint32) uint32 {
+func ceiling(size int, work uint32, image *machine.Image) uint32 {
 	const fixed, perByte = 10_000, 220
+	if image == machine.Draft() { // a plain transaction's counted steps are recorded at their prices
+		return fixed + perByte*uint32(size) + exchange.PricedInstructions*work
+	}
 	return fixed + perByte*uint32(size) + exchange.UnitInstructions*work
 }
 

@@ -84,10 +84,11 @@ func newHostileChainTo(t *testing.T, seed uint64, last uint32) *hostileChain {
 		}
 		for range batchBlocks {
 			c.beginBlock()
+			if g.oneIn(2) {
+				c.postAsASequencer()
+			}
 			if g.Edition() == exchange.Draft {
 				c.postNewKeys()
-			} else if g.oneIn(2) {
-				c.postAsASequencer()
 			}
 			most := pick(g, 3, 12)
 			if g.deep && g.oneIn(3) {
@@ -227,7 +228,7 @@ func (c *hostileChain) postAsASequencer() {
 	signed, s := c.txs(c.Edition() >= 1)
 	txs, work := make([]frame.Tx, len(signed)), uint32(0)
 	for i := range txs {
-		if txs[i] = must(frame.ParseTx(signed[i])); txs[i].Key >= c.UsableKeys() && c.Edition() >= 1 {
+		if txs[i] = must(frame.ParseTx(signed[i])); txs[i].Key >= c.UsableKeys() && c.Edition() >= 1 || c.Edition() >= 4 { // where more keys are young
 			work = uint32(len(txs)) * exchange.YoungKeyWork
 		}
 	}
@@ -236,15 +237,17 @@ func (c *hostileChain) postAsASequencer() {
 	preview.Cores = execute.MaxCores
 	preview.Try(txs, c.height, c.paid, &foreseen)
 	var extras []uint32
+	var rebates uint32
 	for i := range foreseen.Txs {
+		rebates += c.Prices().Rebate(&txs[i].Entry)
 		own := exchange.WorkToDeclare(&foreseen, &txs[i].Entry, &foreseen.Txs[i])
 		work, extras = work+own, append(extras, own-exchange.FixedWork(&txs[i].Entry))
 	}
-	p := frame.Placed{Bytes: frame.AppendFrame(nil, signed, &s, min(work, frame.MaxFrameWork))}
+	p := frame.Placed{Bytes: frame.AppendFrame(nil, signed, &s, min(work-rebates/exchange.Parts, frame.MaxFrameWork))}
 	if c.Edition() >= frame.ExtrasEdition && c.oneIn(2) {
 		p.Bytes = withExtras(p.Bytes, extras)
 	}
-	if work <= frame.MaxFrameWork && c.authentic(p) {
+	if (work <= frame.SafeFrameWork || work <= frame.MaxFrameWork && c.Edition() < 4) && c.authentic(p) {
 		verdict, outcomes := c.post(p)
 		require.Equal(c.t, exchange.Applied, verdict)
 		require.True(c.t, slices.Equal(foreseen.Outcomes, outcomes), "block %d: foreseen %v, and got %v", len(c.blocks), foreseen.Outcomes, outcomes)
@@ -272,7 +275,7 @@ func (c *hostileChain) upgrade(to *machine.Image) {
 		c.moved, frames = len(before), exchange.MoveFrames(c.setup.Room.Orders)
 	}
 	item := frame.UpgradeItem{Image: to.Hash(), DayBlocks: c.setup.DayBlocks, ReferenceRoom: c.setup.ReferenceRoom}
-	if slices.Index(machine.Editions(), to) >= 2 {
+	if !slices.Contains(machine.Editions()[:2], to) {
 		item.Changes = c.changes()
 	}
 	for n := range frames {

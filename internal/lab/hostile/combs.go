@@ -16,6 +16,14 @@ type combs struct {
 	built []int // transactions that have added an order for good
 }
 
+// teeth returns how many orders each of the attack's combs has.
+func (a Attack) teeth() int {
+	if a == Stubs {
+		return exchange.ShallowForks + 1
+	}
+	return teeth
+}
+
 // combShape returns how many dealers have combs, and how many each has.
 func (o *Operator) combShape() (dealers, each int) {
 	const firstDigits = 16
@@ -51,7 +59,7 @@ func (o *Operator) combTx() tx {
 		first = o.anyMarket() + exchange.Groups*o.rng.IntN(rows/each)
 	}
 	// All combs grow together, so that each one's cells lie far apart.
-	dealer := o.rng.IntN(dealers)
+	dealer, teeth := o.rng.IntN(dealers), o.Attack.teeth()
 	if c.built[first] < dealers*(teeth-1) {
 		dealer = c.built[first] % dealers
 		c.built[first]++
@@ -60,6 +68,10 @@ func (o *Operator) combTx() tx {
 	c.steps[first*dealers+dealer]++
 	kind, tooth := frame.PlaceOrder, uint32(1)<<(4*(teeth-2))>>(4*min(step, teeth-1))
 	if step >= teeth && (step-teeth)%2 == 0 {
+		kind = frame.Cancel
+	}
+	fails := o.Attack == Gaps && step >= teeth-1
+	if fails && o.Setup.Edition < 4 { // where an order would rest
 		kind = frame.Cancel
 	}
 	near, nth := uint64(o.nearPrices()), 0
@@ -75,7 +87,7 @@ func (o *Operator) combTx() tx {
 		nth++
 		return op
 	})
-	if kind == frame.PlaceOrder && step > exchange.ShallowForks {
+	if kind == frame.PlaceOrder && min(step, teeth-1) > exchange.ShallowForks && !fails {
 		t.deep = each
 	}
 	return t

@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"runtime/debug"
@@ -18,22 +19,23 @@ import (
 	"github.com/tidewell/quayside/internal/lab/workload"
 )
 
-// fits has each row of edition 4's prices, and the attacks that set it. Those have no steps of a later row.
-// The first is the unit itself, which all that is not plain pays for each unit of its work.
+// fits has each row of edition 4's prices, and the attacks that set it. Those have few steps of a later row. The first is the unit
+// itself, which all that is not plain pays for each unit of its work. A signature has no price, and its time is for setting the caps.
 var fits = []struct {
 	row     string
 	attacks []Attack
 }{
-	{"unit", []Attack{Harrows, Depths, Ghosts}},
-	{"signature", []Attack{Signatures}},
-	{"payment", []Attack{Tips, Transfers}},
-	{"order or cancel", []Attack{Tines, Misses}},
-	{"deep", []Attack{Prongs}},
+	{"unit", []Attack{Depths, Ghosts}},
+	{"payment", []Attack{Transfers}},
+	{"order or cancel", []Attack{Stubs, Gaps}},
+	{"deep", []Attack{Combs}},
+	{"signature", []Attack{Signatures, Tips, Tines, Prongs, Harrows}},
 	{"granted", []Attack{Rakes}},
 	{"fill", []Attack{Picks}},
 	{"removal", []Attack{Queues}},
 	{"far", []Attack{Singles}},
 	{"replace", []Attack{Replaces}},
+	{"", []Attack{Misses}}, // which the rows above must cover
 }
 
 // spending is what some blocks took, and their steps by row.
@@ -45,11 +47,12 @@ type spending struct {
 
 func (s *spending) add(prices exchange.Prices, d *draft) {
 	s.declared, s.txs = s.declared+float64(d.work), s.txs+float64(len(d.bodies))
+	s.steps["signature"] += float64(len(d.bodies))
 	plain := false
 	for _, body := range d.bodies {
 		tx, _ := frame.ParseBody(body)
 		if plain = prices.IsPlain(&tx.Entry); plain {
-			s.steps["signature"]++
+			s.steps["unit"] += float64(tx.CancelAlls)
 			s.steps["order or cancel"] += float64(tx.Orders + tx.Cancels)
 			s.steps["replace"] += float64(tx.Replacements)
 			s.steps["payment"] += float64(uint16(tx.Ops) - tx.Orders - tx.Cancels - tx.Replacements - tx.CancelAlls)
@@ -65,42 +68,60 @@ func (s *spending) add(prices exchange.Prices, d *draft) {
 }
 
 // BenchmarkPrices fits edition 4's prices to the executor's time. Each row gets the most nanoseconds that one of its attacks leaves
-// unexplained by the rows before, and the last lines give that in units. An attack that fills and empties the books is timed over one
-// whole round. Any other is timed for as many blocks as -benchtime says, once it is built.
+// unexplained by the rows before. It then says how long the slowest block would take at the prices in force, for each transaction
+// of the exchange mix that it has the room for.
+//
+// An attack that fills and empties the books is timed over one whole round. Any other is timed for as many blocks as -benchtime says,
+// once it is built, and the fastest counts, since a machine's other work only ever slows one.
 func BenchmarkPrices(b *testing.B) {
 	cfg := Config{Population: workload.NewPopulation(1, *benchAccounts), Setup: workload.Setup(), Resting: math.MaxInt, Swell: *benchSwell, Seed: 1}
 	cfg.Setup.Edition, cfg.ForgedEvery = exchange.Draft, 1
 	fitted := map[string]float64{}
+	var slowest float64 // for a unit
 	for _, fit := range fits {
 		for _, cfg.Attack = range fit.attacks {
 			b.Run(string(cfg.Attack), func(b *testing.B) {
 				s := spend(b, cfg)
 				left := float64(s.took)
 				for row, count := range s.steps {
-					if row != fit.row && row != "unit" {
+					if row != fit.row {
 						left -= fitted[row] * count
 					}
 				}
-				fitted[fit.row] = max(fitted[fit.row], left/s.steps[fit.row])
+				fitted[fit.row], slowest = max(fitted[fit.row], left/s.steps[fit.row]), max(slowest, s.perUnit())
 				s.report(b)
-				b.ReportMetric(left/s.steps[fit.row], "ns/step")
 			})
 		}
 	}
 	for _, skew := range []workload.Skew{workload.Zipf, workload.Hot} {
-		b.Run("ordinary-"+string(skew), func(b *testing.B) { spendHonestly(b, cfg, skew).report(b) })
+		b.Run("ordinary-"+string(skew), func(b *testing.B) {
+			s := spendHonestly(b, cfg, skew)
+			s.report(b)
+			b.ReportMetric(slowest*s.declared/s.txs, "slowest-ns/tx")
+		})
 	}
-	// A lone order's gas must also pay for a deep name and a grant, so a unit is at least this.
-	fitted["unit"] = max(fitted["unit"], (fitted["signature"]+fitted["order or cancel"])/(exchange.OrderWork-exchange.DeepPrice-exchange.GrantedPrice))
-	for _, fit := range fits {
-		units := fitted[fit.row] / fitted["unit"]
-		fmt.Printf("%-16s %5.0f ns  %5.2f units  %3.0f parts\n", fit.row, fitted[fit.row], units, units*exchange.Parts)
+	for _, fit := range fits[:len(fits)-1] {
+		fmt.Printf("%-16s %5.0f ns  %5.2f units\n", fit.row, fitted[fit.row], fitted[fit.row]/fitted["unit"])
 	}
+}
+
+func (s spending) perUnit() float64 { return float64(s.took) / s.declared }
+
+// fastest returns the block that took the least for a unit.
+func fastest(b *testing.B, block func(*spending)) spending {
+	var all []spending
+	for b.Loop() {
+		s := spending{steps: map[string]float64{}}
+		block(&s)
+		all = append(all, s)
+	}
+	return slices.MinFunc(all, func(x, y spending) int { return cmp.Compare(x.perUnit(), y.perUnit()) })
 }
 
 func (s spending) report(b *testing.B) {
 	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(float64(s.took)/s.declared, "ns/unit")
+	b.ReportMetric(s.perUnit(), "ns/unit")
+	b.ReportMetric(float64(s.took)/s.txs, "ns/tx")
 	b.ReportMetric(s.journal/s.declared, "journal-B/unit")
 	b.ReportMetric(s.declared/s.txs, "units/tx")
 }
@@ -115,15 +136,15 @@ func opened(b *testing.B, cfg Config) *state.Store {
 }
 
 func spend(b *testing.B, cfg Config) spending {
-	const blockWork = 2_000_000
+	const blockWork = 1_500_000
 	o, err := New(cfg)
 	require.NoError(b, err)
 	store := opened(b, cfg)
 	require.NoError(b, o.Prepare(b.Context(), store))
-	x, s, height := execute.NewLaned(store), spending{}, uint64(2)
+	x, height := execute.NewLaned(store), uint64(2)
 	x.Cores = 2
 	var recorder exchange.Recorder
-	block := func() {
+	block := func(s *spending) {
 		o.drafts, o.left = nil, room{ledger.Load{Frames: math.MaxInt, Signatures: math.MaxInt, Work: blockWork}, math.MaxInt}
 		o.spendWork()
 		height++
@@ -133,38 +154,32 @@ func spend(b *testing.B, cfg Config) spending {
 			s.add(o.prices, &o.drafts[i])
 		}
 	}
-	s.steps = map[string]float64{}
-	block()
-	isBuilding := func() bool {
-		dealers, _ := o.combShape()
-		return len(o.combs.built) > 0 && o.combs.built[0] < dealers*(teeth-1) || cfg.Attack == Replaces && o.books.phase == filling
-	}
-	if slices.Contains([]Attack{Queues, Singles}, cfg.Attack) {
-		for emptied := false; !emptied || o.books.phase != filling; block() {
+	whole := spending{steps: map[string]float64{}}
+	block(&whole)
+	if cfg.Attack == Queues || cfg.Attack == Singles {
+		for emptied := false; !emptied || o.books.phase != filling; block(&whole) {
 			emptied = emptied || o.books.phase == emptying
 		}
 		for b.Loop() {
 		}
-		return s
+		return whole
 	}
-	for isBuilding() {
-		block()
+	dealers, _ := o.combShape()
+	for len(o.combs.built) > 0 && o.combs.built[0] < dealers*(cfg.Attack.teeth()-1) || cfg.Attack == Replaces && o.books.phase == filling {
+		block(&whole)
 	}
-	for s = (spending{steps: map[string]float64{}}); b.Loop(); {
-		block()
-	}
-	return s
+	return fastest(b, block)
 }
 
 // spendHonestly declares for the exchange mix what a sequencer would at its caps: what each transaction used, and a fill for each frame.
-func spendHonestly(b *testing.B, cfg Config, skew workload.Skew) (s spending) {
+func spendHonestly(b *testing.B, cfg Config, skew workload.Skew) spending {
 	const blockFrames = 2000
 	generator, err := cfg.Population.NewGenerator(workload.Config{Mix: workload.Exchange, Skew: skew, Edition: exchange.Draft})
 	require.NoError(b, err)
 	x, prices := execute.NewLaned(opened(b, cfg)), exchange.PricesOf(cfg.Setup)
 	x.Cores = 2
 	var recorder exchange.Recorder
-	block := func() {
+	block := func(s *spending) {
 		drafts := make([]draft, blockFrames)
 		var entries []frame.Entry
 		for i := range drafts {
@@ -181,9 +196,6 @@ func spendHonestly(b *testing.B, cfg Config, skew workload.Skew) (s spending) {
 			s.declared += float64(exchange.WorkToDeclare(&recorder, &entries[i], &recorder.Txs[i])) - float64(prices.Rebate(&entries[i]))/exchange.Parts
 		}
 	}
-	block()
-	for s = (spending{}); b.Loop(); {
-		block()
-	}
-	return s
+	block(new(spending))
+	return fastest(b, block)
 }

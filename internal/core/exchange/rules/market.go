@@ -227,10 +227,13 @@ func (m *market) dequeue(at ref, order *restingCell, kind EventKind, why Reason)
 	return c
 }
 
+// dropQueue ends the step, and its own. A walk takes the machine half the instructions while no edit is under way.
 func (m *market) dropQueue(side frame.Side, at ref, rank uint64) {
 	var p path
+	m.host.Commit()
 	m.find(&p, m.pricesOf(side), rank)
 	m.remove(&p)
+	m.host.Commit()
 	if front := &m.front[side&1]; *front == at {
 		// Nothing ranked before it, so the next is under the fork that it left, or what took that fork's place.
 		*front = ref(m.least(m.linkAt(p.slot(max(p.depth-1, 0)))))

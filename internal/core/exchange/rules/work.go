@@ -28,6 +28,8 @@ const (
 
 	// UnitInstructions is the most that one unit may take in the machine, unless a whole frame of its kind is tested.
 	UnitInstructions = 1300
+	// PricedInstructions takes its place from edition 4, for each unit of [frame.SafeFrameWork]. It holds however deep the trees are.
+	PricedInstructions = 2400
 )
 
 // meter counts one transaction's work. It sets aside what the

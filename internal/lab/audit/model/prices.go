@@ -13,10 +13,8 @@ const (
 	sixteenths    = 16
 	mostRebate    = 1024 * sixteenths
 
-	signaturePrice = 8 // in sixteenths
-
-	meetingPrice = 4
-	removalPrice = 3
+	meetingPrice = 3
+	removalPrice = 2
 	farPrice     = 2
 	deepPrice    = 1
 	grantedPrice = 1
@@ -26,7 +24,7 @@ const (
 )
 
 // plainPrices are in sixteenths.
-var plainPrices = map[byte]uint64{transfer: 16, placeOrder: 24, cancel: 24, replace: 112}
+var plainPrices = map[byte]uint64{transfer: 16, placeOrder: 32, cancel: 32, replace: 104}
 
 func (x *Exchange) isPlainMarket(market uint16) bool {
 	return int(market) < min(x.foundingMarkets, plainMarkets)
@@ -57,7 +55,7 @@ func (x *Exchange) rebates(txs []Tx) uint64 {
 				rebate += x.priceOf(&op{kind: o.kind})*sixteenths - price
 			}
 		}
-		sum += min(max(rebate, signaturePrice)-signaturePrice, mostRebate)
+		sum += min(rebate, mostRebate)
 	}
 	return sum / sixteenths
 }
