@@ -18,6 +18,8 @@ const (
 	graceWait, graceFull = 1300 * time.Millisecond, 1450 * time.Millisecond
 	graceTime, graceFade = 20 * time.Second, 5 * time.Second
 	graceCost            = 2
+	// Grace is there to spare refusals. While there are some all the same, it goes so many times as fast.
+	graceWasted = 20
 	// A leader that was prompt and falls silent may be changing, so the wait may be longer by its silence, up to mostExcused.
 	mostExcused = time.Second
 
@@ -148,21 +150,25 @@ func (q *queue) pressure(coming int64, now time.Time) float64 {
 	pace := max(q.pace, queueFloor/queueWait.Seconds())
 	standing := (ahead-q.pace*excused.Seconds())/(pace*queueWait.Seconds()) - 1
 
-	q.spendGrace(standing > 0, now)
+	from, _ := q.limits()
+	q.spendGrace(standing > 0, ahead/pace > from+excused.Seconds(), now)
 	from, full := q.limits()
 	return min(standing, (ahead/pace-from)/(full-from))
 }
 
 // spendGrace counts the time since its last call.
-func (q *queue) spendGrace(pressed bool, now time.Time) {
+func (q *queue) spendGrace(pressed, refusing bool, now time.Time) {
 	passed := now.Sub(q.looked)
 	if passed <= 0 {
 		return
 	}
 	q.looked = now
-	if pressed {
+	switch {
+	case pressed && refusing:
+		q.graceUsed = min(q.graceUsed+graceWasted*min(passed, paceSpell), graceTime)
+	case pressed:
 		q.graceUsed = min(q.graceUsed+min(passed, paceSpell), graceTime)
-	} else {
+	default:
 		q.graceUsed = max(q.graceUsed-passed/graceCost, 0)
 	}
 }

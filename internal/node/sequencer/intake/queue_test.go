@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 )
 
@@ -152,4 +154,26 @@ func TestADistantLeaderIsNotTakenForASlowOne(t *testing.T) {
 	if pressure := q.pressure(5000*perMs, now); pressure > 0 {
 		t.Errorf("five seconds' requests meet a pressure of %v, with a pace of %.0f", pressure, q.pace)
 	}
+}
+
+// It is offered nearly twice what it can order. Heavy senders are refused as soon as there is any pressure.
+func TestAnOverloadThatGraceCannotAbsorbSoonGetsAShortQueue(t *testing.T) {
+	const offered, ordered, each = 18, 10, 20
+	q, began := newQueue(), time.Unix(1000, 0)
+	var line []place
+	var longest time.Duration
+	for now := began; now.Sub(began) < 20*time.Second; now = now.Add(time.Millisecond) {
+		for range offered {
+			if q.pressure(0, now) < 0.2 {
+				line = append(line, q.join(each, now))
+			}
+		}
+		for i := 0; i < ordered && len(line) > 0; i, line = i+1, line[1:] {
+			if q.answered(line[0], now); now.Sub(began) > 5*time.Second {
+				longest = max(longest, now.Sub(line[0].at))
+			}
+		}
+		require.NotEmpty(t, line, "the leader is idle")
+	}
+	require.Less(t, longest, 3*queueWait/2)
 }
