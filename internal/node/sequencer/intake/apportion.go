@@ -46,20 +46,21 @@ func (r *Request) apportion(ration *ration, part float64, full job.Verdict) {
 	defer r.source.mu.Unlock()
 	holes := &r.source.holes
 	defer r.source.sweepLater()
-	var spared map[uint64]uint64
-	if ration != nil {
-		spared = map[uint64]uint64{}
-	}
+	spared := map[uint64]uint64{}
 	r.sift(func(i int) job.Verdict {
 		tx := &r.job.Txs[i]
-		if holes.swallow(tx.Key, tx.Sequence) {
-			return full
-		}
-		if !ration.grants(tx) && !r.spares(tx, part, spared) {
+		switch {
+		case holes.swallow(tx.Key, tx.Sequence):
+			// An earlier request's hole may have been filled through another connection. If not, the leader refuses a spare cancel at once.
+			if ration.met(tx.Key) || !r.spares(tx, part, spared) {
+				return full
+			}
+		case ration.grants(tx) || r.spares(tx, part, spared):
+			holes.fill(tx.Key)
+		default:
 			holes.add(tx.Key, tx.Sequence)
 			return full
 		}
-		holes.fill(tx.Key)
 		r.weight += int64(len(tx.Bytes) + txWeight)
 		return job.NoRefusal
 	})

@@ -49,6 +49,14 @@ func TestOnlyCancelsThatAreNextPassAFullGate(t *testing.T) {
 	require.EqualValues(t, 2, g.Checked())
 }
 
+func TestACancelPassesAHoleThatAnotherConnectionMayHaveFilled(t *testing.T) {
+	g := start(t, &node{pressure: 1})
+	g.connection("a").sweep = time.NewTimer(time.Hour) // holes do not age
+	require.Equal(t, 1, count(g.Admit("a", "", [][]byte{tx(1, 0, order)}), job.Overloaded))
+	require.Equal(t, 1, count(g.Admit("b", "", [][]byte{tx(1, 0, cancel)}), job.Accepted))
+	require.Equal(t, []job.Verdict{job.Accepted, job.Overloaded}, verdicts(g.Admit("a", "", [][]byte{tx(1, 1, cancel), tx(1, 2, order)})))
+}
+
 func TestSpareCancelsComeLastAndKeepTheirAnswers(t *testing.T) {
 	n := &led{node{capacity: 10000}, func(j *job.Job) {
 		for i, tx := range j.Txs {
@@ -148,4 +156,21 @@ func TestAModestUserGetsItsTurnAmongLightKeys(t *testing.T) { // NODE-4
 		t.Log(longest)
 		require.LessOrEqual(t, longest, 5*time.Second)
 	})
+}
+
+func TestKeysThatAreServedNowAndThenKeepNoNewcomerWaiting(t *testing.T) {
+	const keys = 1000
+	n := &node{capacity: keys, pressure: -100}
+	g := New(n, frame.ChainID{})
+	go g.fresh.work(t.Context())
+	go g.proven.work(t.Context())
+	var each [][]byte
+	for index := range uint64(keys) {
+		each = append(each, tx(index, 0, pay))
+	}
+	require.Equal(t, keys, count(g.Admit("crowd", "", each), job.Accepted))
+	n.pressure = 1
+	require.Equal(t, keys, count(g.Admit("crowd", "", each), job.Overloaded))
+	n.pressure = 0.9
+	require.Equal(t, 1, count(g.Admit("newcomer", "", [][]byte{tx(keys, 0, pay)}), job.Accepted))
 }

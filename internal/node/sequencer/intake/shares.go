@@ -140,6 +140,9 @@ func (s *shares) pressureOf(load int64) float64 {
 	return float64(load) / float64(unit*backlog.PressureBlocks*s.capacity())
 }
 
+// met reports whether it has been asked about a key.
+func (r *ration) met(key uint64) bool { return r != nil && r.used[key] > 0 }
+
 // grants never refuses a key and then grants it, which could only leave a gap.
 func (r *ration) grants(tx *job.Tx) bool {
 	if r == nil {
@@ -151,7 +154,7 @@ func (r *ration) grants(tx *job.Tx) bool {
 	}
 	r.used[tx.Key] = used + cost(tx)
 	if r.pressure+r.kept >= 1 {
-		if used >= lightUse || !r.shares.waiting.admits(tx.Key, r.pressure, r.kept, r.now) {
+		if used >= lightUse || !r.shares.waiting.admits(tx.Key, used, r.pressure, r.kept, r.now) {
 			return false
 		}
 	} else if r.pressure > 0 && used >= r.shares.allowance(r.pressure) {

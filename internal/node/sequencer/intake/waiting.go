@@ -24,48 +24,61 @@ const (
 // waiting holds since when each light key has been refused.
 type waiting struct {
 	count atomic.Int64
-	parts [waitingParts]struct {
+	// Only those that have had nothing lately are kept room. While the others are all that is refused, shares choose better.
+	unserved atomic.Int64
+	parts    [waitingParts]struct {
 		mu          sync.Mutex
-		recent, old map[uint64]time.Time
+		recent, old map[uint64]waiter
+	}
+}
+
+type waiter struct {
+	since    time.Time
+	unserved bool
+}
+
+func (w *waiting) tally(who waiter, change int64) {
+	if w.count.Add(change); who.unserved {
+		w.unserved.Add(change)
 	}
 }
 
 // kept returns the pressure that a newcomer must leave unused. A gate sees only its own clients, so it keeps four times their room.
 func (w *waiting) kept(capacity int) float64 {
-	return min(mostKept, 4*mostKept*float64(w.count.Load())/float64(capacity))
+	return min(mostKept, 4*mostKept*float64(w.unserved.Load())/float64(capacity))
 }
 
-// admits reports whether a light key has waited long enough for this pressure. It has a place from then until it is served.
-func (w *waiting) admits(key uint64, pressure, kept float64, now time.Time) bool {
+// admits reports whether a light key, which has lately used so much, has waited long enough. It has a place from then until it is served.
+func (w *waiting) admits(key, used uint64, pressure, kept float64, now time.Time) bool {
 	part := &w.parts[key%waitingParts]
 	part.mu.Lock()
 	defer part.mu.Unlock()
-	since, found := part.recent[key]
+	who, found := part.recent[key]
 	if !found {
-		if since, found = part.old[key]; !found && w.count.Load() >= maxWaiting {
+		if who, found = part.old[key]; !found && w.count.Load() >= maxWaiting {
 			return false
 		} else if !found {
-			since = now
-			w.count.Add(1)
+			who = waiter{now, used == 0}
+			w.tally(who, 1)
 		}
 		if part.recent == nil {
-			part.recent = map[uint64]time.Time{}
+			part.recent = map[uint64]waiter{}
 		}
-		part.recent[key] = since
+		part.recent[key] = who
 		delete(part.old, key)
 	}
-	return pressure+kept*float64(halfWait)/float64(halfWait+max(0, now.Sub(since))) < 1
+	return pressure+kept*float64(halfWait)/float64(halfWait+max(0, now.Sub(who.since))) < 1
 }
 
 func (w *waiting) leave(key uint64) {
 	part := &w.parts[key%waitingParts]
 	part.mu.Lock()
 	defer part.mu.Unlock()
-	before := len(part.recent) + len(part.old)
-	delete(part.recent, key)
-	delete(part.old, key)
-	if len(part.recent)+len(part.old) < before {
-		w.count.Add(-1)
+	for _, generation := range [...]map[uint64]waiter{part.recent, part.old} {
+		if who, found := generation[key]; found {
+			w.tally(who, -1)
+			delete(generation, key)
+		}
 	}
 }
 
@@ -74,7 +87,9 @@ func (w *waiting) age() {
 	for i := range w.parts {
 		part := &w.parts[i]
 		part.mu.Lock()
-		w.count.Add(-int64(len(part.old)))
+		for _, who := range part.old {
+			w.tally(who, -1)
+		}
 		part.recent, part.old = nil, part.recent
 		part.mu.Unlock()
 	}
