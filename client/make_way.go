@@ -8,6 +8,7 @@ import (
 
 // Overloaded sequencers keep room for cancels, but a key's numbers must be used in turn. So what they have refused makes
 // way for a cancel that is behind it: the signer offers [Nothing] under those numbers, which comes in with the cancel.
+// If an earlier attempt was taken after all, it keeps its number, and the chain shows that.
 
 var errMadeWay = errors.New("the sequencers were overloaded, and it made way for a later cancel")
 
@@ -40,7 +41,7 @@ func (s *sender) inTheWay() (ahead []*flight, untried bool) {
 		case f.settled || f.sent.withdrawn:
 		case f.rank == cancels:
 			ahead, untried = passed, untried || !f.tried
-		case f.rank == stays || f.doubtful:
+		case f.rank == stays:
 			return ahead, untried
 		default:
 			passed = append(passed, f)
@@ -49,9 +50,17 @@ func (s *sender) inTheWay() (ahead []*flight, untried bool) {
 	return ahead, untried
 }
 
+// putBack is for those that were sent again only because no mark had covered them. An overload makes marks late, and has no room to say so.
+func (s *sender) putBack() (some bool) {
+	for ; len(s.waiting) > 0 && s.waiting[0].ticket != 0; s.waiting, some = s.waiting[1:], true {
+		s.accept(s.waiting[0], s.waiting[0].ticket, s.waiting[0].log)
+	}
+	return some
+}
+
 // makeWay follows an overload's refusal. It waits for as long as the node has advised, unless a cancel can get through sooner.
 func (s *sender) makeWay(advised time.Duration) {
-	for later := time.After(advised); ; {
+	for later, cleared := time.After(advised), s.putBack(); ; {
 		s.takeFresh()
 		ahead, untried := s.inTheWay()
 		for _, f := range ahead {
@@ -59,10 +68,11 @@ func (s *sender) makeWay(advised time.Duration) {
 				f.settle(notTaken(errMadeWay))
 			} else {
 				f.sent.withdrawn, f.sent.contested = true, true
+				f.sent.refused(errors.Join(errMadeWay, s.overload))
 			}
 			f.bytes = s.sign(f.sent.Sequence, 0, []Op{Nothing()})
 		}
-		if len(ahead) > 0 || untried {
+		if len(ahead) > 0 || untried || cleared {
 			return
 		}
 		select {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,11 +53,10 @@ func TestWhatAnOverloadHasRefusedMakesWayForACancel(t *testing.T) {
 	require.True(t, refused.contested, "only the chain can tell which of the two ran")
 }
 
-func TestARevocationAndWhatIsInDoubtMakeWayForNoCancel(t *testing.T) {
+func TestARevocationMakesWayForNoCancel(t *testing.T) {
 	for name, first := range map[string]*flight{
 		"a revocation": {rank: rankOf([]Op{RevokeKey(1)})},
 		"a trip":       {rank: rankOf([]Op{trip})},
-		"in doubt":     {rank: rankOf([]Op{Transfer(1, 0, 5)}), doubtful: true},
 	} {
 		s := sender{waiting: []*flight{first, {rank: yields}, {rank: rankOf([]Op{Cancel(0, 7)})}}}
 		for _, f := range s.waiting {
@@ -66,4 +66,19 @@ func TestARevocationAndWhatIsInDoubtMakeWayForNoCancel(t *testing.T) {
 		require.Empty(t, ahead, name)
 		require.False(t, untried, name)
 	}
+}
+
+// The first is overdue, and the answer to the second was lost.
+func TestWhatIsAcceptedOrInDoubtHoldsUpNoCancel(t *testing.T) {
+	_, signer := overloaded(t)
+	overdue, doubtful, cancel := &flight{ticket: 1, doubtful: true, accepted: true, bytes: []byte{1}}, &flight{doubtful: true}, &flight{rank: cancels, tried: true}
+	s := sender{Signer: signer, waiting: []*flight{overdue, doubtful, cancel}}
+	for _, f := range s.waiting {
+		f.sent = &Sent{left: true}
+	}
+	s.makeWay(time.Second)
+	require.Equal(t, []*flight{overdue}, s.accepted)
+	require.Equal(t, []*flight{doubtful, cancel}, s.waiting)
+	require.Equal(t, []byte{1}, overdue.bytes)
+	require.True(t, doubtful.sent.withdrawn && doubtful.sent.contested && !doubtful.settled, "only the chain can tell which of the two ran")
 }

@@ -99,6 +99,17 @@ async def test_what_an_overload_has_refused_makes_way_for_a_cancel(stage, monkey
             await sent.posted()
 
 
+async def test_what_is_accepted_and_overdue_holds_up_no_cancel(stage, monkeypatch):
+    monkeypatch.setattr("quayside._outbox.HEDGE_S", 1000)
+    node = await stage.node(Submit=in_turn(accepting, refusing("OVERLOADED", retry_after_ms=10_000), posting))
+    signer = await stage.signer(node)
+    await signer.send(PAY)
+    await node.asked("Submit", 2)
+    await (await signer.send(q.cancel(0, 5))).posted(timeout=9)
+    assert node.submitted[1] == node.submitted[0]
+    assert node.submitted[2][1] == 1
+
+
 async def test_a_revocation_makes_way_for_no_cancel(stage):
     node = await stage.node(Submit=in_turn(refusing("OVERLOADED"), refusing("OVERLOADED"), posting))
     signer = await stage.signer(node)

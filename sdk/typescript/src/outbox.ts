@@ -64,7 +64,7 @@ interface Owner {
 
 /**
  * Carries one key's transactions until they are posted. It keeps one request open at a time, with all that has been
- * signed since the last, so batches grow with the load. Bytes that may have been taken are only ever sent unchanged.
+ * signed since the last, so batches grow with the load. It never signs the same operations again.
  */
 export class Outbox {
   /** Not accepted, in sequence order. */
@@ -152,7 +152,7 @@ export class Outbox {
    * makes way for a cancel that is behind it. This waits for as long as they advise, unless one can get through sooner.
    */
   async #makeWay(advisedMs: number, signal: AbortSignal): Promise<void> {
-    for (const due = performance.now() + advisedMs; !signal.aborted;) {
+    for (const due = performance.now() + (this.#putBack() ? 0 : advisedMs); !signal.aborted;) {
       const { ahead, untried } = this.#inTheWay();
       if (ahead.length > 0 || untried || performance.now() >= due) {
         const why = new Error("the sequencers were overloaded, and it made way for a later cancel");
@@ -161,6 +161,19 @@ export class Outbox {
       }
       await this.#idle(due, signal);
     }
+  }
+
+  /** Is for those that were sent again only because no mark had covered them. An overload makes marks late. */
+  #putBack(): boolean {
+    const end = this.#waiting.findIndex(({ ticket }) => ticket === 0n);
+    const due = this.#overdueAt();
+    const overdue = this.#waiting.splice(0, end < 0 ? Infinity : end).map((flight) => Object.assign(flight, { due }));
+    this.#accepted = this.#accepted.concat(overdue);
+    return overdue.length > 0;
+  }
+
+  #overdueAt(): number {
+    return performance.now() + Math.max(OVERDUE_BLOCKS * Number(this.reader.chain.blockTimeMs), SOONEST_OVERDUE_MS);
   }
 
   /** Returns what is ahead of the last cancel that a request can bring in, and whether such a cancel has yet to leave. */
@@ -176,7 +189,7 @@ export class Outbox {
       } else if (flight.rank === "cancels") {
         count = passed.length;
         untried ||= !flight.left;
-      } else if (flight.rank === "stays" || flight.doubtful) {
+      } else if (flight.rank === "stays") {
         break;
       } else {
         passed.push(flight);
@@ -333,8 +346,7 @@ export class Outbox {
   /** Acts on a request's receipts, and leaves what must be sent again at the head of the queue. */
   #take(batch: Flight[], { receipts, logId }: SubmitResponse) {
     const again: Flight[] = [];
-    const overdueMs = Math.max(OVERDUE_BLOCKS * Number(this.reader.chain.blockTimeMs), SOONEST_OVERDUE_MS);
-    const due = performance.now() + overdueMs;
+    const due = this.#overdueAt();
     let overtaken = false;
     for (const [i, flight] of batch.entries()) {
       const receipt = receipts[i];

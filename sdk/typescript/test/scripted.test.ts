@@ -426,6 +426,17 @@ test("what an overload has refused makes way for a cancel", async (t) => {
   await assert.rejects(second.posted(), { name: "NotTakenError", message: /made way/ });
 });
 
+test("what is accepted and overdue holds up no cancel", async (t) => {
+  const full = { status: Status.REFUSED, refusal: { code: Refused.OVERLOADED, retryAfterMs: 10_000 } };
+  const { signer, requests } = await scripted(t, {
+    receipt: (_, request) => [{ status: Status.ACCEPTED, ticket: 1n }, full][request - 1] ?? posted,
+  });
+  await signer.send(pay(1));
+  await eventually(() => requests.length > 1);
+  await (await signer.send(cancel(0, 5))).posted({ timeoutMs: 9000 });
+  assert.deepEqual(requests[2]?.map(body), ["0701030005"]);
+});
+
 test("execute says unknown if its time ends between two refusals", async (t) => {
   const stop = new AbortController();
   const { signer, requests } = await scripted(t, { receipt: () => refused(Refused.OVERLOADED) });

@@ -29,7 +29,7 @@ _NEVER_PASSES = (Refusal.MALFORMED, Refusal.BAD_SIGNATURE, Refusal.REVOKED_KEY)
 class Outbox:
     """Keeps one request open at a time, with all that was signed since the last, so batches grow with the load.
 
-    Bytes that may have been taken are only ever sent unchanged.
+    It never signs the same operations again.
     """
 
     def __init__(
@@ -173,6 +173,9 @@ class Outbox:
 
         They keep room for cancels, but a key's numbers must be used in turn. So what they have refused makes way.
         """
+        while self._waiting and self._waiting[0].ticket:  # it was only overdue, since an overload makes marks late
+            self._waiting[0].resend_at, advised = self._overdue_at(), 0
+            self._accepted.append(self._waiting.popleft())
         while True:
             ahead, untried = self._in_the_way()
             for flight in ahead:
@@ -191,7 +194,7 @@ class Outbox:
                 continue
             if flight.rank == "cancels":
                 count, untried = len(passed), untried or not flight.left
-            elif flight.rank == "stays" or flight.doubtful:
+            elif flight.rank == "stays":
                 break
             else:
                 passed.append(flight)
@@ -211,6 +214,9 @@ class Outbox:
                 accepted[0].resend_at = 0  # no mark will cover the old log's tickets
                 self._wake.set()
             self._mark_log = mark.log_id
+
+    def _overdue_at(self) -> float:
+        return monotonic() + max(_OVERDUE_BLOCKS * self._verifiers.block_s, 1)
 
     def _requeue_overdue(self) -> None:
         if self._accepted and not left(self._accepted[0].resend_at):
@@ -276,7 +282,7 @@ class Outbox:
     def _take(self, batch: list[Flight], answer: SubmitResponse) -> list[Flight]:
         """Acts on a request's receipts. It returns what must be sent again, and leaves that first in the queue."""
         again = []
-        resend_at = monotonic() + max(_OVERDUE_BLOCKS * self._verifiers.block_s, 1)
+        resend_at = self._overdue_at()
         log = answer.log_id
         for flight, receipt in zip(batch, answer.receipts, strict=True):
             self._waiting.popleft()
