@@ -25,7 +25,10 @@ With 3 million opening accounts and no orders, in one process on two cores of a 
 | --- | --- | --- | --- |
 | seconds | 0.82, 0.22, 0.11 | 0.71, 0.77, 0.33 | 0.46, 0.25, 0.21 |
 
-So a borrower should start one or two blocks behind. No cluster was run at a million a second.
+So a borrower should start one or two blocks behind.
+
+On real processes, once, `bench cluster --accounts 100000 --rate 80000 --duration 100s --ledger 1 --verifiers 1` had a follower paused for 65 s, which is 5.2 million transactions.
+It had a peer's state 0.9 s after it woke, and the audit found no violation. The machine had twice as much work as cores, and steal was under 0.1%. No cluster was run at a million a second.
 
 ## Wrong guesses
 
