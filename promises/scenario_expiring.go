@@ -76,7 +76,7 @@ func (s *sender) date(tx *Signed) {
 		o := &tx.Orders[i]
 		if o.Kind == "transfer" && s.rng.IntN(4) == 0 {
 			o.Reference, o.To, o.Amount = fmt.Sprint("INV-", s.rng.IntN(50)), firstTrader+Num(s.rng.IntN(2)), 1+Num(s.rng.IntN(2))
-			for n := range s.rng.IntN(4) * int(s.run.edition.Load()/2) {
+			for n := range s.rng.IntN(4) * int(min(1, s.run.edition.Load()/2)) {
 				o.Aliases[n], o.After = 1+Num(s.rng.IntN(20)), Num(s.rng.IntN(2)*s.rng.IntN(1000))
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell/quayside/api"
+	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/execute"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -146,9 +147,15 @@ func (s *stepped) force(txs int) {
 		inbox.Forced = append(inbox.Forced, frame.SignExpiring(s.population.PrivateKey(owner(key)), s.genesis.ID(), frame.DomainForced, key,
 			frame.Dated+height+1, height+1+s.genesis.Limits.InboxBlocks, ops))
 	}
+	s.send(inbox)
+	s.inboxTxs++
+}
+
+// send puts a ledger transaction in the next block.
+func (s *stepped) send(body ledger.Body) {
 	s.making.Lock()
 	defer s.making.Unlock()
-	s.others, s.inboxTxs = append(s.others, ledger.Sign(validatortest.Key("rich"), s.genesis.ID(), inbox)), s.inboxTxs+1
+	s.others = append(s.others, ledger.Sign(validatortest.Key("rich"), s.genesis.ID(), body))
 }
 
 // settle returns once the leader has acted on its last block, and all that it has written is in chunks.
@@ -417,4 +424,35 @@ func TestAQuoteUnderAFourBlockSwitchTrades(t *testing.T) {
 	}
 	s.requireForeseen()
 	require.Equal(t, 30, s.seen["sequenced ok"], s.seen)
+}
+
+// Anybody can send a payout, and so choose the block in which the outbox gets room.
+func TestAPayoutWhileWithdrawalsWaitChangesNoOutcome(t *testing.T) {
+	const room = 8
+	s := startStepped(t, 1, func(g *genesis.Genesis) {
+		g.Room.Outbox, g.Limits.BatchBlocks, g.Limits.InboxBlocks = room, 2, 10
+		validatortest.Shorten(g, 40)
+	})
+	withdraw := func(count int) {
+		s.offer(slices.Repeat([]uint64{honest}, count), func(uint64) (uint64, []frame.Op) {
+			return 0, []frame.Op{{Kind: frame.Withdraw, PublicKey: s.population.PublicKey(0), Amount: 1}}
+		})
+	}
+	for withdraw(room); s.base.Sealed() == 0; {
+		s.step(all)
+	}
+	final, entries := s.store.Clone(), []game.Entry{{Batch: 1, Parent: s.base.Final().Root, Root: s.store.Root()}}
+	s.send(&ledger.Play{Tx: &game.Back{Amount: s.genesis.Game.MinBond, Entries: entries, Until: s.base.Height() + 5}})
+	for s.base.Final().Batch == 0 {
+		s.step(all)
+	}
+	for n := range uint64(room) {
+		at := state.Outbox + state.Index(n)
+		s.send(&ledger.Payout{Root: final.Root(), First: n, Cells: []state.Cell{*final.Get(at)}, Proof: final.ProveRange(at, 1)})
+		withdraw(2)
+		s.step(s.atTheLast)
+	}
+	s.requireForeseen()
+	require.Greater(t, s.seen["sequenced ok"], room)
+	require.Positive(t, s.seen["sequenced state_full"])
 }
