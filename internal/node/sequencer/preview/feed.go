@@ -164,6 +164,16 @@ func (f *Feed) withhold(doubted, mayEnd bool) {
 	}
 }
 
+// vouch shows every record so far, doubted or not.
+func (f *Feed) vouch() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.doubted && f.shown < f.count {
+		f.shown = f.count
+		f.Grew.Notify()
+	}
+}
+
 func (f *Feed) needsReset() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -124,6 +124,9 @@ func (p *Preview) advance(ran uint64) bool {
 		p.misses.Add(1)
 	}
 	p.Feed.withhold(r.doubts(p.view.Head(), p.view.Genesis.BlockTime()), !r.stale)
+	if len(r.prints) == 0 && !r.stale { // all are posted as they were foreseen, however slowly this node gets its blocks
+		p.Feed.vouch()
+	}
 	p.Feed.setChecked(r.height)
 	if r.stale && !p.leading {
 		p.replace(nil)
