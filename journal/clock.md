@@ -61,5 +61,5 @@ A stage's time includes its waits for a core, so only the first column shows a d
 - Three scripts that had reversed fills, with release 0.4.0's Python client, ran on a devnet of the draft with 2 s blocks. None of 332 orders' outcomes changed, and no node had a miss or a reset.
   A quote that named the fourth block had ended when it was taken just before that block.
 - Each of these, put into the code, failed a test: no limit from the due block; keys that age as in edition 3; a lead of 9; a backlog counted at the caps; a first frame at each new basis; a marker for the whole inbox; an engine that learns keys only between blocks.
-- The promises' checker reads each block's clocks from a verifier, since it sees no tags. With `-init-flags '--set edition=4'`, `dead-man` broke nothing.
+- The promises' checker reads each block's clocks from a verifier, since it sees no tags. With `-init-flags '--set edition=4'`, `dead-man`, `calm` (with a dispute) and `busy-leader` broke nothing.
   `expiring` stopped at its start: it needs an order to run out of gas after an outage, and on the draft that one had enough.
