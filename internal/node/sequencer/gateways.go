@@ -62,7 +62,7 @@ func (n *node) serveGateway(_ context.Context, conn net.Conn) {
 
 // cannotVouch keeps a follower's cores for the rules when it is behind. A leader would only have to check the same batch later.
 func (n *node) cannotVouch() bool {
-	return n.view.Ran() == nil || n.view.Lost() != nil || n.session.Load() == nil && (n.view.Hurries() || n.logLags())
+	return n.view.Ran() == nil || !n.view.Synced() || n.view.Lost() != nil || n.session.Load() == nil && (n.view.Hurries() || n.logLags())
 }
 
 // keepNotary gets the peers' seals, and each key that is posted, until ctx ends.

@@ -17,8 +17,8 @@ import (
 	"github.com/tidewell/quayside/internal/sys/stage"
 )
 
-// keysAtOnce are few enough to be expanded on one core.
-const keysAtOnce = 1 << 11
+// keysPerCore are expanded at a time, on each of the notary's cores.
+const keysPerCore = 1 << 11
 
 // Notary is a sequencer's part. It checks on a fixed number of cores, which gateways' keys share equally, and takes no lock of the node's.
 type Notary struct {
@@ -37,6 +37,7 @@ type knowledge struct {
 	from    *posted.Signers
 	keys    keytable.Table
 	edition uint32
+	whole   bool // it had every posted key. Otherwise another notary would do better.
 }
 
 // clerk is the memory of one core.
@@ -50,7 +51,7 @@ type clerk struct {
 	encoded []byte
 }
 
-// NewNotary returns one that knows no key. It checks nothing while behind reports true.
+// NewNotary returns one that knows no key. It checks nothing until it has learned them, or while behind reports true.
 func NewNotary(seals *Seals, signingID frame.ChainID, cores int, behind func() bool) *Notary {
 	n := &Notary{prefix: frame.AppendMessage(nil, signingID, frame.DomainSequenced, nil), behind: behind, idle: make(chan *clerk, cores)}
 	n.bodies.New = func() any { return new([]byte) }
@@ -71,12 +72,13 @@ func (n *Notary) Learn(signers *posted.Signers) (all bool) {
 		next = knowledge{from: signers}
 	}
 	next.edition = signers.Edition()
-	next.keys = next.keys.Grown(min(signers.KeyCount(), next.keys.Len()+keysAtOnce), func(index uint64) *[32]byte {
+	next.keys = next.keys.Grown(min(signers.KeyCount(), next.keys.Len()+uint64(keysPerCore*cap(n.idle))), func(index uint64) *[32]byte {
 		key, _ := signers.Key(index)
 		return key.PublicKey
 	})
+	next.whole = next.keys.Len() == signers.KeyCount()
 	n.known.Store(&next)
-	return next.keys.Len() == signers.KeyCount()
+	return next.whole
 }
 
 // Serve answers a gateway on [Protocol], until it hangs up or sends nonsense, or ctx ends.
@@ -134,13 +136,14 @@ func (n *Notary) read(r io.Reader) (*[]byte, error) {
 
 // judge returns the answer to a batch, or nil if it is garbled.
 func (n *Notary) judge(c *clerk, body []byte) []byte {
+	known := n.known.Load()
 	switch {
 	case c.decode(body) != nil:
 		return nil
-	case n.behind():
+	case n.behind() || !known.whole:
 		return []byte{behind}
 	}
-	if c.add(n.known.Load(), n.prefix); !c.checker.AllHold() {
+	if c.add(known, n.prefix); !c.checker.AllHold() {
 		return []byte{forged}
 	}
 	n.vouched.Add(uint64(c.checker.Len()))

@@ -23,7 +23,7 @@ import (
 	"github.com/tidewell/quayside/internal/node/sequencer/posted"
 )
 
-const accounts = keysAtOnce + 50
+const accounts = keysPerCore + 50
 
 var (
 	population = workload.NewPopulation(1, accounts)
@@ -135,7 +135,7 @@ func TestOnlyTheJobWithAKeyOrRuleThatIsTooNewGetsNone(t *testing.T) {
 		ask(p, jobs...)
 		require.True(t, s.seals.honour(jobs[0]) && jobs[1].Voucher == nil && s.seals.honour(jobs[2]))
 
-		s.known.Store(&knowledge{keys: s.known.Load().keys, edition: 1})
+		s.known.Store(&knowledge{keys: s.known.Load().keys, edition: 1, whole: true})
 		later := payments(2)
 		later.Txs[0].Bytes = frame.Sign(population.PrivateKey(2), chain, frame.DomainSequenced, 2, 7,
 			[]frame.Op{{Kind: frame.PlaceOrder, Price: 1, Amount: 1, TimeInForce: frame.FillOrKill}})
@@ -184,6 +184,16 @@ func TestNotariesThatPauseOrFallBehindCostOneShortWait(t *testing.T) {
 		leader.takes.Store(0)
 		time.Sleep(3 * time.Second)
 		expect(a, 0)
+	})
+}
+
+func TestANotaryThatIsStillLoadingKeysIsPassedOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		restarted, leader := newSequencer(t, "a"), newSequencer(t, "b")
+		require.False(t, restarted.Learn(restarted.known.Swap(new(knowledge)).from))
+		j := payments(1, accounts-1)
+		ask(connect(t.Context(), 0, restarted, leader), j)
+		require.True(t, leader.seals.honour(j))
 	})
 }
 

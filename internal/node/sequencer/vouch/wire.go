@@ -22,7 +22,7 @@ const Protocol peer.Protocol = "vouch"
 const (
 	held   = iota // every signature that the notary could check
 	forged        // it does not say which, so no batch costs it more than one check
-	behind        // the node needs its cores
+	behind        // the node needs its cores, or lacks many keys
 )
 
 const (
