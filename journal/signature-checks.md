@@ -102,6 +102,8 @@ The caps stay as they are, since processors without AVX2 still take the library.
 
 What is left of about 5.5 µs a transfer: 1.8 adding points to buckets, 1.4 square roots, and the rest spread thin.
 
+The sum has since [lost its buckets](vouchers.md#the-sum).
+
 ## False signatures
 
 Halving finds one false signature in 1,024 for 27 µs each on the library path, against 47 alone. With many it is worse than checking
