@@ -235,3 +235,7 @@ No machine waited for its disk for over 0.07 cores.
 
 **They mostly waited, and for the posted state's lock.** Offered a million, the leader's `order` stage waited for it for 45% of the time that it led, and the second run of the
 rules waited as long for its readers. So the leader ran blocks 3.6 s late, took itself for cut off from the ledger, and handed the lead on three times in 40 s.
+
+## With no lock on the way, and followers that check
+
+**The question.** Accepting no longer takes that lock, and followers check gateways' signatures. What do the same 19 machines serve of a million, and what is the limit then?
