@@ -239,3 +239,18 @@ rules waited as long for its readers. So the leader ran blocks 3.6 s late, took 
 ## With no lock on the way, and followers that check
 
 **The question.** Accepting no longer takes that lock, and followers check gateways' signatures. What do the same 19 machines serve of a million, and what is the limit then?
+
+Commit 7da6324 ran once at each rate, for 40 s. These machines were AMD Zen 3 and Zen 4 with no AVX-512, so they were slower than the last ones. No answer was wrong, and the lead never moved.
+
+| | 400,000 offered, by default | a million, at the `1m` caps |
+| --- | --- | --- |
+| served a second | all | **607,410**, and 37% given up |
+| the least time for that work, and what sets it | 23 s: the verifier's processor time, over 8 cores | 35 s: the serial thread |
+| `accepted`, in ms: typical; slowest 1% | 34; 306 | 1,328 to 1,788; never served |
+| the last sequencer, the challenger and the verifier had run the median block, in ms | 1,256; 1,277; 1,522 | 2,275; 2,370; 7,590 |
+| the leader's cores: computing; kernel; withheld; idle | 2.4; 1.4; 0.1; 3.9 | 3.6; 1.6; 1.1; 1.6 |
+| a follower's | 3.1; 1.1; 0.7; 2.9 | 3.1; 1.0; 0.2; 3.6 |
+| its serial thread, busy; and the second run of the rules | 0.46; 0.42 | **0.88; 0.90** |
+
+**The leader no longer waits: its serial thread is the limit,** at 1.45 µs a transaction. At 400,000, two seconds of the forty made the p99: the first, with 474 ms, and one with 358.
+Most of the others had 46 to 66.
