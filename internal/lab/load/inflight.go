@@ -8,14 +8,16 @@ type name struct{ key, sequence uint64 }
 // entry is what is known of a request until it is both taken and replayed.
 type entry struct {
 	name
-	id     uint64 // the first 8 bytes
-	due    time.Duration
-	ticket uint64 // 0 if not known
-	height uint64 // of its block, once replayed
-	latest uint64 // the height of a posted receipt
-	ops    uint16
-	open   bool // false once it is given up, until it is sent again
-	taken  bool
+	id        uint64 // the first 8 bytes
+	due       time.Duration
+	ticket    uint64 // 0 if not known
+	height    uint64 // of its block, once replayed
+	latest    uint64 // the height of a posted receipt
+	told, was news   // by its receipt, and by a verifier
+	ops       uint16
+	cancels   bool
+	open      bool // false once it is given up, until it is sent again
+	taken     bool
 }
 
 // inFlight holds one sender's entries. Its transactions are nearly always posted in

@@ -219,6 +219,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	result := tally.result()
 	if len(r.Timed) > 0 {
 		result.Time = table
+		result.noteMisses(table.Misses)
 	}
 	result.Reconnections = r.hangUps.Load()
 	verifiers.reportLag(result)

@@ -29,6 +29,10 @@ type Result struct {
 	PostedMaxMs    float64 `json:"posted_max_ms"`
 	ReplayedP50Ms  float64 `json:"replayed_p50_ms"`
 	ReplayedP99Ms  float64 `json:"replayed_p99_ms"`
+	// An outcome is known from the receipt if that is what was posted, and else from a verifier.
+	OutcomeP50Ms float64 `json:"outcome_p50_ms"`
+	OutcomeP99Ms float64 `json:"outcome_p99_ms"`
+	CancelP99Ms  float64 `json:"cancel_p99_ms"`
 	// The seconds in which the requests that were served waited longest.
 	AcceptedSlowest []SlowSecond `json:"accepted_slowest"`
 	PostedSlowest   []SlowSecond `json:"posted_slowest"`
@@ -43,6 +47,11 @@ type Result struct {
 	Unaccounted int64 `json:"unaccounted"`
 	Trades      int64 `json:"trades"`
 	Deposits    int64 `json:"deposits"`
+	// OutcomesTold counts the receipts that had outcomes, and OutcomesChanged those that were posted with others.
+	OutcomesTold    int64 `json:"outcomes_told"`
+	OutcomesChanged int64 `json:"outcomes_changed"`
+	// Misses is the most that any sequencer counted, with Config.Timed.
+	Misses int64 `json:"misses"`
 	// LogIDs counts the ids that the sequencers' log had: one, unless most of them restarted together.
 	LogIDs int `json:"log_ids"`
 	// Reconnections counts connections that were closed at the end of their lifetime.
@@ -96,10 +105,12 @@ func (r *Result) String() string {
 	return table + fmt.Sprintf(`%.0f operations a second posted and replayed, %.2f%% of them ok, with %d trades and %d deposits
 accepted in %.1f ms at the median, %.1f ms at p99; posted in %.0f ms and %.0f ms, %.0f ms at p99.9 and %.0f ms at most
 replayed in %.0f ms at the median, %.0f ms at p99
+outcomes known in %.1f ms and %.1f ms, and those of cancels in %.1f ms at p99; %d receipts had them, %d changed, after %d misses
 %d requests: %d given up after %d refusals, %d unaccounted; %d violations
 blocks every %.0f ms with up to %d ledger transactions; %.1f posted bytes a transaction; verifiers up to %d blocks behind`,
 		r.OpsPerS, 100*r.OKShare, r.Trades, r.Deposits,
 		r.AcceptedP50Ms, r.AcceptedP99Ms, r.PostedP50Ms, r.PostedP99Ms, r.PostedP999Ms, r.PostedMaxMs, r.ReplayedP50Ms, r.ReplayedP99Ms,
+		r.OutcomeP50Ms, r.OutcomeP99Ms, r.CancelP99Ms, r.OutcomesTold, r.OutcomesChanged, r.Misses,
 		r.Requests, r.GivenUp, r.Refused, r.Unaccounted, r.Violations,
 		r.BlockIntervalMeanMs, r.BlockTxsMax, r.BytesPerTx, r.VerifierLagMaxBlocks)
 }

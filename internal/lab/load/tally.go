@@ -46,6 +46,7 @@ type tally struct {
 	covered     uint64            // and the last block that it has finished
 
 	accepted, posted, replayed histogram
+	outcomes                   outcomeTally
 	givenUp                    timeline
 	lastAccepted               time.Duration
 	ops, okOps                 int64
@@ -95,8 +96,9 @@ func (t *tally) sent(e Sent) {
 		}
 		if !held.open {
 			t.open++
+			t.outcomes.open(r)
 		}
-		held.id, held.due, held.ops, held.open = r.id, r.Due, uint16(r.Ops), true
+		held.id, held.due, held.ops, held.cancels, held.open = r.id, r.Due, uint16(r.Ops), r.Cancels, true
 		if r.Sequence == 0 {
 			t.senderOf[r.Key] = r.sender + 1
 		}
@@ -115,6 +117,7 @@ func (t *tally) answered(e Answered) {
 			flight := &t.senders[e.Requests[i].sender]
 			entry := flight.of(&e.Requests[i])
 			entry.taken, entry.ticket, entry.latest = true, receipt.GetTicket(), receipt.GetHeight()
+			entry.told = toldBy(receipt, e.At)
 			if t.lastAccepted = max(t.lastAccepted, e.At); entry.due != Unscheduled {
 				t.accepted.add(entry.due, e.At)
 			}
@@ -146,6 +149,7 @@ func (t *tally) closeIfDone(flight *inFlight, e *entry) {
 	}
 	flight.close(e)
 	t.open--
+	t.outcomes.add(e)
 	if e.latest != 0 && e.height > e.latest {
 		t.violate("key %d, sequence %d was reported posted by block %d, and is in block %d", e.key, e.sequence, e.latest, e.height)
 	}
@@ -243,7 +247,7 @@ func (t *tally) match(n name, id uint64, outcomes []byte, height uint64, at time
 	case e.ticket != 0 && e.ticket <= t.lastTicket:
 		t.violate("ticket %d is posted after ticket %d, in block %d", e.ticket, t.lastTicket, height)
 	}
-	e.height, t.lastTicket = height, max(t.lastTicket, e.ticket)
+	e.height, e.was, t.lastTicket = height, replayedAs(outcomes, at), max(t.lastTicket, e.ticket)
 	t.closeIfDone(flight, e)
 	if e.due == Unscheduled {
 		return
@@ -301,6 +305,7 @@ func (t *tally) result() *Result {
 	r.AcceptedP999Ms, r.AcceptedMaxMs = at(&t.accepted, 0.999), at(&t.accepted, 1)
 	r.PostedP50Ms, r.PostedP99Ms, r.PostedMaxMs = at(&t.posted, 0.5), at(&t.posted, 0.99), at(&t.posted, 1)
 	r.PostedP999Ms, r.ReplayedP50Ms, r.ReplayedP99Ms = at(&t.posted, 0.999), at(&t.replayed, 0.5), at(&t.replayed, 0.99)
+	t.outcomes.report(&r, t.Duration+Grace)
 	r.Started, r.AcceptedSlowest, r.PostedSlowest = t.start.UTC(), t.accepted.seconds.slowest(), t.posted.seconds.slowest()
 	if t.Series {
 		r.Seconds = t.series()

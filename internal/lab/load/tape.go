@@ -13,7 +13,7 @@ const (
 	arenaBytes = 64 << 10
 	// A reel holds records of: u64 id ‖ u32 key ‖ u32 sequence ‖ u16 operations ‖ u16 length ‖ transaction.
 	reelBytes   = 1 << 20
-	recordHead  = 20
+	recordHead  = 21
 	usualRecord = 128
 )
 
@@ -43,6 +43,9 @@ func (t *tape) record(ctx context.Context, count, bytes int64) {
 			le.PutUint32(head[12:], uint32(tx.Sequence))
 			le.PutUint16(head[16:], uint16(tx.Ops))
 			le.PutUint16(head[18:], uint16(len(tx.Bytes)))
+			if tx.Cancels {
+				head[20] = 1
+			}
 			reel = reel[:len(reel)+recordHead+len(tx.Bytes)]
 		}
 		if len(reel) < cap(reel)/2 {
@@ -72,7 +75,7 @@ func (t *tape) next(r *Request) {
 	reel := t.reels[0]
 	end := recordHead + int(le.Uint16(reel[18:]))
 	r.id, r.Key, r.Sequence = le.Uint64(reel), uint64(le.Uint32(reel[8:])), uint64(le.Uint32(reel[12:]))
-	r.Ops, r.Bytes = int(le.Uint16(reel[16:])), reel[recordHead:end:end]
+	r.Ops, r.Cancels, r.Bytes = int(le.Uint16(reel[16:])), reel[20] == 1, reel[recordHead:end:end]
 	if t.reels[0] = reel[end:]; end == len(reel) {
 		t.reels[0], t.reels = nil, t.reels[1:]
 	}

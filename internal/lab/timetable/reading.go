@@ -21,6 +21,7 @@ const (
 	startedMetric  = "process_start_time_seconds"
 	coresMetric    = "go_sched_gomaxprocs_threads"
 	acceptedMetric = "quayside_sequencer_accepted_total"
+	missesMetric   = "quayside_sequencer_misses_total"
 
 	maxMetricsBytes = 4 << 20
 )
@@ -48,6 +49,7 @@ type reading struct {
 	blocks          map[block]float64
 	machine         string
 	cores, accepted float64
+	misses          float64
 	counters        map[counter]float64
 }
 
@@ -82,7 +84,9 @@ func parse(text io.Reader) (*reading, error) {
 		return nil, err
 	}
 	r := &reading{blocks: map[block]float64{}, counters: map[counter]float64{}}
-	for name, into := range map[string]*float64{stage.ClockMetric: &r.clock, startedMetric: &r.started, coresMetric: &r.cores, acceptedMetric: &r.accepted} {
+	for name, into := range map[string]*float64{
+		stage.ClockMetric: &r.clock, startedMetric: &r.started, coresMetric: &r.cores, acceptedMetric: &r.accepted, missesMetric: &r.misses,
+	} {
 		for _, m := range families[name].GetMetric() {
 			*into = value(m)
 		}

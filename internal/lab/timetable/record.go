@@ -20,6 +20,7 @@ type record struct {
 	grown    map[counter]float64
 	counted  time.Duration // over which they grew
 	accepted [2]float64    // the group's count at first, and at last
+	misses   float64       // up to the last reading, since the last chunks are posted after countUntil
 
 	blocks  map[block]arrival
 	offsets map[time.Duration]offset // the best of each clockSpan
@@ -63,6 +64,11 @@ func (r *record) add(now *reading) {
 	}
 	r.last, r.seen, r.silent = now, now.answered, false
 	r.addBlocks(now)
+	if restarted {
+		r.misses += now.misses
+	} else if before != nil {
+		r.misses += now.misses - before.misses
+	}
 	if before == nil {
 		r.accepted = [2]float64{now.accepted, now.accepted}
 	} else if before.asked < r.countUntil {

@@ -17,6 +17,7 @@ const serialStage = "rules"
 type Table struct {
 	Seconds      float64 `json:"seconds"`
 	Transactions int64   `json:"transactions"` // accepted meanwhile, from every sender
+	Misses       int64   `json:"-"`            // the most that any sequencer counted
 	// Limits are the least times that the same work could have taken if nothing waited. The first is the longest.
 	Limits []Limit `json:"limits"`
 	Phases []Phase `json:"phases"`
@@ -68,6 +69,7 @@ func tabulate(records []*record, duration time.Duration) *Table {
 	t := &Table{Seconds: duration.Seconds()}
 	var accepted [2]float64
 	for _, r := range records {
+		t.Misses = max(t.Misses, int64(r.misses))
 		if r.counted == 0 || r.last.clock == 0 {
 			t.Unread = append(t.Unread, r.Name)
 			continue

@@ -156,6 +156,7 @@ type Tx struct {
 	Key      uint64 // which is also the sender's account
 	Sequence uint64
 	Ops      int
+	Cancels  bool // it only takes orders away
 }
 
 // Next makes the next transaction. Its bytes are placed after buffer's, in
@@ -165,6 +166,7 @@ func (g *Generator) Next(buffer []byte) Tx {
 	from := g.chooseOps()
 	signer := &g.senders[from]
 	tx := Tx{Key: g.population.account(g.rank(from)), Sequence: uint64(signer.sequence), Ops: len(g.ops)}
+	tx.Cancels = !slices.ContainsFunc(g.ops, func(op frame.Op) bool { return op.Kind != frame.Cancel && op.Kind != frame.CancelAll })
 	if signer.key == [32]byte{} {
 		signer.key = g.population.keys[tx.Key]
 		g.population.secretScalar(&signer.secret, tx.Key)
