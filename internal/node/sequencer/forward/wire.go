@@ -132,7 +132,7 @@ func decodeReply(data []byte, j *job.Job) error {
 	j.LogID = le.Uint64(data)
 	for i := range j.Answers {
 		answer := data[8+answerSize*i:]
-		if job.Verdict(answer[0]) >= job.Verdicts {
+		if verdict := job.Verdict(answer[0]); verdict >= job.Verdicts || verdict == job.TooSoon {
 			return errGarbled
 		}
 		j.Answers[i] = job.Answer{Verdict: job.Verdict(answer[0]), Number: le.Uint64(answer[1:])}
