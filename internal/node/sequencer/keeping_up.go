@@ -55,7 +55,11 @@ func (n *node) keepUp(ctx context.Context) {
 		now := time.Now()
 		given, done := n.view.Progress()
 		first, second := provisional.Measure(now, n.replica.Log().Tickets+1, n.preview.Feed.Next()), posted.Measure(now, given, done)
-		k.standing.Store(&keepup.Standing{Behind: first.Behind, Rate: keepup.Slower(first.Rate, second.Rate)})
+		standing := &keepup.Standing{Behind: first.Behind, Rate: keepup.Slower(first.Rate, second.Rate)}
+		if !n.preview.Feed.Current() { // it is being built, and nobody knows how long that takes
+			standing = nil
+		}
+		k.standing.Store(standing)
 		k.rate.Store(keepup.Slower(second.Rate, k.board.Rate(followers)))
 		if leader != n.cfg.Name || n.session.Load() != nil || first.Behind < unreadyLag {
 			continue
