@@ -10,7 +10,7 @@
 //	poster   sends the chunk to the ledger
 //	posted   finds the chunk in a signed block, and the leader commits that: it is posted
 //
-// This package joins them. It serves the API with package front, and its gateways with packages news and vouch.
+// Package keepup slows the leader to what the group can run. This package joins them. It serves the API with package front, and its gateways with packages news and vouch.
 package sequencer
 
 import (
