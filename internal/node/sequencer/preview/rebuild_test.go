@@ -1,6 +1,7 @@
 package preview
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/hashicorp/raft"
@@ -31,7 +32,9 @@ func TestANodeThatHearsOfBlocksAfterItsLogDoesRebuildsItsPreview(t *testing.T) {
 	_, err = base.Apply(nil)
 	require.NoError(t, err)
 	replica := backlog.NewReplica(func(err error) { t.Error(err) })
-	view := posted.New(posted.Options{Genesis: g, Ledger: atBlockOne{}, Replica: replica})
+	view := posted.New(posted.Options{Genesis: g, Ledger: atBlockOne{}, Replica: replica,
+		Path: filepath.Join(t.TempDir(), "checkpoint"), Stop: func(err error) { t.Error(err) }})
+	t.Cleanup(view.Wait)
 	require.NoError(t, view.Adopt(t.Context(), follow.Start{Ledger: base, Cells: store}))
 
 	tx := frame.Sign(people.PrivateKey(1), g.ID(), frame.DomainSequenced, 1, 0, []frame.Op{{Kind: frame.Transfer, Amount: 1}})
