@@ -141,7 +141,7 @@ func (d *Defender) checkWidth(base *ledger.State) {
 		return
 	}
 	d.widthChecked = true
-	if err := challenger.CheckWidth(d.Genesis, base.Limits()); err != nil {
+	if err := challenger.CheckWidth(d.Genesis, base.Limits(), base.Edition()); err != nil {
 		d.Stop(err)
 	}
 }
