@@ -126,5 +126,5 @@ func (s *Store) Release() {
 			}
 		}
 	}
-	s.regions, s.chunks, s.spare, s.upper, s.lanes = [Regions][]*chunk{}, nil, nil, nil, nil
+	s.regions, s.chunks, s.spare, s.upper, s.lanes, s.mapping = [Regions][]*chunk{}, nil, nil, nil, nil, nil
 }

@@ -24,26 +24,46 @@ var emptyTable slabTable
 // noSlabs finds nothing.
 var noSlabs = Directory{unsafe.Pointer(&emptyTable)}
 
-// listing owns a directory, which lasts while that can be reached. The collector does not read the table, so this holds its slabs.
-type listing struct {
+// mapping owns a directory, which lasts while that can be reached.
+type mapping struct {
 	Directory
-	slabs []*slab
+	listed []Index
 }
 
-// newListing panics if the system has no room, as new does.
-func newListing() *listing {
+// newMapping panics if the system has no room, as new does.
+func newMapping() *mapping {
 	memory, err := syscall.Mmap(-1, 0, int(unsafe.Sizeof(slabTable{})), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
 	if err != nil {
 		panic(fmt.Errorf("state: map a directory of cells: %w", err))
 	}
 	refuseHugePages(memory)
-	l := &listing{Directory: Directory{unsafe.Pointer(&memory[0])}}
-	runtime.AddCleanup(l, func(memory []byte) { _ = syscall.Munmap(memory) }, memory) // which fails only on a bad argument
-	return l
+	m := &mapping{Directory: Directory{unsafe.Pointer(&memory[0])}}
+	runtime.AddCleanup(m, func(memory []byte) { _ = syscall.Munmap(memory) }, memory) // which fails only on a bad argument
+	return m
+}
+
+// listing is a mapping in use. The collector does not read the table, so this holds its slabs.
+type listing struct {
+	*mapping
+	slabs []*slab
+}
+
+// relist empties the store's one mapping, for a new writer. One for each would pile up between two collections.
+func (s *Store) relist() *listing {
+	if s.mapping == nil {
+		s.mapping = newMapping()
+	}
+	m := s.mapping
+	for _, first := range m.listed {
+		(*slabTable)(m.table)[first>>chunkLevel] = 0
+	}
+	m.listed = m.listed[:0]
+	return &listing{mapping: m}
 }
 
 func (l *listing) add(c *chunk) {
-	(*slabTable)(l.table)[c.first>>chunkLevel], l.slabs = uintptr(unsafe.Pointer(c.slab)), append(l.slabs, c.slab)
+	(*slabTable)(l.table)[c.first>>chunkLevel] = uintptr(unsafe.Pointer(c.slab))
+	l.listed, l.slabs = append(l.listed, c.first), append(l.slabs, c.slab)
 }
 
 // Slab returns where the chunk of a cell starts, or nil. If it indexed the table, Go would test that for nil by loading its first byte.

@@ -21,7 +21,8 @@ type Store struct {
 	trial *Trial
 	via   *Writer
 
-	lanes *lanes // nil until it has one
+	lanes   *lanes   // nil until it has one
+	mapping *mapping // likewise, until a writer needs one
 
 	// hashing guards what reads may change: marks, sharers and hashes.
 	hashing sync.Mutex

@@ -129,3 +129,20 @@ func TestALaneReadsAndFetchesAnyCellWithoutTakingMemory(t *testing.T) {
 	}
 	require.Equal(t, slabBytes, store.Bytes())
 }
+
+func TestAStoresRecordersShareOneDirectoryAndSeeOnlyItsOwnSlabs(t *testing.T) {
+	store := New()
+	for i := range Index(3 * chunkPages) { // a chunk that follows a full one has a slab
+		store.Set(At(1, 0)+i*pageCells, &Cell{1})
+	}
+	first, shared := store.Recorder(), At(1, chunkCells)
+	require.NotNil(t, first.Directory().Find(shared))
+	twin := store.Clone()
+	for i := range Index(chunkPages + 1) {
+		store.Set(At(2, 0)+i*pageCells, &Cell{1})
+	}
+	second := store.Recorder()
+	require.Equal(t, first.Directory(), second.Directory())
+	second.Edit(shared)[0] = 2
+	require.Equal(t, Cell{1}, *twin.Get(shared))
+}
