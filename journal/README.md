@@ -94,7 +94,8 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [state-images](state-images.md) | How do a move, a restart and memory stay the same at any window? |
 | | [replay-pipeline](replay-pipeline.md) | Why had replay gained nothing, and how are its cores given out? |
 | | [rules-thread](rules-thread.md) | How much of replay's lost speed can one core win back? |
-| | [lean-thread](lean-thread.md) | How does one thread bear makers that no operation names, and why are cells not flat? |
+| | [lean-thread](lean-thread.md) | How does one thread bear makers that no operation names, and what does it cost? |
+| | [flat-cells](flat-cells.md) | What took a quarter off that thread, and why did it not reach 400 ns? |
 | | [one-state](one-state.md) | How does a verifier keep four states in the memory of one? |
 | | [exchange-execution](exchange-execution.md) | What is left to gain in the one thread that executes? |
 | | [signature-checks](signature-checks.md) | How cheap can a signature check be, with IFMA and without? |

@@ -111,7 +111,7 @@ type Limits struct {
 	BlockSignatures int    `json:"block_signatures"`
 	BlockWork       uint64 `json:"block_work"`
 	// Width is how many times its declared work a frame may use in a turn. Left out it is 1, and there are no turns.
-	// Only chains of earlier releases have one. See journal/lean-thread.md.
+	// Only chains of earlier releases have one. See journal/flat-cells.md.
 	Width uint32 `json:"width,omitempty"`
 	// Floor, if there is one, takes the place of the caps while the ledger is braked.
 	Floor Floor `json:"floor,omitzero"`
