@@ -49,13 +49,26 @@ Three runs in turn, on a Zen 3 virtual machine with nothing else of ours. The va
 | transfers | 231; 253; 455 | 272; 503; 488 | 220; 400; 394 | |
 | the exchange mix, for a follower | 717; 787; 1,158 | 625; 1,213; 1,265 | 530; 967; 995 | |
 
-The first column ran by itself, between the others, and only its first and third runs met the same host. In those the new scout had cost
-transfers 7 to 18%, and that is won back. On Zen 3 neither the stores that pass the cache (660; 1,023; 1,049 without) nor fetching the record
+The first column ran between the others, with fewer neighbours, and the host's load rose meanwhile. So it shows only roughly that the new scout
+had cost transfers something: 18% in the first run and 7% in the third. They are now faster than with either. On Zen 3 neither the stores that pass the cache (660; 1,023; 1,049 without) nor fetching the record
 (640; 1,092; 1,025) gained anything.
 
-ATTACKS
+Then 34705dbb against all of it, with the profile, in turn on another such machine. The host withheld 0.1 to 2.4 processor seconds of about 270.
+The attacks ran beside the replay, with decoys, events and a million accounts.
 
-**The target of 400 ns was missed.** The best figure is 606, or 530 for a follower.
+| by run | before | after |
+| --- | --- | --- |
+| `depths`, ns for a unit of gas | 543; 505; 469 | 418; 357; 399 |
+| `crosses` | 411; 328; 336 | 268; 284; 259 |
+| `lanes` | 363; 340; 307 | 252; 241; 220 |
+| `snipes` | 328; 273; 263 | 234; 212; 183 |
+| `bench replay --mix exchange` on 16 cores, thousands a second | 806; 884; 929 | 1,147; 1,130; 1,252 |
+| its processor µs for a transaction, without AVX-512 | 11.8; 10.0; 9.3 | 9.8; 9.8; 9.3 |
+| its peak memory, MB | 3,092; 2,957; 2,986 | 3,034; 3,142; 3,143 |
+
+On the Xeon, at once on one core and with 3 million accounts, the four attacks went from 426, 300, 259 and 277 to 373, 232, 199 and 208.
+
+**Both targets were missed.** The thread's best figure is 606 ns, or 530 for a follower. All of replay, whose target was 4 µs, hardly moved.
 
 ## What lost
 
@@ -69,6 +82,7 @@ ATTACKS
 | Windows of 64 and 128 operations | 707; 716, 711 | |
 | Windows of 16 and 10, under `depths` | a mean of 418; 415, 414 | |
 | Fetch into the second-level cache only | 717, 736 | |
+| Scout only the balance that a cancelled order holds | `harrows` 408, 407; `lanes` 203, 204 | It needs more rounds. |
 | Stagger the regions in the table | 632, 645 | |
 | Scout no prices; no wallets; no makers; no tries at all | 700, 728; 632, 622; 634, 668; 729, 804 | Each part about pays for itself, and attacks need them. |
 
@@ -90,7 +104,7 @@ amendment can at most halve the room for a chunk. Named caps now go as far as on
 
 ## What stands in the way
 
-No part is large. Waiting for prefetches is a sixth of the thread, and the scout's own work a quarter.
+No part is large. Waiting for prefetches is a sixth of the thread, or a third under `harrows`, and the scout's own work a quarter.
 
 - **A second thread could scout,** and leave the first a list of cells. That would save up to the quarter. But it reads cells while they are
   written, draws the hottest lines away from the writer, and takes a core that a leader's machine lacks. Not built.
