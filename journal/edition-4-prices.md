@@ -5,7 +5,7 @@
 A block's cap counts gas, and the slowest gas takes three times as long as ordinary gas. The safe limit must bear the slowest, so two thirds
 of a verifier's thread stood idle under honest load. And a legal frame could [run out of the machine's steps](bugs/GM900-a-legal-frame-runs-out-of-steps.md).
 
-**Now the slowest known block takes 1.5 times as long as an ordinary one at the same cap, where it took 3.1. No frame can take over 12.5 million
+**Now the slowest known block takes 1.5 to 1.7 times as long as an ordinary one at the same cap, where it took 3. No frame can take over 12.5 million
 steps of 16.8.** [The manual](../docs/contributors/prices.md) has the rules. No drill has run on them.
 
 ## One meter
@@ -32,8 +32,8 @@ Its resting, its fills and each order of a sweep are counted.
 
 | option | why not |
 | --- | --- |
-| Count each link that an order follows | The scout walks a path before the rules decide whether the order runs. `misses`, whose operations all fail, takes 722 ns each, and `tines`, whose operations succeed, 748. So the fixed price must cover the deepest walk anyway. A scout with a budget of links could be drained by decoys, and the real orders would then walk cold. |
-| Flat prices, by the worst of each kind | An order and its cancel take 2,170 ns under a grant on a deep path, and 1,500 on a short one. Everybody would pay the first. |
+| Count each link that an order follows | The scout walks a path before the rules decide whether the order runs. `misses`, whose operations all fail, takes 630 to 720 ns each, and `tines`, whose operations succeed, 750 to 850. So the fixed price must cover the deepest walk anyway. A scout with a budget of links could be drained by decoys, and the real orders would then walk cold. |
+| Flat prices, by the worst of each kind | An order and its cancel take 2,040 to 2,170 ns under a grant on a deep path, and 1,500 to 1,700 on a short one. Everybody would pay the first. |
 | **Flat prices, and two steps when an order rests** | This is built. The depth is known from the search that it makes anyway, and it pays for the cancel's walk too. |
 | A price for each signature | It was the first table: half a unit, and 1.5 for an order. Long transactions then took 423 ns a unit where `depths` took 312, so an upgrade would have made a chain's slowest block a third slower. The cap on signatures bounds that time already. |
 | Prices for listed markets | Not tried. An order that fails in one makes the scout fetch most of what `harrows` uses, so little could come off. A chain that trades there gains nothing from these prices. |
@@ -43,27 +43,50 @@ still be built from shallow insertions, and taken down from its deep end, but it
 
 ## The fit
 
-`BenchmarkPrices` had 3 million accounts and two cores of a busy Xeon, whose host withheld 0.02% of the time. Each row is the fastest of four blocks.
-A fill was then 4 units, a removal 3, a payment 1.25 and a replacement 8.
+`BenchmarkPrices` ran twice, with 3 million accounts and two cores of a busy Xeon, whose host withheld 0.02% of the time. Each figure is the
+fastest of four or five blocks, but those of `queues` and `singles` are of a whole round. The runs differ by up to 15% for one attack,
+and a row is a difference of attacks, so the small rows are mostly noise.
 
-| row | its attacks | ns | in units of `depths` | price |
-| --- | --- | --- | --- | --- |
-| the unit | `depths` | 280 | 1 | |
-| a signature | `harrows` | 457 | 1.63 | none |
-| a payment | `transfers` | 196 | 0.70 | 1 |
-| an order or a cancel | `stubs`, `gaps` | 473 | 1.69 | 2 |
-| a deep name | `combs` | 188 | 0.67 | 1 |
-| a grant | `rakes` | 124 | 0.44 | 1 |
-| a fill | `picks` | 763 | 2.73 | 3 |
-| a removal | `queues` | 503 | 1.80 | 2 |
-| a far price | `singles` | 206 | 0.74 | 2 |
-| a replacement | `replaces`, which has no grant | 1,120 | 4.00 | 6.5 |
+| row | its attacks | ns, by run | price, in units |
+| --- | --- | --- | --- |
+| the unit | `depths` | 280; 242 | |
+| a signature | `harrows` | 457; 482 | none |
+| a payment | `transfers` | 196; 194 | 1 |
+| an order or a cancel | `stubs`, `gaps` | 473; 484 | 2 |
+| a deep name | `combs` | 188; 217 | 1 |
+| a grant | `rakes` | 124; 0 | 1 |
+| a fill | `picks` | 763; 591 | 3 |
+| a removal | `queues` | 503; 679 | 2 |
+| a far price | `singles` | 206; 0 | 2 |
+| a replacement | `replaces`, which has no grant | 1,120; 993 | 6.5 |
 
-The slowest for a unit was `harrows`, at 394 ns. The exchange mix took 665 ns a transaction, for 2.59 units or 5.2 gas.
+| ns for a declared unit, at those prices | second run |
+| --- | --- |
+| `tines`, `prongs` | 426; 401 |
+| `harrows`, `rakes` | 363; 340 |
+| `misses`, `picks`, `queues`, `singles` | 298 to 315 |
+| **the exchange mix; its hot skew** | **256; 243** |
+| `depths`, `stubs`, `combs`, `tips` | 237 to 242 |
+| `transfers`, `gaps`, `replaces`, `signatures` | 151 to 194 |
 
-- **The signature is the unit's other half.** Its time is that of a cold key and account, and `harrows` sets it. At caps with a signature for
-  every 4 units or fewer, as a million a second needs, `harrows` is the slowest attack. At `400k` under edition 3 it took 420 ns a unit beside
-  `depths`' 483, in one run on a busier machine.
+In the first run `harrows` was the slowest, at 394, and `tines` took 374.
+
+| for one transaction of the exchange mix | edition 3 | edition 4 |
+| --- | --- | --- |
+| it declares | 5.2 | 2.44 |
+| it takes, in ns | about 640 | 665; 624 |
+| the slowest attack takes for as many units | 2,050; 1,890 | 960; 1,040 |
+| so the thread's safe limit, at 1.5 s a block | 370,000 to 400,000 | **720,000 to 780,000** |
+
+Edition 3's column is worked out from `harrows`, which costs the same in both, and supposes a signature for each transaction.
+
+**That misses the million.** It needs 750 ns. The mix itself takes over 620, so even perfect prices would give 1.2 million on this machine.
+What is left is that `tines` has a cold account for each operation, where the mix's busy accounts are in the cache. No rule can see which it is.
+
+- **A signature's time is that of a cold key and account.** So wherever the caps have a signature for every 4 units, `harrows` is slower than
+  `depths`, in edition 3 too. At `400k` it took 420 ns a unit beside `depths`' 483, in one run on a busier machine. At those caps the second
+  run's times give 1.32 s for edition 3's slowest block, and 1.36 for edition 4's.
+- Frames that are skipped are still decoded. 120 MiB of them took 0.5 s on two cores, which comes on top of an attack that leaves those bytes.
 - A fill was 4 and a removal 3, for their steps and not their time. Ending the guest's step before it walks to an emptied price took 1,400
   stretched steps off each, and let both fall by one.
 - A paying key's payment takes 1.22 times another's, which its price covers.
@@ -116,9 +139,22 @@ The ceiling on cells is 30 loads and stores a unit. That is loose, since most ar
 - That `combs`, with an account for each 108 operations, was the worst in a founding market. With an account for each it takes half as long again.
 - That deep paths were what made an attack slow. `prongs` has seven forks and `tines` four, and they differ by a fifth.
 
+## The holes of the first design
+
+| hole | its test, in `machine` unless said |
+| --- | --- |
+| A running balance lets a stranger void payments. | `TestAMissVoidsNoPaymentAndNoCancel` |
+| It lets an operator skip a cancel and use its nonce. | `TestGuestNativeAndModelAgreeWhenAnyCostOrExtraIsDeclaredTooLow` |
+| An absent cell costs a page fault. | `hostile.TestNamingWhatDoesNotExistFaultsNoPageIn` |
+| One transaction costs more than a forced one is charged. | `TestNoTransactionCostsMoreThanAForcedOneIsCharged` |
+| Counting leaves no steps for turns. | `TestEdition4SkipsATurnAndIgnoresTheWidth` |
+| Old frames wait through the upgrade. | `TestAFrameThatWaitsThroughTheUpgradeGetsTheOutcomesThatWereForeseen` |
+
+All but the one on turns guard against designs that were never built here, so they have not been seen to fail.
+
 ## Before the edition is frozen
 
 - Drill it. At the same caps a hostile block dirties more cells, so hashing may limit a verifier before the thread does.
 - A unit can now write 26 bytes of journal, where it wrote 17. `DisputeDiskBytes` allows 20 and `SlowestSweep` 13, and neither knows the edition.
-- Name caps for it. The devnet's `1m` has 16 million gas for edition 3, and edition 4 needs about 5.5.
+- Name caps for it. The devnet's `1m` has 16 million gas for edition 3, and edition 4 needs about 5.5 for that rate.
 - Refit on the processor that the sizing guide names, while it is idle.
