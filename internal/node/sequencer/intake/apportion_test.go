@@ -148,7 +148,7 @@ func TestAModestUserGetsItsTurnAmongLightKeys(t *testing.T) { // NODE-4
 				}
 				g.shares.served(from, asked)
 				if unposted++; i < users {
-					longest, a.due = max(longest, now-a.since), now+2*time.Second
+					longest, a.due = max(longest, now-a.since), now+2*time.Second+time.Duration(random.Int64N(int64(2*time.Second)))
 				}
 				a.key, a.since, nextKey = nextKey, a.due, nextKey+1
 			}

@@ -12,8 +12,8 @@ import (
 const (
 	// A key is light if it has lately used less than this.
 	lightUse = 4 * unit
-	// mostKept is in terms of pressure, and is one block. A newcomer so still finds room once a block has gone, and blocks stay full.
-	mostKept = 0.5
+	// mostKept is in terms of pressure, and is a block and a half. Newcomers may still bring the backlog to two and a half, so blocks stay full.
+	mostKept = 0.75
 	// A key may use half of it after halfWait, two thirds after twice that, and so on.
 	halfWait = usualBlockTime
 	keptFor  = 8 * halfLife

@@ -11,11 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The node needs 6 s for them all. Each gives up after a second and asks again at once.
+// The node stands still for a second, and needs 6 s for them all. Each gives up after a second and asks again at once.
 func TestACrowdThatGivesUpAndAsksAgainIsServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const clients, work = 3000, 2 * time.Millisecond
-		q, began := queue{size: 1}, time.Now()
+		q, began := queue{size: 1, inside: 1}, time.Now()
+		time.AfterFunc(time.Second, q.leave)
 		var served atomic.Int64
 		var crowd sync.WaitGroup
 		ask := func() (inTime bool) {
@@ -32,7 +33,7 @@ func TestACrowdThatGivesUpAndAsksAgainIsServed(t *testing.T) {
 		}
 		for i := range clients {
 			crowd.Go(func() {
-				for time.Sleep(time.Duration(i) * time.Second / clients); time.Since(began) < 2*clients*work+time.Second; {
+				for time.Sleep(time.Duration(i) * time.Second / clients); time.Since(began) < 2*clients*work+2*time.Second; {
 					if ask() {
 						served.Add(1)
 						return
