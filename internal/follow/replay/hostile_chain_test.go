@@ -150,12 +150,13 @@ func (c *hostileChain) beginBlock() {
 // post runs a frame, and returns its verdict and outcomes.
 func (c *hostileChain) post(p frame.Placed) (exchange.Verdict, []exchange.Outcome) {
 	block, batch := c.blocks[len(c.blocks)-1], c.batches[len(c.batches)-1]
+	foreseenFirst := p.First
 	if p.First, p.Paid = len(block.frames) == 0, c.paid; c.Edition() > 0 || p.Kind == frame.Upgrade {
 		p.Height = c.height
 	}
 	if c.Edition() == exchange.Draft { // the ledger's clock can move within a block, and its first frame can be any or none
 		c.height += c.rng.Uint64N(4) / 3
-		p.First = c.oneIn(3) && !slices.ContainsFunc(block.frames, func(p frame.Placed) bool { return p.First })
+		p.First = foreseenFirst || c.oneIn(3) && !slices.ContainsFunc(block.frames, func(p frame.Placed) bool { return p.First })
 	}
 	did, authentic := &block.did, c.authentic(p)
 	outcomes, events := len(did.Outcomes), len(did.Events)
@@ -243,7 +244,7 @@ func (c *hostileChain) postAsASequencer() {
 		own := exchange.WorkToDeclare(&foreseen, &txs[i].Entry, &foreseen.Txs[i])
 		work, extras = work+own, append(extras, own-exchange.FixedWork(&txs[i].Entry))
 	}
-	p := frame.Placed{Bytes: frame.AppendFrame(nil, signed, &s, min(work-rebates/exchange.Parts, frame.MaxFrameWork))}
+	p := frame.Placed{First: true, Bytes: frame.AppendFrame(nil, signed, &s, min(work-rebates/exchange.Parts, frame.MaxFrameWork))}
 	if c.Edition() >= frame.ExtrasEdition && c.oneIn(2) {
 		p.Bytes = withExtras(p.Bytes, extras)
 	}
