@@ -63,3 +63,5 @@ A stage's time includes its waits for a core, so only the first column shows a d
 - Each of these, put into the code, failed a test: no limit from the due block; keys that age as in edition 3; a lead of 9; a backlog counted at the caps; a first frame at each new basis; a marker for the whole inbox; an engine that learns keys only between blocks.
 - The promises' checker reads each block's clocks from a verifier, since it sees no tags. With `-init-flags '--set edition=4'`, `dead-man`, `calm` (with a dispute) and `busy-leader` broke nothing.
   `expiring` stopped at its start: it needs an order to run out of gas after an outage, and on the draft that one had enough.
+- `bench cluster --set edition=4 --accounts 50000 --rate 8000 --duration 50s --ledger 4 --verifiers 1 --gateways 1 --faults`, on two cores with no time withheld, killed the leader, a validator and the verifier.
+  Its audit found nothing in 400,000 requests, and no sequencer counted a miss or rebuilt its preview. Accepted took 5.4 ms at the median and 44 at p99, and posted 1,152 and 2,133.
