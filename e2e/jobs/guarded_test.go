@@ -144,6 +144,13 @@ func (w *world) badPlans(t *testing.T) {
 	w.run(t, 2, "submit --key ann.key a.plan", "which has proposed it, can send it")
 	w.run(t, 0, "approve --key bob.key a.plan --revoke", "you approve nothing")
 	w.run(t, 2, "submit --key cy.key a.plan", "needs the approval of a second key")
+	w.approve(t, "--key bob.key a.plan")
+	w.run(t, 2, "approve --key bob.key", "name the plan's file")
+	w.run(t, 0, "approve --key bob.key --account 3 --revoke", "From block")
+	w.run(t, 0, "approve --key bob.key --account 3 --revoke", "nothing was signed")
+	w.run(t, 2, "submit --key cy.key a.plan", "needs the approval of a second key")
+	w.write(t, "carriers.csv", "public key\n"+w.run(t, 0, "key new carrier.key")+"\n")
+	w.run(t, 2, "onboard --key ann.key carriers.csv", "guarded")
 
 	w.run(t, 0, "withdraw --key ann.key 2,000,000,000 USD --propose w.plan --to "+w.public(t, "cy"))
 	w.approve(t, "--key bob.key w.plan")

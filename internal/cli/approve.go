@@ -17,20 +17,19 @@ import (
 // planFlags are for the commands that take up a plan.
 type planFlags struct {
 	signerFlags
-	Plan string `arg:"" help:"A file that a command has written with --propose."`
-	Dir  string `type:"path" help:"If the operator is gone: replay the chain in this folder, as 'leave' does, and use --force."`
+	Dir string `type:"path" help:"If the operator is gone: replay the chain in this folder, as 'leave' does, and use --force."`
 }
 
 // withPlan runs use once reads include all that the account's keys have on their way. It gives the flags the plan's account.
-func (f *planFlags) withPlan(unhurried context.Context, out *Output, use func(context.Context, *client.Client, *client.Plan, client.Progress) error) error {
-	plan, err := readPlan(f.Plan)
+func (f *planFlags) withPlan(ctx context.Context, out *Output, path string, use func(context.Context, *client.Client, *client.Plan, client.Progress) error) error {
+	plan, err := readPlan(path)
 	if err != nil {
 		return planError(err)
 	} else if f.Account != nil && *f.Account != plan.Account {
 		return usage(fmt.Errorf("the plan is for account %s, and not %s", client.FormatAccount(plan.Account), client.FormatAccount(*f.Account)))
 	}
-	f.Account, f.Force = &plan.Account, f.Force || f.Dir != ""
-	settled := func(ctx context.Context, c *client.Client) error {
+	f.Account = &plan.Account
+	return f.withChain(ctx, out, func(ctx context.Context, c *client.Client) error {
 		if err := catchUp(ctx, c, "how far the plan has come"); err != nil {
 			return err
 		} else if _, err := c.Progress(ctx, plan); err != nil {
@@ -44,16 +43,21 @@ func (f *planFlags) withPlan(unhurried context.Context, out *Output, use func(co
 			err = use(ctx, c, plan, at)
 		}
 		return planError(err)
-	}
+	})
+}
+
+// withChain is with, but follows --dir.
+func (f *planFlags) withChain(unhurried context.Context, out *Output, use func(context.Context, *client.Client) error) error {
+	f.Force = f.Force || f.Dir != ""
 	return f.with(unhurried, func(ctx context.Context, c *client.Client) error {
 		if f.Dir == "" {
-			return settled(ctx, c)
+			return use(ctx, c)
 		}
 		n, err := f.load()
 		if err != nil {
 			return err
 		}
-		return leave.WithVerifier(unhurried, leave.Config{Network: n, Dir: f.Dir, Patience: f.Timeout, Log: slog.New(slog.DiscardHandler), Tell: out.Progress}, settled)
+		return leave.WithVerifier(unhurried, leave.Config{Network: n, Dir: f.Dir, Patience: f.Timeout, Log: slog.New(slog.DiscardHandler), Tell: out.Progress}, use)
 	})
 }
 
@@ -61,6 +65,7 @@ func isOfPlan(op client.Op) bool { return op.Kind == frame.Approve || op.Kind ==
 
 type approveCmd struct {
 	planFlags
+	Plan   string `arg:"" optional:"" help:"A file that a command has written with --propose. With --revoke you may leave it out."`
 	Code   string `xor:"answer" help:"Sign, if this is still the plan that was shown with that code."`
 	Revoke bool   `xor:"answer" help:"Take back your approval of the steps that have not run."`
 }
@@ -71,7 +76,12 @@ func (approveCmd) Help() string {
 }
 
 func (a approveCmd) Run(ctx context.Context, out *Output) error {
-	return a.withPlan(ctx, out, func(ctx context.Context, c *client.Client, plan *client.Plan, at client.Progress) error {
+	if a.Plan == "" && !a.Revoke {
+		return usage(errors.New("name the plan's file"))
+	} else if a.Plan == "" {
+		return a.withChain(ctx, out, func(ctx context.Context, c *client.Client) error { return a.revokeAny(ctx, out, c) })
+	}
+	return a.withPlan(ctx, out, a.Plan, func(ctx context.Context, c *client.Client, plan *client.Plan, at client.Progress) error {
 		if a.Code != "" && a.Code != plan.Code() {
 			return usage(fmt.Errorf("nothing was signed: that is not the code of %s, so it may have changed. Read it again, without --code", a.Plan))
 		} else if at.Done == len(plan.Steps) {
@@ -139,4 +149,31 @@ func (a approveCmd) revoke(ctx context.Context, out *Output, c *client.Client, p
 		other = fmt.Sprintf(" But key %d has approved the rest.", *at.Approver)
 	}
 	return out.Result(tx, "From block %d you approve nothing. Of the plan's %s steps, %s have run.%s", tx.Height, amount.Count(len(plan.Steps)), amount.Count(at.Done), other)
+}
+
+// revokeAny takes back whatever the key approves.
+func (a approveCmd) revokeAny(ctx context.Context, out *Output, c *client.Client) error {
+	if err := catchUp(ctx, c, "what the key approves"); err != nil {
+		return err
+	}
+	key, err := a.hold(ctx, out, c)
+	if err != nil {
+		return err
+	}
+	key.release()
+	unsettled := payrun.AwaitPending(ctx, c, key.entry.Account, func(op client.Op) bool { return op.Kind == frame.Approve })
+	own, err := c.Key(ctx, key.entry.Index)
+	switch {
+	case err != nil:
+		return err
+	case own.Approval == nil && unsettled != nil: // one may be on its way
+		return unsettled
+	case own.Approval == nil:
+		return out.Result(own, "You approve nothing, so nothing was signed.")
+	}
+	tx, err := a.do(ctx, out, c, client.RevokeApproval(own.Approval.Sender))
+	if err != nil {
+		return err
+	}
+	return out.Result(tx, "From block %d you approve nothing. `quayside statement` shows what has run.", tx.Height)
 }

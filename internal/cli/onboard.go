@@ -46,6 +46,9 @@ func (o onboardCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 		defer key.release()
+		if key.entry.Owner && !o.Check {
+			return usage(errors.New("no account was opened: your account is guarded, so use a key of another, which will pay the fees"))
+		}
 		err = o.open(ctx, out, c, key, file)
 		for errors.Is(err, client.ErrOvertaken) {
 			out.Progress("Another program took the key's next number; signing again.")

@@ -36,7 +36,7 @@ func (p payCmd) Run(ctx context.Context, out *Output) error {
 	name := withoutCSV(p.File)
 	p.Journal, p.Results = cmp.Or(p.Journal, name+".journal"), cmp.Or(p.Results, name+".results.csv")
 	doubts := filepath.Join(filepath.Dir(p.Results), filepath.Base(name)+".doubts.csv")
-	if err := distinctFiles(p.File, p.Key, p.Journal, p.Results, doubts, cmp.Or(p.Propose, name+".plan")); err != nil {
+	if err := distinctFiles(p.File, p.Key, p.Journal, p.Results, doubts, p.Propose); err != nil {
 		return err
 	} else if err := cmp.Or(outfile.Check(p.Journal), outfile.Check(p.Results), outfile.Check(doubts)); err != nil {
 		return usage(err)

@@ -15,7 +15,10 @@ import (
 // failuresShown are as many of a plan's as its error lists.
 const failuresShown = 20
 
-type submitCmd struct{ planFlags }
+type submitCmd struct {
+	planFlags
+	Plan string `arg:"" help:"A file that a command has written with --propose."`
+}
 
 func (submitCmd) Help() string {
 	return "Only the key that proposed a plan can send it. If it is interrupted, give the same command again: no step runs twice. " +
@@ -24,7 +27,7 @@ func (submitCmd) Help() string {
 }
 
 func (s submitCmd) Run(ctx context.Context, out *Output) error {
-	return s.withPlan(ctx, out, func(ctx context.Context, c *client.Client, plan *client.Plan, at client.Progress) error {
+	return s.withPlan(ctx, out, s.Plan, func(ctx context.Context, c *client.Client, plan *client.Plan, at client.Progress) error {
 		public, err := addressOr("", s.Key)
 		if err == nil {
 			err = plan.CheckSender(public)
