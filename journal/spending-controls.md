@@ -56,3 +56,15 @@ A paying key's transfer edits one more cell. `BenchmarkPayingKeys` in `internal/
 | --- | --- | --- |
 | at first | 309 | 574 |
 | with the scout fetching that cell | 364 | 443 |
+
+## How long the commands take
+
+`go test ./e2e/jobs -run OneApprovalCovers -full -v` times them on a devnet with 2 s blocks. This is one run on two cores, of which the host
+withheld 0.02%. Each command first waits two blocks, so that a verifier that lags cannot hide a payment or a step.
+
+| seconds | 10 rows | 100,000 rows |
+| --- | --- | --- |
+| `pay --propose` | 4.0 | 5.0 |
+| `approve`, which lists the rows | 4.0 | 3.2 |
+| `approve --code` | 5.9 | 5.7 |
+| `submit` | 6.0 | 8.3 |
