@@ -116,9 +116,10 @@ func (s *Signers) grow(cells exchange.View) {
 	s.count.Store(end)
 }
 
+// apply never lowers a number. One that was read from the state is as of its frame's end, so earlier ones can follow it.
 func (s *Signers) apply(c change) {
 	k := &s.at(c.key)[0]
-	if k.next.Store(c.next); c.revokes {
+	if k.next.Store(max(c.next, k.next.Load())); c.revokes {
 		k.revoked.Store(true)
 	}
 }

@@ -96,3 +96,56 @@ func TestSignersShowARevocationThatTheLedgerRepeatsAfterARestore(t *testing.T) {
 	s.run(frame.Placed{Kind: frame.Upgrade, Bytes: item.Append(nil)})
 	require.Equal(t, 1, s.wantTheStates(t))
 }
+
+func TestARevokedKeyNeverShowsASpentNumberAsUnspent(t *testing.T) { // SQ870
+	s, pay := newSigning(t, exchange.Edition), frame.Op{Kind: frame.Transfer, Account: 2, Amount: 1}
+	doomed := s.KeyCount()
+	s.send(frame.Sequenced, 1, 0, frame.Op{Kind: frame.AddKey, PublicKey: s.population.PublicKey(0)})
+	s.wantTheStates(t)
+	sign := func(key, sequence uint64, op frame.Op) []byte {
+		return frame.Sign(s.population.PrivateKey(0), frame.ChainID{}, frame.DomainSequenced, key, sequence, []frame.Op{op})
+	}
+	s.run(frame.Placed{Kind: frame.Sequenced, Bytes: frame.AppendFrame(nil, [][]byte{
+		sign(doomed, 0, frame.Op{Kind: frame.Withdraw, Amount: 1, PublicKey: s.population.PublicKey(0)}),
+		sign(doomed, 1, pay), sign(doomed, 2, pay), sign(1, 1, frame.Op{Kind: frame.RevokeKey, Key: doomed}),
+	}, new([frame.ScalarSize]byte), frame.TxWork)})
+	for _, c := range s.changes { // a reader can come between any two
+		s.apply(c)
+		if key, _ := s.Key(doomed); key.Revoked {
+			require.EqualValues(t, 3, key.NextSequence, "a payment that was made would be refused as REVOKED_KEY")
+		}
+	}
+	require.Equal(t, 1, s.wantTheStates(t))
+}
+
+func TestSignersFollowAPayingKeyAndAGuard(t *testing.T) {
+	for _, kind := range []frame.Kind{frame.Sequenced, frame.Forced} {
+		s := newSigning(t, exchange.Draft)
+		partner, clerk := s.KeyCount(), s.KeyCount()+1
+		s.send(kind, 1, 0, frame.Op{Kind: frame.AddKey, PublicKey: s.population.PublicKey(2)},
+			frame.Op{Kind: frame.AddPayingKey, PublicKey: s.population.PublicKey(3), Amount: 10, Lots: 10})
+		s.send(frame.Sequenced, clerk, 0, frame.Op{Kind: frame.Transfer, Account: 2, Amount: 1})
+		require.Zero(t, s.wantTheStates(t))
+		step := []frame.Op{{Kind: frame.UseApproval, Key: partner, Amount: 1}, {Kind: frame.Guard, PublicKey: s.population.PublicKey(4)}}
+		s.send(kind, partner, 0, frame.Op{Kind: frame.Approve, Key: 1, LastBlock: 100, PublicKey: frame.StepHash(step)})
+		s.send(kind, 1, 0, step...)
+		require.Equal(t, 1, s.wantTheStates(t), "the guard revokes the clerk's key")
+	}
+}
+
+func TestSignersIgnoreAFrameThatIsSkipped(t *testing.T) {
+	s := newSigning(t, exchange.Edition)
+	pay := []frame.Op{{Kind: frame.Transfer, Account: 2, Amount: 1}}
+	s.send(frame.Sequenced, 1, 0, pay...)
+	tx := frame.Sign(s.population.PrivateKey(0), frame.ChainID{}, frame.DomainSequenced, 3, 0, pay)
+	for work, authentic := range map[uint32]bool{frame.TxWork: false, 0: true} {
+		var f decoded.Frame
+		p := frame.Placed{Kind: frame.Sequenced, Bytes: frame.AppendFrame(nil, [][]byte{tx}, new([frame.ScalarSize]byte), work)}
+		f.Decode(&p, authentic)
+		s.runner.RunDecoded(&f, &p, authentic)
+		s.follow(s.cells(), &p, f.Entries, s.runner.Record.Txs)
+		s.wantTheStates(t)
+		key, _ := s.Key(3)
+		require.Zero(t, key.NextSequence)
+	}
+}
