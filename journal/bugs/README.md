@@ -16,6 +16,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL112](CL112-a-liar-under-two-names.md) | a lying ledger node that is listed under two names can be believed | partly fixed |
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | partly fixed |
 | [SQ801](SQ801-a-fill-can-still-be-reversed.md) | a provisional fill can still be reversed under a backlog, or by a payment to a new account | open |
+| [SQ872](SQ872-a-gateways-key-can-use-up-memory.md) | a stolen gateway key can use up a sequencer's memory | open |
 | [LE260](LE260-a-restart-beside-two-absent-validators-halts-seven.md) | a restart while two of seven are down halts the ledger until all are up | partly fixed |
 | [LE201](LE201-an-advert-aimed-readers-anywhere.md) | a validator's advert aimed readers at any address | partly fixed |
 | [PA721](PA721-a-saved-file-was-paid-again.md) | a file that LibreOffice had saved was paid again | partly fixed |
@@ -642,6 +643,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [PA791](PA791-a-word-put-every-date-in-doubt.md) | one payment under a word put every date in doubt | fixed |
 | [ER764](ER764-a-drafter-whose-clock-was-ahead.md) | a drafter whose clock was ahead can sign no other act | fixed |
 | [SQ860](SQ860-an-abandoned-log-is-searched-entry-by-entry.md) | an abandoned log is searched entry by entry, so its node rejoins slowly | fixed |
+| [SQ870](SQ870-a-paid-number-showed-as-unspent.md) | a payment that was made could be refused as `REVOKED_KEY` | fixed |
+| [SQ871](SQ871-seals-outlived-a-replaced-key.md) | whoever had held a sequencer's key could make vouchers after it was replaced | fixed |
 | [SQ800](SQ800-a-near-deadline-reversed-fills.md) | anybody could reverse others' provisional fills with a deadline of the next block | fixed |
 | [SQ767](SQ767-two-branches-shared-a-term.md) | two branches shared a Raft term, and a payment in no block was called posted | fixed |
 | [GM766](GM766-tidewells-load-counted-as-heavy.md) | Tidewell's own load counted as heavy, so a dispute made gaps in history | fixed |

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"context"
 	"io"
+	"net"
 	"sync"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/tidewell/quayside/internal/node/sequencer/peer"
 	"github.com/tidewell/quayside/internal/node/sequencer/vouch"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
+	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
 // passAsGateway gives the leader a job, as a holder of the gateway's key can.
@@ -89,11 +91,37 @@ func TestAGatewayIsNotGivenASeal(t *testing.T) {
 	t.Parallel()
 	to := startClusterWith(t, steadilyGated)
 	s := to.members[0].cfg.Peers[0]
-	for key, want := range map[string]int{"gateway": 0, "s1": 32} {
+	for key, want := range map[string]int{"gateway": 0, "s1": 64} {
 		links := must(peer.New("g", validatortest.Key(key), []peer.Member{{Name: s.Name, Address: s.Address, Key: s.Key}}, to.genesis.ID().String()))
 		conn := must(links.Dial(t.Context(), s.Name, vouch.SealProtocol))
 		seal, _ := io.ReadAll(conn)
 		require.Len(t, seal, want)
 		require.NoError(t, conn.Close())
 	}
+}
+
+func TestAGatewaysKeyCannotHoldAnyNumberOfLinks(t *testing.T) {
+	t.Parallel()
+	const tried, symptom = 512, "one key's links were all served"
+	knownbug.Expect(t, knownbug.Bug{ID: "SQ872", Symptom: symptom}, func(t *testing.T) {
+		c := startClusterWith(t, steadilyGated)
+		s := c.members[0].cfg.Peers[0]
+		links := must(peer.New("g", validatortest.Key("gateway"), []peer.Member{{Name: s.Name, Address: s.Address, Key: s.Key}}, c.genesis.ID().String()))
+		conns := make([]net.Conn, tried)
+		for i := range conns {
+			c.await("a link opens", func() bool {
+				conns[i], _ = links.Dial(t.Context(), s.Name, vouch.Protocol)
+				return conns[i] != nil
+			})
+			defer conns[i].Close()
+		}
+		served := 0
+		for _, conn := range conns {
+			_, _ = conn.Write(make([]byte, 4)) // an empty batch; the read shows a failure
+			if _, err := conn.Read(make([]byte, 1)); err == nil {
+				served++
+			}
+		}
+		require.Less(t, served, tried, symptom)
+	})
 }

@@ -17,11 +17,11 @@ import (
 )
 
 // admitGateways opens three protocols to the gateways' keys, and no other.
-func (n *node) admitGateways(nodeKey ed25519.PrivateKey) {
+func (n *node) admitGateways(nodeKey ed25519.PrivateKey, members []peer.Member) {
 	if n.cfg.TrustGateways {
 		n.log.Warn("trust_gateways no longer has any effect, so delete it from node.toml: followers now check gateways' signatures for the leader")
 	}
-	n.seals = vouch.NewSeals(nodeKey, n.signingID)
+	n.seals = vouch.NewSeals(nodeKey, n.signingID, members)
 	n.notary = vouch.NewNotary(n.seals, n.signingID, intake.GatewayCores(), n.cannotVouch)
 	n.network.Handle(vouch.SealProtocol, n.seals.Serve)
 	for _, key := range n.cfg.GatewayKeys {

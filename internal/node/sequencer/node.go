@@ -235,7 +235,7 @@ func open(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, sto
 	n.network.Handle(forward.Protocol, n.serveRelay)
 	n.network.Handle(knockProtocol, n.serveKnock)
 	n.network.Handle(keepup.Protocol, n.serveStanding)
-	n.admitGateways(key)
+	n.admitGateways(key, members)
 	n.shareStates(noLog == nil)
 	return n, nil
 }

@@ -15,6 +15,7 @@
 package vouch
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/hmac"
@@ -22,6 +23,7 @@ import (
 	"hash"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -50,26 +52,34 @@ func nameOf(s secret) sealName {
 
 // Seals holds the secret of a sequencer, and those of its peers.
 type Seals struct {
+	group [sha256.Size]byte // the hash of the sequencers' keys
 	own   secret
 	known sync.Map // each secret, by its name
 }
 
 // NewSeals derives a node's seal from its key, so that peers need not fetch it again after a restart.
 // It differs for each signing id, since a restored chain may give a key's index to another.
-func NewSeals(key ed25519.PrivateKey, signingID frame.ChainID) *Seals {
+// And it differs for each set of members, since whoever held a key that is replaced could fetch every seal.
+func NewSeals(key ed25519.PrivateKey, signingID frame.ChainID, members []peer.Member) *Seals {
+	var keys [][]byte
+	for i := range members {
+		keys = append(keys, members[i].Key[:])
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	s := &Seals{group: sha256.Sum256(slices.Concat(keys...))}
 	derive := hmac.New(sha256.New, key.Seed())
-	derive.Write(append([]byte("quayside/seal/1"), signingID[:]...))
-	s := &Seals{own: secret(derive.Sum(nil))}
+	derive.Write(slices.Concat([]byte("quayside/seal/1"), signingID[:], s.group[:]))
+	s.own = secret(derive.Sum(nil))
 	s.known.Store(nameOf(s.own), s.own)
 	return s
 }
 
 // Serve answers a peer on [SealProtocol].
 func (s *Seals) Serve(_ context.Context, conn net.Conn) {
-	_, _ = conn.Write(s.own[:]) // the peer asks again
+	_, _ = conn.Write(slices.Concat(s.group[:], s.own[:])) // the peer asks again
 }
 
-// Fetch returns once it has every peer's seal, or ctx ends.
+// Fetch returns once it has every peer's seal, or ctx ends. It waits for a peer that lists other members to restart.
 func (s *Seals) Fetch(ctx context.Context, network *peer.Network) {
 	var asking sync.WaitGroup
 	for _, name := range network.Others() {
@@ -90,11 +100,13 @@ func (s *Seals) fetch(ctx context.Context, network *peer.Network, name string) b
 		return false
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	var theirs secret
-	if _, err = io.ReadFull(conn, theirs[:]); err == nil {
-		s.known.Store(nameOf(theirs), theirs)
+	var answer [len(s.group) + len(s.own)]byte
+	if _, err := io.ReadFull(conn, answer[:]); err != nil || !bytes.HasPrefix(answer[:], s.group[:]) {
+		return false
 	}
-	return err == nil
+	theirs := secret(answer[len(s.group):])
+	s.known.Store(nameOf(theirs), theirs)
+	return true
 }
 
 // stamp makes one seal's vouchers, on one goroutine.

@@ -3,7 +3,6 @@ package vouch
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -32,7 +31,7 @@ var (
 )
 
 func sealsOf(name string, signingID frame.ChainID) *Seals {
-	return NewSeals(ed25519.NewKeyFromSeed(bytes.Repeat([]byte(name), ed25519.SeedSize)), signingID)
+	return NewSeals(keyOf(name), signingID, nil)
 }
 
 // sequencer has a notary with one core, which takes so long over each batch.
