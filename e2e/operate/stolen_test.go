@@ -96,7 +96,7 @@ func replaceStolenKey(t *testing.T, verifierIsUp bool) {
 		s.start(n)
 		s.run("status", "--wait", "3m", "--node", n.Name)
 	}
-	require.False(t, s.forge(thief, forward.GatewayProtocol, second).HasTicket(), "the old key is shut out")
+	require.Equal(t, job.NoLeader, s.forge(thief, forward.GatewayProtocol, second), "the old key is shut out")
 
 	s.until("the forgery's batch is final", func() bool {
 		list, _ := s.client.Batches(s.ctx, 1, 1) // nothing else has been posted
