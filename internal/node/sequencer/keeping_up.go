@@ -61,7 +61,7 @@ func (n *node) keepUp(ctx context.Context) {
 		}
 		k.standing.Store(standing)
 		k.rate.Store(keepup.Slower(second.Rate, k.board.Rate(followers)))
-		if leader != n.cfg.Name || n.session.Load() != nil || first.Behind < unreadyLag {
+		if _, fenced := n.replica.Log().Fence(); fenced || leader != n.cfg.Name || n.session.Load() != nil || standing == nil || first.Behind < unreadyLag {
 			continue
 		}
 		if r, peer := n.member.Raft(), k.board.Readiest(followers, first.Behind/readierBy); peer != "" && r.CurrentTerm() != handed {
