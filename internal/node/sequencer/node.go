@@ -170,7 +170,7 @@ func run(ctx context.Context, homeDir string, cfg Config, log *slog.Logger) (err
 	parts.Go(func() { stop(n.lookout.Run(running)) })
 	parts.Go(func() { n.network.Serve(running, listener) })
 	parts.Go(func() { n.router.Run(running, n.network, forward.Protocol, n.member.Leader) })
-	parts.Go(func() { n.standby.Run(running, n.replica) })
+	parts.Go(func() { n.standby.Run(running, n.replica, n.view) })
 	parts.Go(func() { front.LogProblems(running, log, n.problems) })
 	for _, part := range []func(context.Context){n.preview.Run, n.poster.Run, n.gate.Run, n.lead, n.yield, n.keepInReach, n.keepUp, n.keepNotary, epochs{n}.findHorizon} {
 		parts.Go(func() { part(running) })

@@ -21,7 +21,7 @@ const (
 	// In a small block that share is a transaction or two, which is no burst.
 	leastBurst = 16
 	// pageKeys have their counters made together, at 12 bytes each. The key table's limit bounds them all.
-	pageKeys = 1 << 12
+	pageKeys = keysPerPage
 )
 
 // bursts measures in blocks what has been accepted.

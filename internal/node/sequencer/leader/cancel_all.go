@@ -60,7 +60,7 @@ func (c covered) extend(posted exchange.View, of ordersOf, limit int, until uint
 }
 
 // placementsPerPage are made and dropped together, and so are accountsPerPage.
-const placementsPerPage, accountsPerPage = 1 << 12, 1 << 12
+const placementsPerPage, accountsPerPage = 1 << 12, keysPerPage
 
 // placement is an order that may rest.
 type placement struct {

@@ -14,6 +14,9 @@ const keysPerPage = 1 << 12
 type sequences struct {
 	pages   []*[keysPerPage]keyState
 	tickets *tickets
+	// Empty tables for [bursts] and [unposted]. See [sequences.prepare].
+	used   []*[keysPerPage]use
+	newest []*[keysPerPage]uint64
 	// run is a ticket through which the posted state had run all when the session began.
 	run  uint64
 	warm []*keyState
@@ -35,6 +38,29 @@ func (k *keyState) known() bool        { return k != nil && k.last&lookedUp != 0
 func (k *keyState) lastTicket() uint64 { return k.last &^ lookedUp }
 
 func newSequences(nextTicket uint64) *sequences { return &sequences{tickets: newTickets(nextTicket)} }
+
+// preparedAtOnce are 11 MB of pages.
+const preparedAtOnce = 64
+
+// prepare makes some more of the pages that a session will need for so many keys. A new leader's first
+// batches meet keys of every page, and would wait some hundreds of milliseconds for the memory.
+func (s *sequences) prepare(keys uint64) {
+	for n := 0; n < preparedAtOnce && uint64(len(s.used))*keysPerPage < keys; n++ {
+		if first := uint64(len(s.used)) * keysPerPage; s.find(first) == nil {
+			s.state(first)
+			touch(s.pages[len(s.used)][:])
+		}
+		used, newest := new([keysPerPage]use), new([keysPerPage]uint64)
+		s.used, s.newest = append(s.used, used), append(s.newest, newest)
+		touch(used[:])
+		touch(newest[:])
+	}
+}
+
+// touch writes an empty page, since the system gives memory only then.
+//
+//go:noinline
+func touch[T any](page []T) { clear(page) }
 
 // read accepts the transactions of the log's next steps.
 func (s *sequences) read(steps []backlog.Step) {

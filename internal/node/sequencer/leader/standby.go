@@ -29,11 +29,14 @@ type Standby struct {
 }
 
 // Run follows a replica until ctx ends.
-func (s *Standby) Run(ctx context.Context, replica *backlog.Replica) {
+func (s *Standby) Run(ctx context.Context, replica *backlog.Replica, view *posted.View) {
 	for clock.Sleep(ctx, standbyEvery) {
 		s.mu.Lock()
 		if !s.leading {
 			s.read(replica.Log())
+			if signers := view.Signers(); signers != nil {
+				s.sequences.prepare(signers.KeyCount())
+			}
 		}
 		s.mu.Unlock()
 	}

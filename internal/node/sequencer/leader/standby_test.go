@@ -82,3 +82,19 @@ func TestAStandbyYieldsToThePostedStateOnWhatIsPosted(t *testing.T) {
 		require.Equal(t, want, next, "key %d", key)
 	}
 }
+
+func TestASessionMakesNoPageForAKeyThatItsStandbyHasPrepared(t *testing.T) {
+	const keys = 3 * preparedAtOnce * keysPerPage / 2
+	known := newSequences(1)
+	known.accept(slot{keysPerPage, 7}, 0)
+	known.prepare(keys)
+	known.prepare(keys)
+	require.EqualValues(t, 8, known.find(keysPerPage).next)
+	b, u, key := bursts{used: known.used}, unposted{newest: known.newest}, uint64(0)
+	require.Zero(t, testing.AllocsPerRun(keys/keysPerPage-1, func() {
+		known.state(key)
+		b.of(key)
+		u.newestOf(key)
+		key += keysPerPage
+	}))
+}
