@@ -48,13 +48,6 @@ func (r *Run) restartBesideTwoDown(up []*Node) {
 		}
 		r.advance(4)
 	}
-	r.advance(40)
-	up[0].kill()
-	must(os.Remove(r.markOf(up[0])))
-	up[0].start()
-	if r.rejoined("MARK-1", "a reboot of a third validator", up...) {
-		r.advance(4)
-	}
 }
 
 // doubtBesideTwoDown expects the ledger to wait, since the node cannot know what its key has signed.

@@ -30,24 +30,28 @@ The rest of the guard stands. Only ledgers of a size at which the rule bites, su
 | A mark lasts 10 minutes, and a running node renews it | It cannot see the key run on another machine. To fork, the key must also return to the old disk in that time, beside two liars and two absent validators. |
 | A marked node still tells its peers that it is in doubt | Otherwise five could go on after a stop of all seven. That is safe by the same argument, but changes what every restore and start waits for. It was not built. |
 
-**Second fix, for a reboot: forbid step 1, for a while.** That is the rule which was weighed above, with a bound on its halt. When the same five have made 30 blocks, each of the other two
-signs again once four of the five have sent it a report, or the ledger has stood for 5 minutes. A starting node with no mark goes on if each of its four peers has sent them none, and has not seen the ledger stand so long.
-It adds no message and no wait to a block. Votes are counted from the blocks, since a node's own commit can hold a vote that no honest peer has seen.
+**Failed attempt: forbid step 1, for a while.** [The patch](LE260-absences.patch) builds the rule that was weighed above, with a bound on its halt. When the same five have made 30 blocks, each of the other two
+signs again once four of the five have sent it a report, or it has had no block for 5 minutes. A node with no mark goes on if each of its four peers has sent them none, and has not seen the ledger stand so long.
+That cured a reboot of up to 4 minutes. A second reading took it out again, for these reasons.
 
-Its cost is a halt of up to 5 minutes, where there was none, if two that were cut off return just as two others fail. Two that have restarted could not have gone on then anyway.
-Validators of 0.4.0 do not keep the rule. While both absent ones run that release, two liars and an old disk that is not found out can fork the ledger.
+| finding | how it was shown |
+| --- | --- |
+| **Two liars could keep the two out for good.** They only had to be among the five, and send those two no report. While blocks came the wait never ran out. The liars were then in every quorum, and could refuse each block with a challenger's move, against A2. So a minute's cut of two links could end in a false root. | `validator.TestTwoThatWereCutOffVoteAgainThoughTwoOthersShunThem` fails with the patch, on real nodes. In the patch's own model neither signed in 1,000 blocks. |
+| With no liar, two that came back at any time after two others had failed left the ledger standing for 10 minutes, and not 5. A vote shows only in the next block, so they waited twice. | in that model |
+| Safety came to rest on clocks. Two honest peers whose machines were suspended with their clocks would attest after the wait had run out. | by reading |
+| Two absent validators of 0.4.0 do not keep the rule, so two liars and an old disk could fork. The known issues did not say so. | by reading |
+
+No fork was found among validators of one release whose clocks run. The first finding has no cure within the design: a validator that three peers speak to cannot tell three honest ones from X and the two liars.
 
 | weighed on paper | why not |
 | --- | --- |
 | The owner's one-time word | It needs an owner who is awake, and is as easily given for an old disk. |
-| A farewell that peers keep in memory, left at a clean stop | It costs nothing and never runs out, but covers no crash or loss of power. It could be added for long stops. |
+| A farewell that peers keep in memory, left at a clean stop | It costs nothing and never runs out, but covers no crash or loss of power. It is the next to try. |
 | Peers' receipts for each vote, while two are away | Two more round trips in each round, and the same halt when the pairs change places. |
 | Receipts for the height alone | An old disk could still fork the open block. |
 | The disk's inode numbers, or the time of its last write | An image of the disk has both. |
 
-**What is left.** A reboot within 30 blocks of another validator's stop or start, a reboot of over 4 minutes, a stop of over 10, or two restarts at once.
+**What is left.** A reboot, an absence of over 10 minutes, or two restarts at once.
 
-**Tests.** `validator.TestARestartWhileTwoOfSevenAreDownHaltsNothing` failed before, and `comet.TestOnlyARecordThatIsNotBehindAFreshMarkIsWhole` has the cases.
-`TestARebootWhileTwoOfSevenAreDownHaltsNothing` failed before the second fix, and now waits for 30 blocks first. `TestARebootJustAsTwoOfSevenGoDownHaltsNothing` is expected to fail.
-`TestTwoThatWereAbsentSignNothingUnknownToTheTwoThatTheyReplace` stages step 1 on real nodes, and `comet.TestNoAbsentValidatorHasSignedPastThePeersThatAttest` tries random orders with two liars.
+**Tests.** `validator.TestARestartWhileTwoOfSevenAreDownHaltsNothing` failed before, and `comet.TestOnlyARecordThatIsNotBehindAFreshMarkIsWhole` has the cases. `TestARebootWhileTwoOfSevenAreDownHaltsNothing` is expected to fail.
 DK11's tests of a recent copy let a node's own disk stand for one, so they now remove its mark. Its tests of a true copy are unchanged.

@@ -40,7 +40,7 @@ func (n *node) beginTerm(ctx context.Context, network *comet.Network, previous *
 	n.app.opening = n.openingOf(e)
 	t.Engine, err = comet.New(t.life, comet.Config{
 		Genesis: n.genesis, Era: e, Key: n.key, Network: network, Peers: n.linkAddresses(e), Dir: n.disk.consensus(),
-		Last: last, Stored: n.store.record, Previous: previous, Vouched: vouched, Aloof: n.outdated(e),
+		Last: last, Previous: previous, Vouched: vouched, Aloof: n.outdated(e),
 		App: n.app, Side: receiptPost{n.chunks, e.Validators.Index(n.self), n.hooks.Tamper}, Log: n.log,
 		DiskFailed: diskFailed, SignedTwice: n.metrics.doubleSigns.Inc, LastData: n.peers.lastData,
 		Fail: func(err error) {

@@ -10,7 +10,6 @@
 //	curtain.go   keeps a minority from speeding that pace up, and date.go from setting the date
 //	rollcall.go  tells who is up, and how far the ledger is
 //	guard.go     keeps a key whose disk has forgotten from contradicting itself, and lock.go from leaving its lock
-//	mark.go      and absence.go let it go on all the same beside two of seven that are down
 //	gate.go      keeps false blocks from consensus, poison.go from its log, and ration.go floods
 //	settle.go    brings a commit that a faulty validator has hidden together with its block
 //	relay.go     lets a proposer send its block once to each peer

@@ -30,12 +30,11 @@ const rollCallGrace = 2 * time.Second
 //
 // A starting node also waits until those it hears include an honest member of every quorum, not counting itself.
 // Of seven that takes five others that are in no doubt. If it went on with four, two liars and an old copy of this disk
-// could sign again the blocks that only two absent validators hold. Its [mark] can show that the disk is no such copy,
-// and [absences] that those two have signed nothing.
+// could sign again the blocks that only two absent validators hold. Only its [mark] can show that the disk is no such copy.
 type guard struct {
 	peers, quorum int
 	overdue       time.Duration
-	hidesNothing  bool // see [Engine.hidesNothing]
+	whole         bool // this node's record is known to have forgotten nothing
 
 	quorumSince time.Time
 	settled     bool
@@ -66,7 +65,7 @@ const (
 // mayBeLost reports whether a validator that has not answered may hold blocks, where nobody else does.
 func (g *guard) mayBeLost(s survey) bool {
 	return !g.settled && s.answered < g.peers &&
-		(leansOnDoubt(s.answered, s.inDoubt, g.quorum) || !g.hidesNothing && leansOnLiars(s.answered, s.inDoubt, g.quorum, g.peers+1))
+		(leansOnDoubt(s.answered, s.inDoubt, g.quorum) || !g.whole && leansOnLiars(s.answered, s.inDoubt, g.quorum, g.peers+1))
 }
 
 // leansOnLiars reports whether a quorum that had this node in it may share only faulty members with the sound peers that answered.

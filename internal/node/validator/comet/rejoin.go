@@ -65,7 +65,7 @@ func (e *Engine) askGuard(g *guard) error {
 	// The tip is read last, so that it covers every report that was counted.
 	peers := e.rollCall.count(p.Height + 1)
 	tip := e.rollCall.knownTip()
-	g.hidesNothing = e.hidesNothing(peers)
+	g.whole = e.signer.whole.Load()
 	from, round, doubt := p.Height+1, peers.round, int64(0)
 	switch g.decide(survey{
 		now: time.Now(), height: p.Height, tip: tip, idle: time.Since(p.At),
@@ -85,11 +85,6 @@ func (e *Engine) askGuard(g *guard) error {
 		}
 	}
 	return e.allow(from, round, doubt)
-}
-
-// hidesNothing reports whether it is known that this key has made no block with the validators that are away, which its disk lacks.
-func (e *Engine) hidesNothing(peers attendance) bool {
-	return e.signer.whole.Load() || peers.restAbsent && !e.signer.forgot()
 }
 
 // allow lets the key sign from a height on, though the node is in doubt up to another.

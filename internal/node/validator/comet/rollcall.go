@@ -63,8 +63,6 @@ type memory struct {
 	Round  int32
 	Vote   []byte // that validator's latest, if any
 	Lock   []byte `json:",omitempty"` // its latest precommit for a block, if any
-	// Absent validators can have signed nothing, for all that the sender has told them. See [absences].
-	Absent []p2p.ID `json:",omitempty"`
 }
 
 // rollCall is the reactor that exchanges reports. From them a node learns whether
@@ -76,7 +74,6 @@ type rollCall struct {
 	store      *blockStore
 	signer     *signer
 	consensus  *consensus.State
-	absences   *absences
 	fail       func(error)
 	log        *slog.Logger
 	started    time.Time
@@ -171,10 +168,6 @@ func (r *rollCall) compose(to p2p.ID, theirs report) []byte {
 	if b := r.store.last(); b != nil {
 		ours.Height, ours.Commit = b.commit.Height, signed.EncodeCommit(b.commit)
 	}
-	r.absences.tell(to, ours.Height)
-	if ours.Memory != nil {
-		ours.Memory.Absent = r.absences.attest(ours.Height, ours.SignsFrom)
-	}
 	if tip := r.tipCommit(); tip != nil && tip.Height > max(ours.Height, theirs.Height) {
 		ours.Ahead = signed.EncodeCommit(tip)
 	}
@@ -227,7 +220,6 @@ func (r *rollCall) Receive(e p2p.Envelope) {
 		r.fail(err)
 		return
 	}
-	r.absences.hear(e.Src.ID(), theirs.Height)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if l := r.links[e.Src.ID()]; l != nil && l.peer == e.Src {
@@ -370,8 +362,6 @@ type attendance struct {
 	answered int   // who have told their memory on the present connection
 	inDoubt  int   // of those and this node, who may have forgotten something
 	round    int32 // the highest round in those memories, at the height asked for
-	// restAbsent says that each of those memories names every validator that has not answered.
-	restAbsent bool
 }
 
 func (r *rollCall) count(height int64) attendance {
@@ -386,8 +376,7 @@ func (r *rollCall) count(height int64) attendance {
 			a.heard++
 		}
 	}
-	absent := map[p2p.ID][]p2p.ID{}
-	for id, l := range r.links {
+	for _, l := range r.links {
 		if r.fresh(l) {
 			a.heard++
 			if l.last.voting() {
@@ -403,7 +392,6 @@ func (r *rollCall) count(height int64) attendance {
 		// Only a report with an echo shows whether its sender is heard, and so can count as voting.
 		if l.memory != nil && l.last.Echo > 0 {
 			a.answered++
-			absent[id] = l.memory.Absent
 			if l.last.InDoubt {
 				a.inDoubt++
 			}
@@ -412,7 +400,6 @@ func (r *rollCall) count(height int64) attendance {
 			}
 		}
 	}
-	a.restAbsent = r.absences.attested(absent)
 	return a
 }
 
