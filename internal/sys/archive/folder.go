@@ -137,7 +137,8 @@ func (a *Archive) Unused() bool {
 	return errors.Is(err, os.ErrNotExist)
 }
 
-// SharesDiskWith reports whether the archive is a folder on dir's file system. One that does not answer is not.
+// SharesDiskWith reports whether the archive is a folder on dir's file system. One that does not answer is not,
+// nor one whose own disk is yet to be mounted.
 func (a *Archive) SharesDiskWith(ctx context.Context, dir string) bool {
 	f, isFolder := a.store.(*folder)
 	if !isFolder {
@@ -146,7 +147,7 @@ func (a *Archive) SharesDiskWith(ctx context.Context, dir string) bool {
 	same, _ := call(ctx, a, "", func(context.Context, watchdog) (bool, error) {
 		ours, err := deviceOf(f.dir)
 		theirs, otherErr := deviceOf(dir)
-		return ours == theirs, errors.Join(err, otherErr)
+		return ours == theirs && f.checkMounted(false) == nil, errors.Join(err, otherErr)
 	})
 	return same
 }

@@ -42,6 +42,7 @@ func TestNothingIsStoredWhereADiskWasMounted(t *testing.T) {
 	_, err = a.List(t.Context(), "blocks")
 	require.ErrorIs(t, err, ErrDown, "it must not pass for empty") // ER100
 	require.ErrorIs(t, a.Probe(t.Context(), File{Name: "blocks/1"}), ErrDown, "nor a file for lost")
+	require.False(t, a.SharesDiskWith(t.Context(), home), "a ledger node that starts before the mount would keep no tail")
 
 	require.NoError(t, os.Remove(note))
 	files, err := a.List(t.Context(), "blocks")
