@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,9 +34,11 @@ func newTailed(t *testing.T) *tailed {
 	return w
 }
 
-func (w *tailed) filesOf(height uint64) []string {
-	return must(filepath.Glob(fmt.Sprintf("%s/*/tail/*/%010d-*.v1", w.archiveOf(0), height)))
+func (w *world) tailFiles(node int, height uint64) []string {
+	return must(filepath.Glob(fmt.Sprintf("%s/*/tail/*/%010d-*.v1", w.archiveOf(node), height)))
 }
+
+func (w *tailed) filesOf(height uint64) []string { return w.tailFiles(0, height) }
 
 func (w *tailed) awaitTail(height uint64, files int) {
 	w.eventually("the archive has the block", func() bool { return len(w.filesOf(height)) >= files })
@@ -100,6 +103,67 @@ func TestASecondRestoreFollowsTheTailThroughTheFirst(t *testing.T) { // ER202
 	stopped := w.Open(0)
 	defer stopped.Close()
 	require.Equal(t, first.Number, stopped.State().Era().Number)
+}
+
+func TestARestoreKeepsTheLongestOfTailsThatEndApartOrHaveHoles(t *testing.T) {
+	t.Parallel()
+	w := newArchivingWorld(t, 4)
+	var homes []string
+	for _, n := range w.Nodes {
+		n.Hooks.ArchiveApart, homes = true, append(homes, n.Home)
+		check(network.WriteTOML(filepath.Join(n.Home, home.ConfigFile), n.Config))
+	}
+	w.StartAll()
+	var early bytes.Buffer
+	must(w.backup(nil).Write(t.Context(), &early))
+	o := act.Options{Backup: filepath.Join(t.TempDir(), "backup.tar"), Hooks: w.Nodes[0].Hooks}
+	check(os.WriteFile(o.Backup, early.Bytes(), 0o600))
+	last := w.status(0).GetHeight() + 12
+	for i := range w.Nodes {
+		w.asBlocksPass(i, "the archive has the block", func() bool { return len(w.tailFiles(i, last)) > 0 })
+	}
+	w.StopAll()
+	remove := func(node int, from, through uint64) {
+		for height := from; height <= through; height++ {
+			for _, file := range w.tailFiles(node, height) {
+				check(os.Remove(file))
+			}
+		}
+	}
+	for i, short := range []uint64{6, 0, 0, 3} {
+		remove(i, last-short+1, last+1000)
+		w.Wipe(i)
+	}
+	remove(2, last-4, last-4)
+
+	require.Equal(t, last, must(act.All(t.Context(), homes, o)).Cut.Height)
+	w.StartAll()
+	for i := range w.Nodes {
+		w.eventually("the node goes on", func() bool { return w.status(i).GetHeight() > last })
+	}
+	w.agree(0, 1, 2, 3)
+}
+
+func TestNoBlockWaitsForAStoreThatHangs(t *testing.T) {
+	t.Parallel()
+	store, hung, free := archivetest.Start(t), make(chan struct{}, 1), make(chan struct{})
+	w := newArchivingWorld(t, 1)
+	w.Nodes[0].Config.Archive, w.Nodes[0].Hooks.ArchivePatience = store.Config, time.Hour
+	store.Set(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if r.Method == http.MethodPut {
+			select {
+			case hung <- struct{}{}:
+			default:
+			}
+			<-free
+		}
+		store.ServeHTTP(w, r)
+	})
+	defer close(free)
+	w.StartAll()
+	w.eventually("a write hangs", func() bool { return len(hung) > 0 })
+	w.land((&chunker{id: w.state.ID()}).next(40_000))
+	w.advance(10)
 }
 
 func TestAnArchiveOnTheNodesOwnDiskGetsNoTail(t *testing.T) {

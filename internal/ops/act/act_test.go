@@ -176,20 +176,30 @@ func TestAnOwnerTypesTheCutAndEachKeyThatChanges(t *testing.T) {
 }
 
 func TestAKeySignsOneActForANumberAndNoneTwice(t *testing.T) {
-	s := stopped(t)
-	order := s.furthest()
-	first := s.mustSign(order[0], lossy).Act
-	require.Equal(t, 1, s.mustSign(order[0], lossy).Signatures, "the same one again")
-	signed := must(os.ReadFile(s.file))
-	for _, lower := range []uint64{0, 1} {
-		s.forge(order[0], era.Restore, func(d *validator.Draft) { d.Act().Number = first.Number - lower })
-		_, err := s.sign(order[0], lossy)
-		require.ErrorContains(t, err, "signs no other up to that number")
+	for name, votes := range map[string]int{"the drafter, which offers": 0, "the next, which votes": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := stopped(t)
+			order := s.furthest()[:votes+1]
+			var first *era.Act
+			for _, i := range order {
+				first = s.mustSign(i, lossy).Act
+			}
+			signer := order[votes]
+			again := s.mustSign(signer, lossy)
+			require.Len(t, again.Act.Votes, votes, "the same one again")
+			require.Equal(t, len(order), again.Signatures)
+			signed := must(os.ReadFile(s.file))
+			for _, lower := range []uint64{0, 1} {
+				s.forge(signer, era.Restore, func(d *validator.Draft) { d.Act().Number = first.Number - lower })
+				_, err := s.sign(signer, lossy)
+				require.ErrorContains(t, err, "signs no other up to that number")
+			}
+			require.NoError(t, os.WriteFile(s.file, signed, 0o600))
+			s.Wipe(signer)
+			_, err := s.sign(signer, lossy)
+			require.ErrorContains(t, err, "before its data was replaced")
+		})
 	}
-	require.NoError(t, os.WriteFile(s.file, signed, 0o600))
-	s.Wipe(order[0])
-	_, err := s.sign(order[0], lossy)
-	require.ErrorContains(t, err, "before its data was replaced")
 }
 
 func TestOneBackupThatIsRestoredTwiceGivesOutNoNumberTwice(t *testing.T) { restoreTwice(t, false) }
