@@ -38,3 +38,16 @@ It had a peer's state 0.9 s after it woke, and the audit found no violation. The
 ## A young chain
 
 A sequencer with no checkpoint waited up to 10 s at each verifier's limit on snapshots, only to hear that no batch was final. A verifier now says that first.
+
+## Second reading
+
+No wrong answer was found. Only the first row was run.
+
+| case | verdict |
+| --- | --- |
+| a loan that is cut short, and the table of signers | None is taken, and the table follows a whole one: `posted.TestALoanThatIsCutShortIsNotTakenAndTheSignersFollowAWholeOne`. No reader keeps an old table. |
+| a stale lender | Its state is right for its block, and the borrower is not synced until it has the tip. |
+| a restore | The protocol's name has the signing id, so no state passes between histories. |
+| an upgrade | A lender that cannot run the next block's rules lends nothing. |
+| a failover | The lender's list of recent chunks is sent and not used. So a borrower that then leads gives later heights in its marks, which the API allows. |
+| unchecked frames, or damaged memory | Nothing checks the cells against a root, so these pass to the borrower. An empty disk therefore no longer cures a forged state, and only a removed checkpoint does. |

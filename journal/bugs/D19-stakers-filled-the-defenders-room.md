@@ -50,3 +50,6 @@ A listed verifier that lies can give that weight to one key. `validator.TestALis
 
 **Still left.** A challenger that is in no duel, and is not listed, is no different from the flood. It has a window in which to land one short request, but nothing proves that it does.
 `budget.TestAChallengerInNoDuelKeepsItsConnectionAmongStakersWhoRedial` is expected to fail.
+
+Second reading of the third fix, by reading only: a stranger needs a listed key's pass, or to answer at a listed verifier's address. A faulty node that the challenger has called has a pass for its own host.
+It can show that to others and get the same weight, in a share of its own, as it could for duels. That thins the other shares.

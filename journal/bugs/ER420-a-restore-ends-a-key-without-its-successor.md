@@ -43,3 +43,7 @@ The chain does not show which of these it was. The patch helps only in the last 
 **Test.** `verifier.TestARestoreEndsNoReplacedKeyWithoutItsSuccessor` is expected to fail.
 
 Second reading: of the new words and the changed test only, which is stricter.
+
+Second reading of the tail: a node that started before its archive's disk was mounted took the folder for its own disk, kept no tail, and did not say so. It now counts a disk that it has known as apart
+(`archive.TestNothingIsStoredWhereADiskWasMounted` failed before). `validator.TestARestoreKeepsTheLongestOfTailsThatEndApartOrHaveHoles` and `TestNoBlockWaitsForAStoreThatHangs` found nothing.
+By reading, a restore does not notice a tail that begins over two spans after the last block that it can run, as in a copy that lacks its last volumes.

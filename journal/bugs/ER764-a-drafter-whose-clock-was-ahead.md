@@ -16,3 +16,5 @@ so one that is dated over a day ahead binds the key to nothing. Later signers vo
 
 **Tests.** `act.TestADrafterWhoseClockWasAheadDraftsAgainOnceItIsSet` failed before. `TestAKeyThatHasVotedForAnActSignsNoLowerOneWhateverItsClock` has the limit.
 `TestAKeySignsOneActForANumberAndNoneTwice` now counts the drafter's offer, where it counted its vote.
+
+Second reading: nothing found in the fix, by reading. That test no longer covered a key that had voted, so it now runs for the second signer too.

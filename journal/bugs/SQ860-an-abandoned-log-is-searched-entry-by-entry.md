@@ -14,3 +14,6 @@ The leader passes the fork by less than the tail's length.
 **Not taken.** Naming the start of the follower's last term. After a restart it knows of no commit, so a plain failover would go back to its snapshot.
 
 **Tests.** `replication.TestALeaderFindsWhereAnAbandonedLogPartsInAFewRoundTrips` failed before. `TestALeaderPassesAForkByLessThanItsTail` and `TestALeaderThatGoesBackInStridesMeetsACommittedRival` bound the stride.
+
+Second reading: nothing found, by reading only. A leader that passes the fork can get a success while the abandoned tail is still there, and Raft would commit that tail.
+The transport already caps the commit at what a request matches, and this fix now rests on that.

@@ -10,3 +10,6 @@ Status: fixed
   The others waited for it, since the test's cluster lets no round time out. A real one loses that round.
 - **Fix.** The test restarts through the guard, and lets rounds time out from then on. None of 320 runs failed, 80 at a time. It still fails if a restarted validator's dates stand still. The product is unchanged.
 - **New test.** `TestAVoteThatAStopKeptFromTheLogIsCastAfterTheRestart` stages that stop, for each kind of vote. It hangs if the last vote is not cast again.
+
+Second reading: the test is as strict. It failed in 3 runs of 3 once a restarted validator's dates were made to stand still, and the new one hung once the last vote was dropped.
+The product has one caller of `signer.allow`, which casts what that returns.
