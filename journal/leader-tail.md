@@ -67,6 +67,33 @@ These lost by argument, and were not built:
 
 In one pause at 600,000 a second the winner was behind. It handed over after 56 ms, and its peer took requests 11 ms later.
 
+## Takeovers
+
+The same cluster at 450,000 a second with `--caps 1m`, whose leader was paused for 2.5 s, twice in a run. The longest waits for `accepted`:
+
+| build | ms | cores withheld |
+| --- | --- | --- |
+| before the standby prepared its tables | 1,051; 690 | 1.7 |
+| after | 622; 584 | 3.2 |
+
+Five more runs, of which two were of the later build, were overloaded before any pause. The host withheld 8 to 10 cores in four, and the fifth was a machine's first.
+They served 246,000 to 398,000 a second, and say nothing of takeovers. Pausing a validator for 2.5 s left the longest wait at 135 to 221 ms, against 155 in two seconds with no fault.
+
+A new leader's first batches met keys in every page of two empty tables. On a busy Xeon, its first 302 transactions took 30 ms to order and
+59 to frame, and the next batch 101 to order. With the pages made beforehand, the first 520 took 1 and 5.
+
+**The aim of 0.5 s is missed for a paused leader.** Followers notice after 0.39 s, which is Raft's timeout of 350 ms and a look. The vote and the
+first entry take 30 to 50 ms, and the rest is links and the queue. A shorter timeout is the cure. It was not tried, since a host that withholds the processor would cause more elections.
+
+## Other loads
+
+| load | result |
+| --- | --- |
+| 40,000 a second, no gateways, nothing withheld | a p99 of 6.0 ms inside the leader, and of 11 for clients, whose median was 3 |
+| `BenchmarkLeader`, three side by side on a host that withheld about a quarter | 1.11 to 1.16 million a second, with the rules at 855 to 881 ns |
+| the same, once, on 8 Xeon cores | 1.48 million, and 671 ns |
+| `-skew hot -rate 100000 -burst 300ms`, on that busy host | waits of up to 569 ms: a million a second is more than the rules' 1,346 ns allowed |
+
 ## Wrong guesses
 
 - **Collections.** There was one in 2.5 s, with pauses of 1 to 1.5 ms at the median and 13 at worst. They were beside under a fifth of the slow batches.
@@ -80,7 +107,8 @@ In one pause at 600,000 a second the winner was behind. It handed over after 56 
 ## What stands in the way
 
 - **The crowd after each block.** Nearly every slow batch that is left comes 0.1 to 0.5 s after one, when three sequencers, a verifier and the load all
-  run it. Every stage is then slow at once, with no single stall. That is one machine's 32 threads, and not the leader's design.
+  run it. Every stage is then slow at once, with no single stall. A thread under `nice` seems to keep a woken one waiting for its time slice.
+  With the verifier under `chrt -i 0` the p99 inside the leader was 25 ms against 50, in one run each, with 4.3 and 2.1 cores withheld.
 - **The rules' thread** is the limit of the rate, and the posted state's is as slow.
 - **The first second** of a load touches new memory on every node, which takes 40 to 56 ms inside the leader.
 - **Raft has one append in flight** to each follower, so an entry waits for half a round on average. Its library's pipeline can deadlock.
