@@ -96,8 +96,8 @@ On the Xeon, at once on one core and with 3 million accounts, the four attacks w
 
 ## Turns
 
-The executor for [turns](turns.md) is deleted. A wide chain's gas now falls on one thread, so a challenger refuses one whose safe limit is over
-what has been drilled. It goes by the terms at the ledger's tip, once, since one that replays from genesis passes through the old terms.
+The executor for [turns](turns.md) is deleted. A wide chain's gas now falls on one thread, so at first a challenger refused one whose safe limit
+is over what has been drilled. That was [worse than being slow](bugs/GM901-a-width-kept-challengers-out.md), and now it only warns.
 
 The test of that found that the advice could not be followed. `decree caps --caps 400k` was refused on a chain of the old `1m`, since one
 amendment can at most halve the room for a chunk. Named caps now go as far as one can, so it takes three.

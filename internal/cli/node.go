@@ -17,7 +17,6 @@ import (
 	"github.com/tidewell/quayside/internal/node/sequencer"
 	"github.com/tidewell/quayside/internal/node/validator"
 	"github.com/tidewell/quayside/internal/node/verifier"
-	"github.com/tidewell/quayside/internal/node/verifier/challenger"
 	"github.com/tidewell/quayside/internal/sys/gctune"
 	"github.com/tidewell/quayside/internal/sys/home"
 	"github.com/tidewell/quayside/internal/sys/vitals"
@@ -88,7 +87,7 @@ func runNode[Config nodeConfig](ctx context.Context, out *Output, flags nodeFlag
 		return nil
 	}
 	starved, err := vitals.Starved(cmp.Or(context.Cause(working), err))
-	if starved || errors.Is(err, challenger.ErrTooWide) {
+	if starved {
 		sayWhy(ctx, out, config, err)
 	}
 	return err

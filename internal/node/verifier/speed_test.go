@@ -2,14 +2,12 @@ package verifier
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
-	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 	"github.com/tidewell/quayside/internal/node/verifier/challenger"
 )
 
@@ -26,22 +24,29 @@ func TestAChallengerThatIsTooSlowForItsCapsSaysSoBeforeAnyTraffic(t *testing.T) 
 	require.False(t, hasAlert(watcher.status(), challenger.TooSlow))
 }
 
-func TestAChallengerRefusesAWideChainUntilItsGasIsLoweredByDecree(t *testing.T) {
+// The alert is all that a width may bring. A challenger that stopped for it would lose to a liar, even if no turn were ever posted.
+func TestAChallengerOfAWideChainStakesBeforeAndAfterARestart(t *testing.T) { // GM901
+	t.Parallel()
+	w := newWorld(t, setup{genesis: func(g *genesis.Genesis) { g.Devnet, g.Limits.Width = false, exchange.MaxWidth }})
+	honest := w.challenger()
+	for batch := uint64(1); batch <= 2; batch++ {
+		honest.start()
+		w.trade(1)
+		honest.until("it has backed the batch, and warns", func(s *status) bool {
+			return s.SealedBatch >= batch && honest.dispute(batch).RivalCount > 0 && hasAlert(s, challenger.TooSlow)
+		})
+		honest.stop()
+	}
+}
+
+func TestAWideChainsAlertEndsOnceItsGasIsLoweredByDecree(t *testing.T) {
 	t.Parallel()
 	w := newWeek(t, shortDay, func(g *genesis.Genesis) { g.Devnet, g.Limits.Width = false, exchange.MaxWidth })
-	w.emptyBlocksTo(2)
-	p := w.challenger("honest").launch()
-	require.Eventually(t, func() bool {
-		w.emptyBlocksTo(w.height + 1)
-		return len(p.exited) > 0
-	}, validatortest.Patience, 10*time.Millisecond)
-	err := p.exit()
-	require.ErrorIs(t, err, challenger.ErrTooWide)
-	require.ErrorContains(t, err, "decree caps caps.json --caps 400k")
-	w.stop(p)
-
-	goal := w.g.Terms()
+	p, goal := w.challenger("honest").start(), w.g.Terms()
 	goal.UseSize(genesis.LargestDrilledSize())
+	undrilled := func(s *status) bool { return hasAlert(s, "decree caps caps.json --caps 400k") }
+	w.emptyBlocksTo(w.height + 2)
+	p.until("it names the decree", undrilled)
 	for now := w.g.Limits; now != goal.Limits; {
 		lowered := ledger.Amendment{Height: w.height + 2*w.g.Game.Window + 10, Terms: goal}
 		lowered.Limits = ledger.Towards(now, goal.Limits)
@@ -50,10 +55,6 @@ func TestAChallengerRefusesAWideChainUntilItsGasIsLoweredByDecree(t *testing.T) 
 		w.solo.Read(func(s *ledger.State) { now = s.Limits() })
 		require.Equal(t, lowered.Limits, now)
 	}
-	w.catchUp(p.launch()) // through the blocks of the old terms
-	for range 3 {
-		w.block()
-	}
 	w.catchUp(p)
-	require.Empty(t, p.exited)
+	p.until("it no longer does", func(s *status) bool { return !undrilled(s) })
 }

@@ -41,3 +41,12 @@ func TestALongWindowNeedsTheCoresForItsSweeps(t *testing.T) {
 	require.Contains(t, Speed{8, 1}.Shortfall(terms, 2*time.Second), TooSlow)
 	require.Empty(t, Speed{LongCores, 1}.Shortfall(terms, 2*time.Second))
 }
+
+func TestAWidthRaisesTheAlertOnlyWhereTurnsPassTheDrilledGas(t *testing.T) {
+	l := genesis.DefaultLimits()
+	l.Width = 4
+	l.UseSize(genesis.LargestDrilledSize())
+	require.Empty(t, Speed{1000, 1}.Shortfall(genesis.Terms{Limits: l}, 2*time.Second))
+	l.Floor.Work++
+	require.Contains(t, Speed{1000, 1}.Shortfall(genesis.Terms{Limits: l}, 2*time.Second), TooSlow)
+}

@@ -47,8 +47,6 @@ type Defender struct {
 	current atomic.Pointer[challenger.Status]
 	Braking atomic.Bool
 
-	widthChecked bool
-
 	playing sync.Mutex
 	played  played
 
@@ -130,20 +128,8 @@ func (d *Defender) Act(ctx context.Context, base *ledger.State, effects *ledger.
 	status.Shortage = d.memory.review(d.Replica, status.Duels)
 	if g := d.Genesis; !g.Devnet && d.cfg.MayBack == nil { // a devnet's short blocks would outrun any machine
 		status.Slowness = challenger.MachineSpeed().Shortfall(base.Terms(), g.BlockTime())
-		d.checkWidth(base)
 	}
 	d.current.Store(&status)
-}
-
-// checkWidth goes by the terms at the ledger's tip, once. A challenger that is running does more good by going on.
-func (d *Defender) checkWidth(base *ledger.State) {
-	if d.widthChecked || d.Contact.NotReached(base.Height()) != "" {
-		return
-	}
-	d.widthChecked = true
-	if err := challenger.CheckWidth(d.Genesis, base.Limits(), base.Edition()); err != nil {
-		d.Stop(err)
-	}
 }
 
 // play acts on a block, unless that or a later one has been played.
