@@ -93,6 +93,22 @@ func TestTheClockWaitsForTheUpgradesHold(t *testing.T) {
 	require.Equal(t, e.Height+4, e.Frames[0].Height)
 }
 
+// A challenger of the earlier release could not decode such a block, and would stop while it still has periods to defend.
+func TestForcedOperationsOfEdition4WaitForTheUpgradesHold(t *testing.T) { // GM902
+	w := newWorld(t, onEdition3)
+	w.seal()
+	_, decree := w.schedule(newImage, 700)
+	w.block(decree)
+	w.runUntil(func() bool { return w.Image() == newImage })
+	w.block(w.sign(bob, w.forced(0, 1)))
+	unguard := frame.Sign(bob, w.SigningID(), frame.DomainForced, 1, 0, []frame.Op{{Kind: frame.Unguard}})
+	w.refuses(ErrPaused, w.sign(bob, &Inbox{Sequence: 1, Forced: [][]byte{unguard}}))
+
+	w.submit(w.back(carol, w.genesis.Game.MinBond, 1, outbox().Root()))
+	w.runUntil(w.HasClock)
+	require.Len(t, w.block(w.sign(bob, &Inbox{Sequence: 1, Forced: [][]byte{unguard}})).Inbox, 1)
+}
+
 // Whatever the operator stamps, the tags keep the bounds that users and verifiers rely on, and a hollow block gives them back.
 func FuzzStamps(f *testing.F) {
 	for seed := range uint64(8) {

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/core/merkle"
 )
 
@@ -106,9 +107,13 @@ func (s *State) checkInbox(b *Inbox) error {
 		return err
 	}
 	for i, forced := range b.Forced {
-		if tx, _ := frame.ParseTx(forced); tx.Edition > s.Edition() {
+		switch tx, _ := frame.ParseTx(forced); {
+		case tx.Edition > s.Edition():
 			return fmt.Errorf("%w: forced transaction %d needs edition %d of the rules, and this chain runs %d",
 				ErrMalformed, i, tx.Edition, s.Edition())
+		case tx.Edition >= frame.ControlsEdition && tx.Edition > retired.Edition(s.judge()): // challengers of the earlier release must be able to decode the block
+			return fmt.Errorf("%w: forced transaction %d needs edition %d of the rules, which the inbox takes once the batches from before that upgrade are final",
+				ErrPaused, i, tx.Edition)
 		}
 	}
 	if s.AwaitsSkip() && b.takesNumbers() {
