@@ -18,6 +18,10 @@ import (
 const everyTermOrders = 40
 
 func everyTerm(listed bool) (x *venue, makers []uint64) {
+	return everyTermAt(listed, func(maker uint64) uint64 { return maker })
+}
+
+func everyTermAt(listed bool, price func(maker uint64) uint64) (x *venue, makers []uint64) {
 	if x = withOneKey(heavyAccounts); listed {
 		x = withListed()
 	}
@@ -32,7 +36,7 @@ func everyTerm(listed bool) (x *venue, makers []uint64) {
 	}
 	x.deepGrants(first(everyTermOrders + 1)...)
 	for _, maker := range makers {
-		order := sell(0, maker)
+		order := sell(0, price(maker))
 		order.LastBlock = math.MaxUint32
 		x.forced(maker, []frame.Op{order})
 		x.underWay(maker)

@@ -95,10 +95,13 @@ func (x *exchange) sweepOrders(s *sweepState) bool {
 	if open == 0 || paid && !x.work.fill() {
 		return open == 0
 	}
-	m := &x.host.market
+	m, left := &x.host.market, 0
+	if paid && x.since(4) { // that changes no outcome, but the earlier guests search on, so their witnesses need those cells
+		left = int(open)
+	}
 	for number, found := x.presentFrom(s.market, 0); found; number, found = x.presentFrom(number, 1) {
 		m.open(x.host, number)
-		finished := x.sweepMarket(m, s, paid)
+		finished := x.sweepMarket(m, s, paid, &left)
 		m.close()
 		if !finished {
 			return false
@@ -109,7 +112,8 @@ func (x *exchange) sweepOrders(s *sweepState) bool {
 }
 
 // sweepMarket looks at the signer's orders that the sweep has not passed. Paid says that the first is paid for.
-func (x *exchange) sweepMarket(m *market, s *sweepState, paid bool) (finished bool) {
+// Left counts down those that are sure to come, in any market. It seeks none of them that the spare could not pay for.
+func (x *exchange) sweepMarket(m *market, s *sweepState, paid bool, left *int) (finished bool) {
 	var name path
 	next := m.orderKey(x.account, 0)
 	if m.number == s.market {
@@ -125,6 +129,9 @@ func (x *exchange) sweepMarket(m *market, s *sweepState, paid bool) (finished bo
 		if why != NoReason {
 			m.cancel(&name, why)
 			x.settle(m)
+		}
+		if *left--; *left > 0 && x.work.spare < FillWork {
+			return false
 		}
 	}
 	return true
