@@ -96,6 +96,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [rules-thread](rules-thread.md) | How much of replay's lost speed can one core win back? |
 | | [lean-thread](lean-thread.md) | How does one thread bear makers that no operation names, and what does it cost? |
 | | [flat-cells](flat-cells.md) | What took a quarter off that thread, and why did it not reach 400 ns? |
+| | [second-reading-one-thread](second-reading-one-thread.md) | Did the lean thread, the clock and the prices change an edition, or keep a challenger from playing? |
 | | [one-state](one-state.md) | How does a verifier keep four states in the memory of one? |
 | | [exchange-execution](exchange-execution.md) | What is left to gain in the one thread that executes? |
 | | [signature-checks](signature-checks.md) | How cheap can a signature check be, with IFMA and without? |

@@ -116,6 +116,7 @@ The longest real frame is still one of those first orders, at 7.99 million. A fr
 
 What the argument leaves to testing is the longest way through code with no unpaid loop. Orders with every term at once came to no more than
 the old tests had. The way would have to be 39% dearer than the ceiling before a frame overran.
+[A second reading](second-reading-one-thread.md#the-bound-on-steps) found one of 3,372 a unit, in a sweep that ran out of work, and removed it.
 
 | option | why not |
 | --- | --- |
