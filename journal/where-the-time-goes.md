@@ -254,3 +254,8 @@ Commit 7da6324 ran once at each rate, for 40 s. These machines were AMD Zen 3 an
 
 **The leader no longer waits: its serial thread is the limit,** at 1.45 µs a transaction. At 400,000, two seconds of the forty made the p99: the first, with 474 ms, and one with 358.
 Most of the others had 46 to 66.
+
+## With the leaner thread, and exact outcomes
+
+**The question.** On the draft of edition 4, where receipts have outcomes, what do those machines serve of a million, and how soon is an outcome known at 400,000? At 60% of a million, what does a killed or
+paused leader cost, and does any outcome change?
