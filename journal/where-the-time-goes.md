@@ -259,3 +259,29 @@ Most of the others had 46 to 66.
 
 **The question.** On the draft of edition 4, where receipts have outcomes, what do those machines serve of a million, and how soon is an outcome known at 400,000? At 60% of a million, what does a killed or
 paused leader cost, and does any outcome change?
+
+Commit 7a8a691 ran once for each column, with `--set edition=4`. These machines were Zen 5 with AVX-512 IFMA, so they were faster than the last ones, and the gain is not all the code's.
+No answer was wrong. Of 98 million receipts with outcomes none changed, and no sequencer counted a miss.
+
+| | 400,000 with `--skew hot`, for 40 s, by default | 600,000 for 70 s, with two faults | a million for 40 s |
+| --- | --- | --- | --- |
+| served a second | all | all | **993,712**, and 0.54% given up |
+| the least time for that work, and what sets it | 11 s: the verifier's processor time | 40 s: the same | 28 s: the serial thread |
+| the outcome, in ms: typical; slowest 1% | **15; 26 to 29** | 17 to 21; 236 to 241 | 53; 2,686 to 2,980 |
+| `posted` | 1,188; 2,203 | 1,250; 2,529 | 1,667; 3,704 to 3,977 |
+| half of the validators had stored the median block, and the last, in ms | 2; 11 | 2; 8 | 3; 41 |
+| half of the sequencers had run it, and the last | 419; 459 | 609; 1,238 | 1,066; 1,151 |
+| the challenger had; the verifier | 686; 829 | 1,115; 1,883 | 1,806; **12,320** |
+| the leader's cores: computing; kernel; withheld; idle | 1.5; 1.1; 0; 5.0 | | 3.3; 2.0; 0; 2.4 |
+| a follower's | 1.2; 1.0; 0.4; 5.3 | | 2.6; 1.4; 0; 3.8 |
+| a gateway's | 1.0; 1.3; 0.3; 5.1 | 1.2; 1.4; 0.4; 4.4 | 1.4; 1.5; 0.6; 4.0 |
+| the verifier's | 1.8; 0.6; 0.1; 5.3 | 3.7; 1.2; 0.5; 2.5 | 4.1; 1.4; 0.4; 2.0 |
+| the challenger's | 1.4; 0.3; 0.1; 6.3 | 2.5; 0.4; 0.1; 5.0 | 3.8; 0.6; 0.1; 3.6 |
+
+- **The serial thread took 0.70 µs,** which would allow 1.4 million. The last validator was always the one whose host withheld 18 to 36%.
+- **The verifier did not keep pace with a million,** and ended 8 blocks behind, while the challenger did. It also records history, archives it, and served every outcome to three loads.
+  Its thread was busy for 1.3 µs a transaction, against the challenger's 0.52.
+- **Ten seconds made the million's tail.** The other thirty had a p99 of 56 to 190 ms, apart from their edges. One gateway then forwarded less than the rest, and its host withheld the most. Its clients
+  waited for up to 3 s before they left it. That is inferred from the run's averages.
+- **A killed leader cost at most 0.28 s, and a paused one 0.70.** The killed one was started after 8 s, and had caught up in time to take over from the paused one 32 s later.
+- At 400,000 the leader's `order` waited for earlier batches for 86% of the time, so the wait is mostly round trips.
