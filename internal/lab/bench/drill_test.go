@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -140,4 +141,11 @@ func TestEveryLiarOfADrillLeadsTheVerifierToItsFrameAndLosesByProof(t *testing.T
 	require.Equal(t, []int{5, 5, 8, 2}, []int{r.FalseRootsAdmitted, r.FalseRootsRemoved, r.OutByProof, r.Restarts})
 	require.GreaterOrEqual(t, r.RootsChecked, 3)
 	require.Contains(t, r.Eased, "there were fewer liars")
+}
+
+// One that went by another edition's prices would declare too little, and its heaviest frames would do nothing.
+func TestADrillsOperatorGoesByTheEditionOfANewChain(t *testing.T) {
+	w := &drillWatch{DrillConfig: &DrillConfig{Hostile: hostile.Config{Attack: hostile.Combs, ForgedEvery: 1}}}
+	require.NoError(t, w.hire(load.Genesis(time.Second), 1000))
+	require.EqualValues(t, exchange.Edition, w.operator.Setup.Edition)
 }

@@ -225,7 +225,7 @@ func (w *drillWatch) finish(referee *referee) {
 		}
 	}
 	ease(w.Hostile.Attack != operator.Attack || w.Hostile.Tricks != operator.Tricks, "the attack was not the slowest known")
-	ease(w.Hostile.Swell < operator.Swell || g.Opening.Accounts < drillAccounts, "the state was smaller")
+	ease(w.Hostile.Swell < operator.Swell || g.Opening.Accounts < drillAccounts || r.Cells < g.WorstCells(g.Room)/2, "the state was smaller")
 	ease(w.Liars.Mob < liars.Mob || w.Liars.Apart < liars.Apart || w.Liars.Crowd < liars.Crowd, "there were fewer liars")
 	ease(w.Liars.Batches < liars.Batches || w.Liars.Delay < liars.Delay, "the liars did not span a window")
 	ease(g.BlockTime() > drillBlockTime, "blocks came more slowly")

@@ -10,13 +10,14 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/era"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
-// NewGenesis returns [genesis.Default] with today's date and a fresh nonce.
+// NewGenesis returns [genesis.Default] with today's date, a fresh nonce and the rules of a new chain.
 func NewGenesis() *genesis.Genesis {
 	g := genesis.Default()
-	g.Created = time.Now().UTC().Truncate(time.Second)
+	g.Created, g.Image = time.Now().UTC().Truncate(time.Second), machine.ImageHash()
 	rand.Read(g.Nonce[:])
 	return g
 }
