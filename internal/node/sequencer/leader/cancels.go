@@ -12,7 +12,7 @@ import (
 // A maker whose cancel is refused while a taker's order is not loses money. So cancels have room of their own: a fifth
 // block of backlog, or one block on top of whatever else is waiting. It is only for a transaction that does nothing but
 // cancel, and names an order that is live in the preview. That order was accepted within the limits, and is then gone.
-// So nobody can use the room for more than it has been given before, and the room buys nothing but safety.
+// So nobody can use the room for more than a small multiple of what it has been given, and the room buys nothing but safety.
 //
 // A key's numbers must be used in turn, and those before a cancel's may have been refused. A client then fills them with
 // cancels of nothing. Such padding comes in with the live cancel behind it, if it is little or the pool can pay for it.
@@ -21,6 +21,8 @@ const (
 	freePadding = 4
 	// paddingPool is how much more there is for all keys in one block time, in blocks. One run of it may take half of what is left.
 	paddingPool = 1.0 / 8
+	// mostClaimants of an account's keys may name the same orders at once. Each gets the room, and only one removes them.
+	mostClaimants = 4
 )
 
 // passage is what lets a transaction into the cancels' room.
@@ -43,6 +45,7 @@ type cancelRoom struct {
 	// The preview still shows an order whose cancel has yet to be run. So these hold what was named by tickets up to claimedBy.
 	claimed   map[claim]uint64 // to the sequence number
 	covered   map[uint64]covered
+	claimants map[named][]uint64
 	claimedBy uint64
 	claiming  bool // in the last turn
 }
@@ -54,8 +57,26 @@ type claim struct {
 	id     uint32
 }
 
+// named is the orders that a cancel or a cancel-all is for.
+type named struct {
+	ordersOf
+	kind frame.OpKind
+	id   uint32
+}
+
+// joinsClaimants reports whether a key is among the first of its account to name some live orders.
+func (r *cancelRoom) joinsClaimants(key, account uint64, op *frame.Op) bool {
+	orders := named{ordersOf{account, op.Market}, op.Kind, op.OrderID}
+	if keys := r.claimants[orders]; len(keys) < mostClaimants && !slices.Contains(keys, key) {
+		r.claimants[orders] = append(keys, key)
+	}
+	return slices.Contains(r.claimants[orders], key)
+}
+
 // fade is called for each block.
-func (r *cancelRoom) fade() { r.byKey, r.padded, r.claimed, r.covered = nil, 0, nil, nil }
+func (r *cancelRoom) fade() {
+	r.byKey, r.padded, r.claimed, r.covered, r.claimants = nil, 0, nil, nil, nil
+}
 
 // begin starts a turn, given the last ticket of the one before.
 func (r *cancelRoom) begin(lastTicket uint64, log *backlog.Log) {
@@ -69,7 +90,7 @@ func (r *cancelRoom) begin(lastTicket uint64, log *backlog.Log) {
 		r.claimedBy, r.claiming = lastTicket, false
 	}
 	if r.claimedBy <= log.Tickets {
-		r.claimed, r.covered = nil, nil
+		r.claimed, r.covered, r.claimants = nil, nil, nil
 	}
 }
 
@@ -109,7 +130,7 @@ func (s *session) findLiveCancels(jobs []sketched) {
 		return
 	}
 	if s.room.claiming = true; s.room.claimed == nil {
-		s.room.claimed, s.room.covered = map[claim]uint64{}, map[uint64]covered{}
+		s.room.claimed, s.room.covered, s.room.claimants = map[claim]uint64{}, map[uint64]covered{}, map[named][]uint64{}
 	}
 	s.deadlines.at(s.head.Height, s.bursts.level()+1)
 	s.timer.Wait("preview")
@@ -161,24 +182,27 @@ func (s *session) grantPassages(j sketched, preview exchange.View) {
 // liveShare returns the share of a transaction's cancels that will remove an order, and claims those orders.
 func (r *cancelRoom) liveShare(tx *job.Tx, preview exchange.View) float64 {
 	key, known := preview.Key(tx.Key)
-	if !known || key.Revoked {
+	if !known || key.Revoked || key.Paying { // whose cancel would leave the order live
 		return 0
 	}
 	parsed, live := parse(tx), 0
 	for ops, op := parsed.OpReader(), (frame.Op{}); ops.Next(&op); {
 		if op.Kind == frame.Cancel {
-			named := claim{tx.Key, op.Market, op.OrderID}
-			if by, claimed := r.claimed[named]; claimed && by != tx.Sequence {
+			own := claim{tx.Key, op.Market, op.OrderID}
+			if by, claimed := r.claimed[own]; claimed && by != tx.Sequence {
 				continue
 			}
-			if _, open := preview.Order(key.Account, op.Market, op.OrderID); open {
-				r.claimed[named], live = tx.Sequence, live+1
+			if _, open := preview.Order(key.Account, op.Market, op.OrderID); open && r.joinsClaimants(tx.Key, key.Account, &op) {
+				r.claimed[own], live = tx.Sequence, live+1
 			}
 		} else {
 			if r.covered[tx.Key] == nil {
 				r.covered[tx.Key] = covered{}
 			}
-			live += min(1, r.covered[tx.Key].extend(preview, ordersOf{key.Account, op.Market}, maxCancelled/parsed.Ops+1, forGood))
+			found := r.covered[tx.Key].extend(preview, ordersOf{key.Account, op.Market}, maxCancelled/parsed.Ops+1, forGood)
+			if found > 0 && r.joinsClaimants(tx.Key, key.Account, &op) {
+				live++
+			}
 		}
 	}
 	return float64(live) / float64(parsed.Ops)

@@ -7,17 +7,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
+	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
 const (
 	smallBlock = 512
 	// The keys from firstOfCrowd on fill the backlog.
-	firstOfCrowd = 8
-	taken, full  = job.Accepted, job.Overloaded
+	firstOfCrowd    = 8
+	crowdedAccounts = firstOfCrowd + 5*smallBlock
+	taken, full     = job.Accepted, job.Overloaded
 )
 
 var nothing = []frame.Op{{Kind: frame.Cancel, Market: frame.AllMarkets}}
@@ -32,14 +36,17 @@ type crowdedRig struct {
 	next       map[uint64]uint64
 }
 
-func startCrowdedRig(t *testing.T) *crowdedRig {
-	g, population := roomyGenesis(), workload.NewPopulation(1, firstOfCrowd+5*smallBlock)
+func startCrowdedRig(t *testing.T) *crowdedRig { return startCrowdedRigOn(t, exchange.Edition) }
+
+func startCrowdedRigOn(t *testing.T, edition uint32) *crowdedRig {
+	g, population := roomyGenesis(), workload.NewPopulation(1, crowdedAccounts)
+	g.Image = machine.OfEdition(edition).Hash()
 	g.BlockMillis, g.Limits.InboxItems, g.Limits.BlockSignatures = 100, 8, smallBlock+16
 	return &crowdedRig{startRig(t, g, population, false), t, population, map[uint64]uint64{}}
 }
 
 func (r *crowdedRig) sign(key, sequence, lastBlock uint64, ops []frame.Op) []byte {
-	return frame.SignExpiring(r.population.PrivateKey(key), r.genesis.ID(), frame.DomainSequenced, key, sequence, lastBlock, ops)
+	return frame.SignExpiring(r.population.PrivateKey(key%crowdedAccounts), r.genesis.ID(), frame.DomainSequenced, key, sequence, lastBlock, ops)
 }
 
 func (r *crowdedRig) send(key uint64, txs ...[]frame.Op) []job.Verdict {
@@ -132,4 +139,50 @@ func TestASpareCancelMustBeLiveThoughTheBacklogIsEmpty(t *testing.T) {
 		require.True(t, r.orderer.Order(j) && <-done)
 		require.Equal(t, c.want, j.Answers[0].Verdict)
 	}
+}
+
+// addKeys gives an account the keys from crowdedAccounts on.
+func (r *crowdedRig) addKeys(account, count uint64, op frame.Op) {
+	r.inOneBlock(r.t, 0, func(uint64) {
+		for key := range count {
+			op.PublicKey = keyfile.Public(r.population.PrivateKey(key))
+			require.Equal(r.t, []job.Verdict{taken}, r.send(account, []frame.Op{op}))
+		}
+	})
+}
+
+func TestAnAccountsManyKeysDoNotEachGetRoomForOneOrder(t *testing.T) {
+	t.Parallel()
+	const maker, keys = 20, 12
+	r := startCrowdedRig(t)
+	r.addKeys(maker, keys, frame.Op{Kind: frame.AddKey, TradeOnly: true})
+	r.inOneBlock(t, 0, func(uint64) {
+		r.send(maker, asks(1, 2))
+		r.fill()
+		for _, ops := range [][]frame.Op{cancelOf(1), {{Kind: frame.CancelAll}}} {
+			var each [][]byte
+			for key := uint64(crowdedAccounts); key < crowdedAccounts+keys; key++ {
+				each = append(each, r.sign(key, r.next[key], 0, ops))
+			}
+			verdicts := r.order(t, each...)
+			require.Equal(t, slices.Concat(slices.Repeat([]job.Verdict{taken}, 4), slices.Repeat([]job.Verdict{full}, keys-4)), verdicts)
+			for key := range uint64(4) {
+				r.next[crowdedAccounts+key]++
+			}
+		}
+	})
+}
+
+// Its cancel would leave the order live, to be named again and again.
+func TestAPayingKeyGetsNoRoomForCancels(t *testing.T) {
+	t.Parallel()
+	const maker = 20
+	r := startCrowdedRigOn(t, exchange.Draft)
+	r.addKeys(maker, 1, frame.Op{Kind: frame.AddPayingKey, Amount: 1})
+	r.inOneBlock(t, 0, func(uint64) {
+		r.send(maker, asks(1, 1))
+		r.fill()
+		require.Equal(t, []job.Verdict{full}, r.send(crowdedAccounts, cancelOf(1)))
+		require.Equal(t, []job.Verdict{taken}, r.send(maker, cancelOf(1)))
+	})
 }
