@@ -23,7 +23,9 @@ const (
 
 func rankOf(ops []Op) rank {
 	switch {
-	case !isUrgent(ops) && !reduces(ops):
+	case slices.ContainsFunc(ops, func(op Op) bool { return endsRights(op) || op == trip }):
+		return stays
+	case !isUrgent(ops):
 		return yields
 	case slices.ContainsFunc(ops, func(op Op) bool { return !isCancel(op) }):
 		return stays
@@ -33,14 +35,15 @@ func rankOf(ops []Op) rank {
 	return cancels
 }
 
-// inTheWay returns what is ahead of the last cancel that a request can bring in, and whether such a cancel has yet to leave.
+// inTheWay returns what is ahead of the last cancel that a request can bring in, and whether such a cancel is new.
+// It is new only once, since a request that has shrunk may never reach it.
 func (s *sender) inTheWay() (ahead []*flight, untried bool) {
 	var passed []*flight
 	for _, f := range s.waiting[:min(len(s.waiting), requestTxs)] {
 		switch {
 		case f.settled || f.sent.withdrawn:
 		case f.rank == cancels:
-			ahead, untried = passed, untried || !f.tried
+			ahead, untried, f.tried = passed, untried || !f.tried, true
 		case f.rank == stays:
 			return ahead, untried
 		default:

@@ -57,6 +57,8 @@ func TestARevocationMakesWayForNoCancel(t *testing.T) {
 	for name, first := range map[string]*flight{
 		"a revocation": {rank: rankOf([]Op{RevokeKey(1)})},
 		"a trip":       {rank: rankOf([]Op{trip})},
+		"a new key":    {rank: rankOf([]Op{AddKeyFor(Address{1}, true, 0), RevokeKey(1)})},
+		"a last order": {rank: rankOf([]Op{Place(Order{}), trip})},
 	} {
 		s := sender{waiting: []*flight{first, {rank: yields}, {rank: rankOf([]Op{Cancel(0, 7)})}}}
 		for _, f := range s.waiting {
@@ -81,4 +83,12 @@ func TestWhatIsAcceptedOrInDoubtHoldsUpNoCancel(t *testing.T) {
 	require.Equal(t, []*flight{doubtful, cancel}, s.waiting)
 	require.Equal(t, []byte{1}, overdue.bytes)
 	require.True(t, doubtful.sent.withdrawn && doubtful.sent.contested && !doubtful.settled, "only the chain can tell which of the two ran")
+}
+
+// Requests shrink on a slow line, and then one may not reach the cancel.
+func TestACancelCutsShortOnlyOneWait(t *testing.T) {
+	s := sender{waiting: []*flight{{rank: cancels, sent: new(Sent)}}}
+	_, first := s.inTheWay()
+	_, second := s.inTheWay()
+	require.Equal(t, []bool{true, false}, []bool{first, second})
 }

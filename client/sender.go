@@ -38,7 +38,7 @@ type flight struct {
 	bytes []byte
 	rank  rank
 
-	tried    bool // it has been in a request
+	tried    bool // it has been in a request, or has cut short a wait for one
 	doubtful bool // some attempt was not plainly refused
 	tooSoon  bool // it was refused for a deadline, and would hold up those behind it until that has passed
 	ticket   uint64

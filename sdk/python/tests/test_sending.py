@@ -110,10 +110,29 @@ async def test_what_is_accepted_and_overdue_holds_up_no_cancel(stage, monkeypatc
     assert node.submitted[2][1] == 1
 
 
-async def test_a_revocation_makes_way_for_no_cancel(stage):
+async def test_a_cancel_that_no_request_reaches_cuts_short_only_one_wait(stage, monkeypatch):
+    waited = asyncio.Event()
+
+    async def note_wait(event, seconds):
+        waited.set()
+        await event.wait()
+
+    monkeypatch.setattr("quayside._outbox.HEDGE_S", 1000)
+    monkeypatch.setattr("quayside._outbox._REQUEST_BYTES", 1)
+    monkeypatch.setattr("quayside._outbox.wait_for", note_wait)
+    node = await stage.node(Submit=refusing("OVERLOADED", retry_after_ms=10_000))
+    signer = await stage.signer(node)
+    for order_id in 5, 6:
+        await signer.send(q.cancel(0, order_id))
+    await asyncio.wait_for(waited.wait(), 9)
+    assert len(node.submitted) <= 2
+
+
+@pytest.mark.parametrize("beside", [[], [PAY]])
+async def test_a_revocation_makes_way_for_no_cancel(stage, beside):
     node = await stage.node(Submit=in_turn(refusing("OVERLOADED"), refusing("OVERLOADED"), posting))
     signer = await stage.signer(node)
-    revocation = await signer.send(q.revoke_key(8))
+    revocation = await signer.send(*beside, q.revoke_key(8))
     await (await signer.send(q.cancel(0, 5))).posted()
     await revocation.posted()
     assert len(set(node.submitted)) == 2

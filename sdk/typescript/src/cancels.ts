@@ -33,7 +33,7 @@ export function rankOf(operations: readonly Operation[]): Rank {
   if (operations.every(isCancel)) {
     return "cancels";
   }
-  return isUrgent(operations.filter((op) => !trips(op))) ? "stays" : "yields";
+  return isUrgent(operations) || operations.some((op) => endsRights(op) || trips(op)) ? "stays" : "yields";
 }
 
 export function leadingCancels(operations: readonly Operation[]): readonly Operation[] {

@@ -45,6 +45,8 @@ interface Flight {
   unwanted: () => Error | undefined;
   /** A node may have its bytes, whatever that node said. */
   left: boolean;
+  /** It has cut short a wait, which it may do once: a request that has shrunk may never reach it. */
+  hurried?: boolean;
   /** Some attempt was not plainly refused. */
   doubtful: boolean;
   ticket: bigint;
@@ -176,7 +178,7 @@ export class Outbox {
     return performance.now() + Math.max(OVERDUE_BLOCKS * Number(this.reader.chain.blockTimeMs), SOONEST_OVERDUE_MS);
   }
 
-  /** Returns what is ahead of the last cancel that a request can bring in, and whether such a cancel has yet to leave. */
+  /** Returns what is ahead of the last cancel that a request can bring in, and whether such a cancel is new. */
   #inTheWay(): { ahead: Flight[]; untried: boolean } {
     const passed = [];
     let count = 0;
@@ -188,7 +190,8 @@ export class Outbox {
         continue;
       } else if (flight.rank === "cancels") {
         count = passed.length;
-        untried ||= !flight.left;
+        untried ||= !flight.left && !flight.hurried;
+        flight.hurried = true;
       } else if (flight.rank === "stays") {
         break;
       } else {

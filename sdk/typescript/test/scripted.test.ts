@@ -426,6 +426,15 @@ test("what an overload has refused makes way for a cancel", async (t) => {
   await assert.rejects(second.posted(), { name: "NotTakenError", message: /made way/ });
 });
 
+test("a revocation makes way for no cancel, whatever is beside it", async (t) => {
+  const { signer, requests } = await scripted(t, {
+    receipt: (_, request) => (request <= 2 ? refused(Refused.OVERLOADED) : posted),
+  });
+  await signer.send([pay(1), { kind: "revoke_key", key: 8n }]);
+  await (await signer.send(cancel(0, 5))).posted();
+  assert.equal(new Set(requests.flat().map(body)).size, 2);
+});
+
 test("what is accepted and overdue holds up no cancel", async (t) => {
   const full = { status: Status.REFUSED, refusal: { code: Refused.OVERLOADED, retryAfterMs: 10_000 } };
   const { signer, requests } = await scripted(t, {

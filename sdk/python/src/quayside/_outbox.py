@@ -186,14 +186,15 @@ class Outbox:
             await wait_for(self._wake, left(advised))
 
     def _in_the_way(self) -> tuple[list[Flight], bool]:
-        """Returns what is ahead of the last cancel that a request can bring in, and whether one has yet to leave."""
+        """Returns what is ahead of the last cancel that a request can bring in, and whether one is new."""
         passed: list[Flight] = []
         count, untried = 0, False
         for flight in islice(self._waiting, _REQUEST_TRANSACTIONS):
             if flight.fate or flight.withdrawn:
                 continue
             if flight.rank == "cancels":
-                count, untried = len(passed), untried or not flight.left
+                count, untried = len(passed), untried or not (flight.left or flight.hurried)
+                flight.hurried = True
             elif flight.rank == "stays":
                 break
             else:

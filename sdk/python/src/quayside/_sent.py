@@ -49,6 +49,8 @@ class Flight:
     rank: Rank = "yields"
     left: bool = False
     """A node may have the caller's bytes, whatever that node said."""
+    hurried: bool = False
+    """It has cut short a wait, which it may do once: a request that has shrunk may never reach it."""
     doubtful: bool = False
     """Some attempt was not plainly refused."""
     accepted: bool = False

@@ -57,7 +57,8 @@ _Turn = asyncio.Future[Sent]
 def _rank_of(operations: Sequence[Operation]) -> Rank:
     if len(leading_cancels(operations)) == len(operations):
         return "cancels"
-    return "stays" if is_urgent([op for op in operations if op.kind != "cancel_after" or op != _TRIP]) else "yields"
+    ends = any(op.kind.startswith("revoke_") or (op.kind == "cancel_after" and op == _TRIP) for op in operations)
+    return "stays" if ends or is_urgent(operations) else "yields"
 
 
 class Signer:
