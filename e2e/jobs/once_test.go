@@ -112,8 +112,8 @@ func (w *world) references(t *testing.T) {
 	w.run(t, 0, "transfer --key 3.key --to 51 2 USD --reference 051")
 	w.wantPaidOnce(t, since, map[uint64]uint64{50: 1234, 51: 300, 52: 200, 53: 100, 54: 100, 55: 100})
 	w.syncVerifiers(t)
-	for _, account := range []int{house, 50} {
-		w.run(t, 0, fmt.Sprintf("statement --account %d --from %d", account, since), ",12.34,", ",INV-0050,,,,,,")
+	for account, signer := range map[int]string{house: "3", 50: ""} {
+		w.run(t, 0, fmt.Sprintf("statement --account %d --from %d", account, since), ",12.34,", ",INV-0050,,,,,,"+signer+",\n")
 	}
 }
 
