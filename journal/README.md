@@ -47,6 +47,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [ended-orders](ended-orders.md) | Who removes orders that can no longer trade, and how are they found? |
 | | [order-types-and-fees](order-types-and-fees.md) | How do fees round, and what do fill-or-kill, a market order and a dead man's switch mean? |
 | | [cancels](cancels.md) | How is a cancel sent with no read, and what does a maker need to know of its orders? |
+| | [second-reading-cancels](second-reading-cancels.md) | Can the room for cancels be abused, or a transaction that makes way still run? |
 | | [own-books](own-books.md) | What do a book for each market and the move of a running chain cost? |
 | | [young-keys](young-keys.md) | How do signature checks stay beside execution when keys are new? |
 | | [work-units](work-units.md) | How is an operation's cost counted? |

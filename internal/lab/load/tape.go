@@ -11,7 +11,7 @@ import (
 
 const (
 	arenaBytes = 64 << 10
-	// A reel holds records of: u64 id ‖ u32 key ‖ u32 sequence ‖ u16 operations ‖ u16 length ‖ transaction.
+	// A reel holds records of: u64 id ‖ u32 key ‖ u32 sequence ‖ u16 operations ‖ u16 length ‖ u8 only cancels ‖ transaction.
 	reelBytes   = 1 << 20
 	recordHead  = 21
 	usualRecord = 128
