@@ -112,11 +112,12 @@ func TestALeadingCancelBuysNoSignatureChecksInAStall(t *testing.T) {
 	})
 }
 
-// A block takes 400 each 2 s. The crowd always has 300 new keys asking, four times a second, and users ask as they are advised.
+// A block takes 400 each 2 s. The crowd always has 300 new keys asking. All ask again as they are advised, users a little later.
 func TestAModestUserGetsItsTurnAmongLightKeys(t *testing.T) { // NODE-4
 	synctest.Test(t, func(t *testing.T) {
 		const capacity, crowd, users, tick = 400, 300, 20, 10 * time.Millisecond
 		g := New(&node{capacity: capacity}, frame.ChainID{})
+		go g.shares.fade(t.Context())
 		random, payment := rand.New(rand.NewPCG(1, 2)), tx(0, 0, pay)
 		type asker struct {
 			key        uint64
@@ -146,15 +147,18 @@ func TestAModestUserGetsItsTurnAmongLightKeys(t *testing.T) { // NODE-4
 				if !g.shares.ration(from, pressure, unit, time.Now()).grants(&asked.Txs[0]) {
 					continue
 				}
+				g.shares.charge(0, asked.Txs, asked.Answers)
 				g.shares.served(from, asked)
 				if unposted++; i < users {
 					longest, a.due = max(longest, now-a.since), now+2*time.Second+time.Duration(random.Int64N(int64(2*time.Second)))
+					a.since = a.due
+				} else {
+					a.key, nextKey = nextKey, nextKey+1
 				}
-				a.key, a.since, nextKey = nextKey, a.due, nextKey+1
 			}
 		}
 		t.Log(longest)
-		require.LessOrEqual(t, longest, 5*time.Second)
+		require.Less(t, longest, 3500*time.Millisecond, "it has missed a whole block")
 	})
 }
 

@@ -173,6 +173,7 @@ func (s *shares) fade(ctx context.Context) {
 			s.waiting.age()
 			continue
 		case <-tick:
+			s.waiting.fade()
 		case <-ctx.Done():
 			return
 		}

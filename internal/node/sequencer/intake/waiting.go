@@ -26,7 +26,9 @@ type waiting struct {
 	count atomic.Int64
 	// Only those that have had nothing lately are kept room. While the others are all that is refused, shares choose better.
 	unserved atomic.Int64
-	parts    [waitingParts]struct {
+	// Their most in this half-life and the last. Once a block has let them in, newcomers must still not take all that is left.
+	most  [2]atomic.Int64
+	parts [waitingParts]struct {
 		mu          sync.Mutex
 		recent, old map[uint64]waiter
 	}
@@ -39,13 +41,18 @@ type waiter struct {
 
 func (w *waiting) tally(who waiter, change int64) {
 	if w.count.Add(change); who.unserved {
-		w.unserved.Add(change)
+		if now := w.unserved.Add(change); now > w.most[0].Load() {
+			w.most[0].Store(now)
+		}
 	}
 }
 
+// fade is called each halfLife.
+func (w *waiting) fade() { w.most[1].Store(w.most[0].Swap(w.unserved.Load())) }
+
 // kept returns the pressure that a newcomer must leave unused. A gate sees only its own clients, so it keeps four times their room.
 func (w *waiting) kept(capacity int) float64 {
-	return min(mostKept, 4*mostKept*float64(w.unserved.Load())/float64(capacity))
+	return min(mostKept, 4*mostKept*float64(max(w.most[0].Load(), w.most[1].Load()))/float64(capacity))
 }
 
 // admits reports whether a light key, which has lately used so much, has waited long enough. It has a place from then until it is served.
