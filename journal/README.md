@@ -79,6 +79,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [fence](fence.md) | How does a new log shut out a lost one's chunks, and outrank it with no clock? |
 | | [backlog-and-the-ledger](backlog-and-the-ledger.md) | When must the leader accept less than four blocks ahead? |
 | | [storm](storm.md) | How are retries and reconnections kept from feeding an overload? |
+| | [room-for-cancels](room-for-cancels.md) | How does a cancel get through an overload without opening a way round it, and who goes first among light keys? |
 | | [an-hour](an-hour.md) | Does memory stay flat for an hour, and is three a second as prompt? |
 | | [borrowed-state](borrowed-state.md) | How does a sequencer that is far behind catch up, if it runs blocks little faster than they come? |
 | | [sequencer-old-disk](sequencer-old-disk.md) | How does Raft stay safe on an empty or old disk? |

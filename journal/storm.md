@@ -89,3 +89,35 @@ The load found none unaccounted for. That run was stopped before its audit, and 
 
 We tried to make it a test by giving everything one core, with 3,000 clients and a load of 200. It failed as surely: 2,626 clients were unserved after two minutes, with four elections.
 That took 7.5 minutes and rests on starving the machine, so it is not in the suite. The README lists the fault with its command.
+
+## Clients that give up after a second
+
+The storm above has clients that wait 10 s. With 5,000 that wait 1 s, a sequencer on one core served nobody after a stall, for as long as they stayed
+([SQ940](bugs/SQ940-a-crowd-that-gave-up-kept-a-sequencer-at-zero.md)). Each has a TLS connection and an address, and they send 3,000 payments a second in all, which takes 0.7 to 0.85 of the core.
+Each row is one run on a busy Xeon host that withheld nothing. A *freeze* stops the sequencer for 3 s, so that most clients give up at once. It needs no stall and no hold.
+
+| the node | after a stall of 30 s | after a freeze |
+| --- | --- | --- |
+| as it was | 0 a second | 0 a second |
+| a hold of 0.5 s, once for each connection; lines that serve both ends; requests before handshakes | the full rate in 4 s | 1,400 a second after 20 s |
+| and new connections wait as bare sockets | | the full rate in 8 s |
+| and it sees that a connection has closed | | the full rate in 4 s |
+
+- **A shorter hold only keeps a stall from starting it.** The first row shows why trial builds with such a hold fell later: any pause longer than the clients' patience starts
+  the storm, and nothing ended it. They were three quarters busy, on a noisy machine. We ran the old build with timeouts of 2.5 s on quieter cores, and it did not fall, so we never saw which pause it was.
+- **The order of the line was not enough.** In the second row's profile, next to no handshake was computed. Connections that were never answered took some 80% of the core: the collector's scans of their
+  stacks, reading hellos, and writing alerts. That is probably why a trial of newest-first had kept only a tenth of the rate. A bare socket costs about a fifth as much.
+- **Both ends, and not the newest alone.** That would starve a patient client, and let a flood bury a challenger. With every other turn, no wait more than doubles.
+  In a simulated line of 3,000, first come, first served got 76 through in 14 s, and both ends got all.
+- **A wrong guess.** We took the third row for one that skipped closed connections. It never did, since a wrapper hid the socket. A test of something else showed that.
+- **Not taken.** A short queue in the kernel would shed a crowd for nothing, but it knows no addresses, so a flood would shut out challengers. The hold stays, since it is all that slows a reconnecting crowd without TLS.
+
+20,000 clients at 2,000 a second had two cores, and three sequencers and the ledger had two. After a stall of 30 s they had their rate from the third second on. They came back together, and some timed out for about 19 s more.
+When clients and nodes shared four cores, a freeze, or merely connecting in 12 s, left them at a fifth of the rate or less for good. The clients' own process then stood still for seconds, so no answer could have been in time.
+A freeze under 20,000 has so not been tried fairly. The checker's `impatient` does both, and held with 5,000 clients at 1,000 a second on four cores.
+
+**The checker's `storm` once left 6 requests unanswered for 10 s.** We did not reproduce that. On that build a new connection stood in one line with no limit for its hello, again to finish its handshake, and again for its request.
+The 10 s cover all three, and a request counts as sent once the first is over. Now a hello waits 2 s at most, and no request waits behind more than a few.
+
+**A slow leader's grace.** With nearly twice what the leader could order, accepted requests waited 1.5 s on separate machines, and many ended `unknown`. The gate allows 1.3 s for 20 s, so that a cold leader causes no refusals.
+Once it causes some all the same, that now ends within a second. In a simulated queue the longest wait from the fifth second on fell from 1.33 s to under 0.75. It has not been run on separate machines.
