@@ -13,9 +13,10 @@ and a maker quoted and cancelled in turn. An eighth of the flood was cancels, mo
 | a refused cancel does not count as use | | 0 | 5.7 s | 9.8 s |
 | steeper seniority, which also overrides the share of a light key | 0.010 s | 0 | 5.9 s | 9.6 s |
 | a block and a half is kept, and not one | 0.044 s | 0 | 5.7 s | 9.7 s |
-| **what is kept is remembered for a second** | 0.026 s | 0 | 2.3 s | 3.2 s |
+| what is kept is remembered for a second (two runs) | 0.027 s | 0 | 2.3 s | 3.9 s |
+| **and nothing is kept until some have waited a second** | 0.016 s | 0 | 4.1 s | 4.9 s |
 
-Blocks stayed full. In the last row 99.9% of refusals took 55 ms at most, and the slowest 111. It has only 52 cancels, so the checker's `cancels` sends 2,000, through every kind of node.
+Blocks stayed full. In the last row 99.9% of refusals took 39 ms at most. The slowest of any run took 178. The last has only 47 cancels, so the checker's `cancels` sends 2,000, through every kind of node.
 
 ## Which cancels
 
@@ -53,6 +54,9 @@ Shares cannot choose among keys that have all had nothing. A count of each waite
 
 It went wrong three times. Spare cancels that the leader refused counted as use, so their keys starved. Keys that were served every second gained seniority over lighter newcomers, and `TestOverloadRefusesTheHeaviest` failed.
 And what was kept followed the number waiting, so it vanished as a block let them in. We tuned two constants before we looked at who waited, and saw that.
+
+A short spike could then still start it, and on starved cores that test failed once in 49. Counting only those who had waited a second cured that, but a modest user then waited 7 s,
+probably since a gate that kept nothing took the others' room. So those now only start it, and it lasts 8 s or more. The test then refused nobody in 40 runs.
 
 ## Not done
 

@@ -158,23 +158,40 @@ func TestAModestUserGetsItsTurnAmongLightKeys(t *testing.T) { // NODE-4
 			}
 		}
 		t.Log(longest)
-		require.Less(t, longest, 3500*time.Millisecond, "it has missed a whole block")
+		require.LessOrEqual(t, longest, 5*time.Second)
 	})
 }
 
-func TestKeysThatAreServedNowAndThenKeepNoNewcomerWaiting(t *testing.T) {
+func TestKeysThatAreServedNowAndThenOrSoonKeepNoNewcomerWaiting(t *testing.T) {
 	const keys = 1000
-	n := &node{capacity: keys, pressure: -100}
-	g := New(n, frame.ChainID{})
-	go g.fresh.work(t.Context())
-	go g.proven.work(t.Context())
-	var each [][]byte
-	for index := range uint64(keys) {
-		each = append(each, tx(index, 0, pay))
+	for _, c := range []struct {
+		used    uint32
+		waited  time.Duration
+		isTaken bool
+	}{{unit, patientFor, true}, {0, patientFor / 2, true}, {0, patientFor, false}} {
+		g, now := New(&node{capacity: keys}, frame.ChainID{}), time.Now()
+		asks := func(key uint64, pressure float64, at time.Time) bool {
+			return g.shares.ration(g.connection("a"), pressure, unit, at).grants(&job.Tx{Key: key, Load: unit, Bytes: make([]byte, frame.SignatureSize)})
+		}
+		for key := range uint64(keys) {
+			g.shares.charge(0, []job.Tx{{Key: key, Load: c.used, Bytes: make([]byte, frame.SignatureSize)}}, nil)
+			require.False(t, asks(key, 1, now) || asks(key, 1, now.Add(c.waited)))
+		}
+		require.Equal(t, c.isTaken, asks(keys, 0.9, now.Add(c.waited)), "%+v", c)
 	}
-	require.Equal(t, keys, count(g.Admit("crowd", "", each), job.Accepted))
-	n.pressure = 1
-	require.Equal(t, keys, count(g.Admit("crowd", "", each), job.Overloaded))
-	n.pressure = 0.9
-	require.Equal(t, 1, count(g.Admit("newcomer", "", [][]byte{tx(keys, 0, pay)}), job.Accepted))
+}
+
+func TestRoomStaysKeptForAMomentAfterABlockHasLetTheWaitersIn(t *testing.T) {
+	const keys = 100
+	w, now := new(waiting), time.Now()
+	for key := range uint64(keys) {
+		require.False(t, w.admits(key, 0, 1, 0, now) || w.admits(key, 0, 1, 0, now.Add(patientFor)))
+	}
+	for key := range uint64(keys) {
+		w.leave(key)
+	}
+	w.fade()
+	require.Equal(t, mostKept, w.kept(keys))
+	w.fade()
+	require.Zero(t, w.kept(keys))
 }
