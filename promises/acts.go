@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -72,10 +73,7 @@ func (r *Run) skipOf(act Act) Num {
 	var draft struct {
 		Acts []struct {
 			Validators []string
-			Votes      []struct {
-				Date      int64
-				Signature string
-			}
+			Votes      []struct{ Signature string }
 		}
 	}
 	must(json.Unmarshal([]byte(readFile(filepath.Join(r.Dir, "genesis.json"))), &genesis))
@@ -85,10 +83,11 @@ func (r *Run) skipOf(act Act) Num {
 		var told struct{ Handovers [][]byte }
 		r.api.call(n, "LedgerService/ListHandovers", 2*time.Second, struct{}{}, &told)
 		var dates []int64
+		handovers := bytes.Join(told.Handovers, nil)
 		for _, vote := range signed.Votes {
 			signature, _ := hex.DecodeString(vote.Signature)
-			if bytes.Contains(bytes.Join(told.Handovers, nil), signature) {
-				dates = append(dates, vote.Date)
+			if at := bytes.Index(handovers, signature); at >= 0 {
+				dates = datesAround(handovers, at, signed.Validators)
 			}
 		}
 		if liars := (len(signed.Validators) - 1) / 3; len(dates) > liars {
@@ -100,6 +99,23 @@ func (r *Run) skipOf(act Act) Num {
 	}
 	abort("no ledger node has the handover of the restore")
 	return 0
+}
+
+// datesAround reads the dates of a list of votes, given where one's signature is.
+// The act's file lacks the drafter's vote, which its node casts when it starts.
+func datesAround(data []byte, signature int, validators []string) (dates []int64) {
+	const countSize, keySize, dateSize, voteSize = 4, 32, 8, 32 + 8 + 64
+	end := signature - keySize - dateSize
+	for end+voteSize <= len(data) && slices.Contains(validators, hex.EncodeToString(data[end:][:keySize])) {
+		end += voteSize
+	}
+	for at := end - voteSize; at >= countSize; at -= voteSize {
+		dates = append(dates, int64(binary.LittleEndian.Uint64(data[at+keySize:])))
+		if int(binary.LittleEndian.Uint32(data[at-countSize:])) == len(dates) {
+			return dates
+		}
+	}
+	return nil
 }
 
 // stopFurthestFirst stops some validators, and returns them with the one that has most blocks first.
