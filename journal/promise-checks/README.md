@@ -136,6 +136,10 @@ The self-test found all 57 damages to the record of `calm` with seed 5813024, an
 
 Their first runs, and a second reading of three changes to the checker, have [their own page](c318732.md).
 
+## Vouchers, the table of signers, and outcomes in receipts
+
+Their first runs and a second reading have [their own page](b345836.md).
+
 ## What each break was
 
 | id | seed | what it was |
