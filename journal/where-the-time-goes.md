@@ -285,3 +285,8 @@ No answer was wrong. Of 98 million receipts with outcomes none changed, and no s
   waited for up to 3 s before they left it. That is inferred from the run's averages.
 - **A killed leader cost at most 0.28 s, and a paused one 0.70.** The killed one was started after 8 s, and had caught up in time to take over from the paused one 32 s later.
 - At 400,000 the leader's `order` waited for earlier batches for 86% of the time, so the wait is mostly round trips.
+
+## With kills and liars, on 22 machines
+
+**The question.** Does a million hold for as long as the disks allow, while a leader, a validator and the challenger are killed and 200 liars attack, and do verifiers keep pace with one reader each? Where
+does it saturate, and what does a default chain of edition 3 give? That takes two more verifiers, as `init` advises, and a machine for the liars: 141 cores.
