@@ -11,6 +11,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | id | what went wrong | status |
 | --- | --- | --- |
 | [GM900](GM900-a-legal-frame-runs-out-of-steps.md) | a legal frame runs out of steps, so the machine voids what verifiers apply | partly fixed |
+| [SQ880](SQ880-looking-for-cancels-orders-halved-the-rate.md) | looking for cancels' orders halved an overloaded leader's rate | fixed |
 | [GM910](GM910-the-drills-operator-went-by-the-drafts-prices.md) | the drill's operator went by the draft's prices, which eased the drill unseen | fixed |
 | [CL200](CL200-a-cancel-ran-in-a-strangers-account.md) | a cancel ran in an account that a stranger had opened for the key | partly fixed |
 | [CL301](CL301-earlier-clients-on-a-restored-chain.md) | on a restored chain, clients of 0.3.0 cannot follow a deposit or a withdrawal | partly fixed |

@@ -117,16 +117,11 @@ type run struct {
 	padding  float64
 }
 
-// findLiveCancels gives each of a turn's cancels its passage. It does nothing while all are welcome.
+// findLiveCancels gives its passage to each of a turn's cancels that needs one. The rules wait meanwhile,
+// and looking for an order takes longer than cancelling it, so it looks for no more than it must.
 func (s *session) findLiveCancels(jobs []sketched) {
-	spare := func(j sketched) bool { return len(j.Txs) > 0 && j.Txs[len(j.Txs)-1].Spare }
-	if s.refusal == job.NoRefusal && s.bursts.level() < surplusBlocks && !slices.ContainsFunc(jobs, spare) {
-		return
-	}
-	jobs = slices.DeleteFunc(slices.Clone(jobs), func(j sketched) bool {
-		return !slices.ContainsFunc(j.sketches, func(k sketch) bool { return k.cancels })
-	})
-	if len(jobs) == 0 {
+	needy := s.needyCancels(jobs)
+	if len(needy) == 0 {
 		return
 	}
 	if s.room.claiming = true; s.room.claimed == nil {
@@ -136,22 +131,63 @@ func (s *session) findLiveCancels(jobs []sketched) {
 	s.timer.Wait("preview")
 	s.Preview.Read(func(preview exchange.View) {
 		s.timer.Busy()
-		for _, j := range jobs {
-			s.grantPassages(j, preview)
+		for _, cancels := range needy {
+			s.grantPassages(cancels, preview)
 		}
 	})
 }
 
-func (s *session) grantPassages(j sketched, preview exchange.View) {
+// cancel is a transaction that does nothing else.
+type cancel struct {
+	tx     *job.Tx
+	sketch *sketch
+}
+
+// needyCancels returns, by job, the cancels that may be refused for want of room, and whose keys can get to their numbers in this turn.
+// While there is room for all, only the spare ones need any.
+func (s *session) needyCancels(jobs []sketched) (needy [][]cancel) {
+	pressed := s.refusal != job.NoRefusal || s.bursts.level() >= surplusBlocks
+	if !pressed && !slices.ContainsFunc(jobs, func(j sketched) bool { return len(j.Txs) > 0 && j.Txs[len(j.Txs)-1].Spare }) {
+		return nil
+	}
+	needs := func(j sketched, i int) bool { return j.sketches[i].cancels && (pressed || j.Txs[i].Spare) }
+	reach := map[uint64]uint64{}
+	for _, j := range jobs {
+		for i := range j.Txs {
+			if !needs(j, i) {
+				continue
+			}
+			if next, known := s.sequences.next(j.Txs[i].Key); known {
+				reach[j.Txs[i].Key] = next
+			}
+		}
+	}
+	for _, j := range jobs {
+		var cancels []cancel
+		for i := range j.Txs {
+			tx := &j.Txs[i]
+			next, asks := reach[tx.Key]
+			if !asks || tx.Sequence > next && *s.parking.nearKey(tx.Key) == 0 {
+				continue
+			}
+			if tx.Sequence == next {
+				reach[tx.Key]++
+			}
+			if first, _ := s.sequences.next(tx.Key); needs(j, i) && tx.Sequence >= first {
+				cancels = append(cancels, cancel{tx, &j.sketches[i]})
+			}
+		}
+		if len(cancels) > 0 {
+			needy = append(needy, cancels)
+		}
+	}
+	return needy
+}
+
+func (s *session) grantPassages(cancels []cancel, preview exchange.View) {
 	runs := map[uint64]run{}
-	for i := range j.Txs {
-		tx, k := &j.Txs[i], &j.sketches[i]
-		if !k.cancels {
-			continue
-		}
-		if next, known := s.sequences.next(tx.Key); !known || tx.Sequence < next {
-			continue
-		}
+	for _, c := range cancels {
+		tx, k := c.tx, c.sketch
 		r := runs[tx.Key]
 		if r.next != tx.Sequence {
 			r = run{}

@@ -186,3 +186,18 @@ func TestAPayingKeyGetsNoRoomForCancels(t *testing.T) {
 		require.Equal(t, []job.Verdict{taken}, r.send(maker, cancelOf(1)))
 	})
 }
+
+// The wait would hold up every answer of its job, and of those behind that on its stream.
+func TestNothingWaitsForTheNumberOfASpareCancelThatWasRefused(t *testing.T) {
+	t.Parallel()
+	const maker = 1
+	r := startCrowdedRig(t)
+	done := make(chan bool, 1)
+	j := &job.Job{Answers: make([]job.Answer, 3), Arrived: time.Now(), Done: func(settled bool) { done <- settled }, Txs: []job.Tx{
+		{Bytes: r.sign(maker, 0, 0, cancelOf(9)), Key: maker, Sequence: 0, Spare: true},
+		{Bytes: r.sign(maker, 1, 0, asks(2, 1)), Key: maker, Sequence: 1},
+		{Bytes: r.sign(maker, 0, 0, asks(1, 1)), Key: maker, Sequence: 0},
+	}}
+	require.True(t, r.orderer.Order(j) && <-done)
+	require.Equal(t, []job.Verdict{full, job.Gap, taken}, []job.Verdict{j.Answers[0].Verdict, j.Answers[1].Verdict, j.Answers[2].Verdict})
+}
