@@ -59,6 +59,8 @@ The clock is without censors, so it may reach 54.
 | `110k`; 8, without AVX-512; `snipes` | d929b0d | 31; 14; 36 | 33 | **passed;** seed 3955166833 |
 | `400k`, with a safe limit of 4.85 million; 12; `depths` | 1577adc | 35; 20; none | 69 | **failed:** with no liar and an idle machine it gained 2 blocks in 75, so we stopped it; seed 4073321601 |
 | `400k`; 12; `depths` | 1b57e61, with the safe limit at 3.8 million | 32; 19; 30 | 56 | **passed,** on an otherwise idle machine; seed 482578959 |
+| the same | 7a8a691 | 28; 13; 26 | 41 | **void,** by [GM910](bugs/GM910-the-drills-operator-went-by-the-drafts-prices.md); seed 2587435298 |
+| the same | ab381e7, with that mended | 38; 18; 31 | 64 | **passed,** with tests on the machine's other 16 cores; seed 2422778820 |
 
 A stray test run shared the verifier's cores for the last 5 minutes of the fourth run, and the first 2 of the fifth.
 In the last, the challenger throttled 238 blocks of 390, and took 0.63 of a block time for each at the end. So the safe limit has slack, and could rise a little.

@@ -246,7 +246,7 @@ Commit 7da6324 ran once at each rate, for 40 s. These machines were AMD Zen 3 an
 | --- | --- | --- |
 | served a second | all | **607,410**, and 37% given up |
 | the least time for that work, and what sets it | 23 s: the verifier's processor time, over 8 cores | 35 s: the serial thread |
-| `accepted`, in ms: typical; slowest 1% | 34; 306 | 1,328 to 1,788; never served |
+| `accepted`, in ms: typical; slowest 1% | 34 to 35; 305 to 322 | 1,328 to 1,788; never served |
 | the last sequencer, the challenger and the verifier had run the median block, in ms | 1,256; 1,277; 1,522 | 2,275; 2,370; 7,590 |
 | the leader's cores: computing; kernel; withheld; idle | 2.4; 1.4; 0.1; 3.9 | 3.6; 1.6; 1.1; 1.6 |
 | a follower's | 3.1; 1.1; 0.7; 2.9 | 3.1; 1.0; 0.2; 3.6 |
@@ -290,3 +290,39 @@ No answer was wrong. Of 98 million receipts with outcomes none changed, and no s
 
 **The question.** Does a million hold for as long as the disks allow, while a leader, a validator and the challenger are killed and 200 liars attack, and do verifiers keep pace with one reader each? Where
 does it saturate, and what does a default chain of edition 3 give? That takes two more verifiers, as `init` advises, and a machine for the liars: 141 cores.
+
+These machines were Zen 4 with AVX-512 IFMA, and a round trip of 3 ms. **A million did not hold.** The first run, of 4bdd657, served 367,440 for 150 s: see [SQ880](bugs/SQ880-looking-for-cancels-orders-halved-the-rate.md).
+With that mended, which is b05031d, they served 820,085 of a million for 35 s. So the run with kills was made again at 750,000. No run had a wrong answer or a changed outcome.
+
+| | 750,000 for 180 s, on the draft at `1m` | 400,000 for 60 s, on edition 3 by default |
+| --- | --- | --- |
+| faults | the leader, a validator and the challenger were killed; 200 false roots | none |
+| served a second | **all, 135 million** | **383,406**, and 4% given up |
+| the least time for that work, and what sets it | 129 s: a verifier's processor time | 25 s: the serial thread |
+| `accepted`, in ms: typical; slowest 1%; the slowest | 41 to 43; 339 to 343; 757 | 58 to 75; never served |
+| `posted` | 1,356; 2,576; 2,962 | 1,444 to 1,474; never served |
+| half of the validators had stored the median block, and the last, in ms | 4; 20 | 4; 36 |
+| half of the sequencers had run it, and the last | 1,334; 1,635 | 748; 821 |
+| half of the verifiers, and the last | 2,636; 3,745 | 1,131; 1,269 |
+| the challenger | 4,496, and 61,246 after its restart | 1,454 |
+| a sequencer's cores: computing; kernel; withheld; idle | 3.3; 1.3; 0.2 to 0.9; 2.7 | 2.0; 1.1; 0.7 to 1.9; 3.7 |
+| a gateway's | 1.4; 1.5; 0.1 to 1.7; 3.6 | 0.8; 1.2; **0.9 to 3.8**; 3.5 |
+| a verifier's | 4.5; 0.7; 0.1 to 1.4; 2.2 | 2.4; 0.5; 0.1 to 0.6; 4.7 |
+| the challenger's | 4.3; 0.9; 1.7; 1.0 | 2.4; 0.4; 1.9; 3.3 |
+
+The last of each role was most often the one whose host withheld the most.
+
+- **The dispute was not seen to its end.** The machines were given back at block 277, when 245 of the 250 liars' stakes were out and the honest one was in. No root could be final for 71 more blocks. That the
+  other five were only running down their clocks is a guess.
+- **The default chain's refusals all came in its first 11 s,** from a cold start to the full rate. Later seconds had a p99 of 70 to 500 ms. Gateways' hosts withheld up to 47%, and one gateway ended with under half of
+  another's traffic. The first second was the slowest of most runs, so something is cold. It was not profiled.
+
+### What stands in the way
+
+| aim | the limit, and its measurement |
+| --- | --- |
+| a million with kills | The serial thread takes 0.70 µs on Zen 5, 0.85 to 1.0 on Zen 4 and, in an earlier build, 1.45 on Zen 3, beside the other stages. Only the first leaves slack. |
+| the same, replayed | An 8-core verifier that records history had its thread 88% busy at 750,000. |
+| 20 minutes of it | At a million a validator writes 44 MB a second, and the challenger 70. These disks have 32 GiB, so the window must be shorter or the disks larger. |
+| an outcome in 20 ms | The median is 15, with round trips of 2 ms: through a gateway, to a follower for the voucher, to the leader, and for Raft, which has one append in flight. |
+| 0.5 s for a paused leader | Raft's timeout is 350 ms of the 0.70 s. |

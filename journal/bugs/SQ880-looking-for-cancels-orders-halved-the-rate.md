@@ -1,7 +1,7 @@
 # SQ880: looking for cancels' orders halved an overloaded leader's rate
 Status: fixed
 
-**How it showed.** Commit 4bdd657 was offered a million a second on 22 Zen 4 machines, a little more than its leader could order. It served about 365,000. A fifth of a million attempts a second got
+**How it showed.** Commit 4bdd657 was offered a million a second on 22 Zen 4 machines, a little more than its leader could order. It served 367,440. A fifth of a million attempts a second got
 no answer, and served requests waited up to 47 s. Nothing was lost or wrong. [The room for cancels](../room-for-cancels.md) had only run at 2,000 a second, where the caps are the limit and not the cores.
 
 **Causes.**
@@ -14,7 +14,7 @@ no answer, and served requests waited up to 47 s. Nothing was lost or wrong. [Th
 
 | one run each, on those machines | served a second | attempts with no answer, of one load | the most withheld from a sequencer |
 | --- | --- | --- | --- |
-| before, for 150 s, with three kills | about 365,000 | 10 million | 4.4 cores |
+| before, for 150 s, with three kills | 367,440 | 10 million | 4.4 cores |
 | both changes, for 35 s | 820,085 | 1,244 | 1.0 |
 | gates that pass no spare cancel, for 35 s | 956,804 | 0 | 1.8 |
 
