@@ -39,7 +39,7 @@ func inFiles(t *testing.T, pattern, extension string, folders ...string) map[str
 }
 
 func TestTheKnownIssuesAndTheirTestsHaveTheSameIDs(t *testing.T) {
-	page, err := os.ReadFile("../README.md")
+	page, err := os.ReadFile("known-issues.md")
 	require.NoError(t, err)
 	tested := inGoFiles(t, `knownbug\.Bug\{\s*ID:\s*"([^"]+)"`)
 	maps.Copy(tested, inFiles(t, `expectKnownBug\(\s*"([^"]+)"`, ".ts", "web/test", "sdk/typescript/test"))
@@ -47,12 +47,12 @@ func TestTheKnownIssuesAndTheirTestsHaveTheSameIDs(t *testing.T) {
 	for _, row := range regexp.MustCompile(`(?m)^\| ([A-Z][\w-]*) \|`).FindAllSubmatch(page, -1) {
 		id := string(row[1])
 		if tested[id] == "" {
-			t.Errorf("the README lists %s, which no knownbug.Expect tests", id)
+			t.Errorf("known-issues.md lists %s, which no knownbug.Expect tests", id)
 		}
 		delete(tested, id)
 	}
 	for id, file := range tested {
-		t.Errorf("%s expects the bug %s, which the README does not list", file, id)
+		t.Errorf("%s expects the bug %s, which known-issues.md does not list", file, id)
 	}
 }
 

@@ -3,7 +3,7 @@
 At 80eb7e1 a model read the journal and the manual for faults that they admitted, but that no known issue listed. This is where each stands for release 0.4.0.
 The states come from reading the entries and the code. None was staged again for this page.
 
-- **Open** names a row of [the known issues](../README.md#known-issues), which has a test that is expected to fail.
+- **Open** names a row of [the known issues](../docs/known-issues.md), which has a test that is expected to fail.
 - **Limit** is in [the limits](../docs/limits.md) or [the assumptions](../docs/watchers/promises.md#assumptions). It has no such test. Where it is a fault all the same, the row says why.
 - **Unexplained** and **untried** are neither fixed nor shown not to happen.
 

@@ -5,7 +5,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 ## Not wholly fixed
 
-[The known issues](../../README.md#known-issues) say what is left of them. ROOT-7 is there as GM1 and GM200, and DP3 as K8.
+[The known issues](../../docs/known-issues.md) say what is left of them. ROOT-7 is there as GM1 and GM200, and DP3 as K8.
 [Leftovers](../leftovers.md) has what other fixes left.
 
 | id | what went wrong | status |

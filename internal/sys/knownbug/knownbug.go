@@ -20,7 +20,7 @@ const (
 	ReportVariable = "QUAYSIDE_KNOWN_BUGS_REPORT"
 )
 
-// Bug is an open bug, as the README lists it.
+// Bug is an open bug, as docs/known-issues.md lists it.
 type Bug struct {
 	ID string
 	// Symptom is a part of the output when the bug shows. A failure without it is another fault, and fails the test.
