@@ -63,7 +63,7 @@ The clock is without censors, so it may reach 54.
 | the same | ab381e7, with that mended | 38; 18; 31 | 64 | **passed,** with tests on the machine's other 16 cores; seed 2422778820 |
 
 A stray test run shared the verifier's cores for the last 5 minutes of the fourth run, and the first 2 of the fifth.
-In the last, the challenger throttled 238 blocks of 390, and took 0.63 of a block time for each at the end. So the safe limit has slack, and could rise a little.
+In the run of 1b57e61, the challenger throttled 238 blocks of 390, and took 0.63 of a block time for each at the end. So the safe limit has slack, and could rise a little.
 
 ## What stands in the way of higher caps
 

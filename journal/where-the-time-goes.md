@@ -278,10 +278,10 @@ No answer was wrong. Of 98 million receipts with outcomes none changed, and no s
 | the verifier's | 1.8; 0.6; 0.1; 5.3 | 3.7; 1.2; 0.5; 2.5 | 4.1; 1.4; 0.4; 2.0 |
 | the challenger's | 1.4; 0.3; 0.1; 6.3 | 2.5; 0.4; 0.1; 5.0 | 3.8; 0.6; 0.1; 3.6 |
 
-- **The serial thread took 0.70 µs,** which would allow 1.4 million. The last validator was always the one whose host withheld 18 to 36%.
+- **The serial thread took 0.70 µs,** which would allow 1.4 million. The last validator was most often the one whose host withheld 18 to 36%.
 - **The verifier did not keep pace with a million,** and ended 8 blocks behind, while the challenger did. It also records history, archives it, and served every outcome to three loads.
   Its thread was busy for 1.3 µs a transaction, against the challenger's 0.52.
-- **Ten seconds made the million's tail.** The other thirty had a p99 of 56 to 190 ms, apart from their edges. One gateway then forwarded less than the rest, and its host withheld the most. Its clients
+- **Fourteen seconds made the million's tail,** with a p99 of up to 3.2 s. The other 26 had 53 to 192 ms. 217,000 attempts got no answer. One gateway then forwarded less than the rest, and its host withheld the most. Its clients
   waited for up to 3 s before they left it. That is inferred from the run's averages.
 - **A killed leader cost at most 0.28 s, and a paused one 0.70.** The killed one was started after 8 s, and had caught up in time to take over from the paused one 32 s later.
 - At 400,000 the leader's `order` waited for earlier batches for 86% of the time, so the wait is mostly round trips.
@@ -310,12 +310,12 @@ With that mended, which is b05031d, they served 820,085 of a million for 35 s. S
 | a verifier's | 4.5; 0.7; 0.1 to 1.4; 2.2 | 2.4; 0.5; 0.1 to 0.6; 4.7 |
 | the challenger's | 4.3; 0.9; 1.7; 1.0 | 2.4; 0.4; 1.9; 3.3 |
 
-The last of each role was most often the one whose host withheld the most.
+The last of each role was most often the one whose host withheld the most. At 750,000 the slowest verifier was still losing ground at the end, when it was nearly 10 s behind.
 
 - **The dispute was not seen to its end.** The machines were given back at block 277, when 245 of the 250 liars' stakes were out and the honest one was in. No root could be final for 71 more blocks. That the
   other five were only running down their clocks is a guess.
 - **The default chain's refusals all came in its first 11 s,** from a cold start to the full rate. Later seconds had a p99 of 70 to 500 ms. Gateways' hosts withheld up to 47%, and one gateway ended with under half of
-  another's traffic. The first second was the slowest of most runs, so something is cold. It was not profiled.
+  another's traffic. Most runs were slower in their first two seconds than in the next, so something is cold. It was not profiled.
 
 ### What stands in the way
 
@@ -323,6 +323,6 @@ The last of each role was most often the one whose host withheld the most.
 | --- | --- |
 | a million with kills | The serial thread takes 0.70 µs on Zen 5, 0.85 to 1.0 on Zen 4 and, in an earlier build, 1.45 on Zen 3, beside the other stages. Only the first leaves slack. |
 | the same, replayed | An 8-core verifier that records history had its thread 88% busy at 750,000. |
-| 20 minutes of it | At a million a validator writes 44 MB a second, and the challenger 70. These disks have 32 GiB, so the window must be shorter or the disks larger. |
+| 20 minutes of it | At a million a validator writes 44 MB a second, the challenger 70, and a verifier over 100. These disks have 32 GiB, so the window must be shorter or the disks larger. |
 | an outcome in 20 ms | The median is 15, with round trips of 2 ms: through a gateway, to a follower for the voucher, to the leader, and for Raft, which has one append in flight. |
 | 0.5 s for a paused leader | Raft's timeout is 350 ms of the 0.70 s. |

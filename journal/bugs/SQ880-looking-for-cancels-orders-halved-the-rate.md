@@ -12,12 +12,15 @@ no answer, and served requests waited up to 47 s. Nothing was lost or wrong. [Th
 
 **Fix.** The leader looks only for cancels that need the room, and whose keys can get to their numbers in that turn. Nothing waits for a number behind a refused spare cancel.
 
-| one run each, on those machines | served a second | attempts with no answer, of one load | the most withheld from a sequencer |
+| one run each, on those machines | served a second | attempts with no answer, of the worst load | cores withheld from the leader; the most from a sequencer |
 | --- | --- | --- | --- |
-| before, for 150 s, with three kills | 367,440 | 10 million | 4.4 cores |
-| both changes, for 35 s | 820,085 | 1,244 | 1.0 |
-| gates that pass no spare cancel, for 35 s | 956,804 | 0 | 1.8 |
+| before, for 150 s, with three kills | 367,440 | 10 million | 1.1 to 1.3; 4.4 |
+| both changes, for 35 s | 820,085 | 5,965 | 1.0; 1.0 |
+| gates that pass no spare cancel, for 35 s | 956,804 | 0 | 0.2; 1.8 |
 
-The first row had faults and a busier host, so it overstates the gain, and the two changes were not run apart. The room still costs an overloaded leader 14%.
+The first row had faults and a busier host, so it overstates the gain, and the two changes were not run apart. The second row is 14% under the third, but its leader also had 0.8 cores fewer, so what the room still costs is not known.
+
+**The cost,** by reading. A live cancel is now refused once, and must be sent again, in two cases where it could have had room. One is when it reaches the leader before an earlier number of its key,
+while nothing of that key is parked. The other is when it is not spare, and the backlog passes two blocks during its turn.
 
 **Tests.** `leader.TestOrdersAreLookedForOnlyWhereThatCanLetACancelIn` and `TestNothingWaitsForTheNumberOfASpareCancelThatWasRefused`.
