@@ -9,15 +9,16 @@ import (
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/era"
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/genesis"
-	"github.com/tidewell/quayside/internal/core/machine"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
 // NewGenesis returns [genesis.Default] with today's date, a fresh nonce and the rules of a new chain.
 func NewGenesis() *genesis.Genesis {
 	g := genesis.Default()
-	g.Created, g.Image = time.Now().UTC().Truncate(time.Second), machine.ImageHash()
+	g.Created, g.Image = time.Now().UTC().Truncate(time.Second), retired.Images()[exchange.Edition].Hash
 	rand.Read(g.Nonce[:])
 	return g
 }
