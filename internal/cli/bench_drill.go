@@ -73,7 +73,7 @@ func (c *benchDrillCmd) Run(ctx context.Context, out *Output) (err error) {
 	if err != nil {
 		return err
 	}
-	if slowest, _ := bench.WholeDrill(config.Genesis.Limits.Width); c.Attack == "" {
+	if slowest, _ := bench.WholeDrill(config.Genesis.Setup().Edition, config.Genesis.Limits.Width); c.Attack == "" {
 		config.Hostile.Attack = slowest.Attack
 		if c.hostileFlags == (hostileFlags{}) {
 			config.Hostile.Tricks = slowest.Tricks

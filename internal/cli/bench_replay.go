@@ -47,6 +47,7 @@ type hostileFlags struct {
 	Echoes      bool `group:"A hostile operator" help:"Send each cancel_all three times."`
 	Twins       bool `group:"A hostile operator" help:"Send two slight transactions before each heavy one."`
 	Burst       bool `group:"A hostile operator" help:"Keep to one market at a time."`
+	Splinters   bool `group:"A hostile operator" help:"Spread the working transactions over all frames, with forged ones among them."`
 	Turns       int  `group:"A hostile operator" placeholder:"SPAN" help:"Make each working frame a turn of about this span."`
 }
 

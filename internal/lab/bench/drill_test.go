@@ -125,7 +125,7 @@ func TestEveryLiarOfADrillLeadsTheVerifierToItsFrameAndLosesByProof(t *testing.T
 	l := &g.Limits
 	l.BlockFrames, l.BlockSignatures, l.BlockWork, l.InboxItems, l.InboxWork = 320, 1000, 20_000, 16, frame.TxWork
 	g.Room, g.ReferenceRoom = exchange.Room{NewKeys: 1000, Orders: 10_000, CrowdFee: 100, Outbox: 100}, 1000
-	operator, _ := WholeDrill(1)
+	operator, _ := WholeDrill(3, 1)
 	operator.Attack = hostile.Combs // which lists no markets first
 	r, err := Drill(t.Context(), DrillConfig{
 		Hostile: operator, Liars: siege.Plan{Mob: 4, Apart: 1, Crowd: 3, Batches: 3}, Seed: 1, Progress: t.Logf,

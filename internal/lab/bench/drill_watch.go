@@ -214,9 +214,12 @@ func (w *drillWatch) finish(referee *referee) {
 	for _, node := range w.cluster.Of(deploy.Verifier) {
 		r.VerifierRSSMB = max(r.VerifierRSSMB, node.PeakRSS()>>20)
 	}
-	operator, liars := WholeDrill(uint32(math.Ceil(w.gain()))) // a width is drilled with turns and without
-	if other := otherSlowest[operator.Attack]; w.Hostile.Attack == other {
-		operator.Attack = other
+	edition, width := g.Setup().Edition, uint32(math.Ceil(w.gain())) // a width is drilled with turns and without
+	operator, liars := WholeDrill(edition, width)
+	for _, other := range slowest(edition, width) {
+		if other.Attack == w.Hostile.Attack {
+			operator = other
+		}
 	}
 	r.Eased = []string{}
 	ease := func(when bool, how string) {

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/lab/workload"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 var (
@@ -99,12 +100,13 @@ func timeDrafts(x *execute.Executor, drafts []draft, height uint64, recorder *ex
 	recorder.Reset()
 	var journal state.Journal
 	for some := range slices.Chunk(frames, stretch) {
-		start, run := time.Now(), x.Run
+		run := x.Run
 		if x.IsHeavy(some) {
 			run = x.RunApart
 		}
-		pieces := run(some, authentic, recorder)
-		took, authentic = took+time.Since(start), authentic[len(some):]
+		var pieces []*state.Wave
+		took += clock.Busy(func() { pieces = run(some, authentic, recorder) })
+		authentic = authentic[len(some):]
 		for _, piece := range pieces {
 			journal = piece.AppendTo(journal[:0])
 			journalBytes += len(journal)

@@ -50,6 +50,17 @@ func (o *Operator) fill() {
 	}
 }
 
+// splinter ends a frame once it has its share of the signatures that are left. A forged one needs just one.
+func (o *Operator) splinter() {
+	if n := len(o.drafts); n == 0 || o.ended || len(o.drafts[n-1].bodies) <= o.left.Signatures/o.left.Frames {
+		return
+	}
+	if len(o.drafts)%o.ForgedEvery == 0 {
+		o.addFiller(true, o.FreshKeys, 1, cancelAlls[:1], 0)
+	}
+	o.ended = true
+}
+
 func (o *Operator) spendOnYoungKeys() {
 	// Small frames are the dearest to check.
 	count := min(frame.MaxSignatures, o.left.Signatures/o.left.Frames+1)

@@ -35,7 +35,7 @@ var fits = []struct {
 	{"removal", []Attack{Queues}},
 	{"far", []Attack{Singles}},
 	{"replace", []Attack{Replaces}},
-	{"", []Attack{Misses}}, // which the rows above must cover
+	{"", []Attack{Misses, Duds, Reaps, Alms}}, // which the rows above must cover
 }
 
 // spending is what some blocks took, and their steps by row.
