@@ -330,22 +330,33 @@ func TestAForcedCancelAllWithNoVerifierEndsMoreOrdersThanOneTransactionRemoves(t
 	require.Equal(t, []uint32{9000}, w.openIDs(t, maker))
 }
 
-func TestAForcedCancelAllInOneMarketWithNoVerifierEndsAllItsOrders(t *testing.T) {
+func TestAForcedCancelAllInOneMarketWithNoVerifierEndsAllItsOrders(t *testing.T) { // MK63
 	t.Parallel()
-	const symptom = "orders are left"
-	knownbug.Expect(t, knownbug.Bug{ID: "MK63", Symptom: symptom}, func(t *testing.T) {
-		w := smallChain(t, len(machine.Editions())-1)
-		w.run(t, 0, "send --key .quayside/faucet.key 10 USD --to "+client.AddressOf(keyOf(maker)).Checksummed())
-		w.restMany(t, w.signer(t, maker), 0, 1100, 100)
+	w := smallChain(t, 4)
+	cancelOneMarketWithNoVerifier(t, w)
+	w.run(t, 0, "order cancel-all LAX-USD --key 1.key")
+	w.run(t, 0, "order place --key 1.key buy 1 LAX-USD --price 1 --id 9000")
+	require.Equal(t, []uint32{9000}, w.openIDs(t, maker))
+}
 
-		w.each(deploy.Verifier, (*devnet.Node).Pause)
-		w.each(deploy.Sequencer, (*devnet.Node).Pause)
-		w.run(t, 4, "order cancel-all LAX-USD --force --key 1.key --key-number 1", "not confirmed")
-		w.each(deploy.Verifier, (*devnet.Node).Resume)
-		w.each(deploy.Sequencer, (*devnet.Node).Resume)
-		w.sync(t)
-		require.Zero(t, len(w.openIDs(t, maker)), symptom)
-	})
+const ordersAreLeft = "orders are left"
+
+func TestUnderEdition3AForcedCancelAllInOneMarketWithNoVerifierEndsAllItsOrders(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, knownbug.Bug{ID: "MK63", Symptom: ordersAreLeft}, func(t *testing.T) { cancelOneMarketWithNoVerifier(t, smallChain(t, 3)) })
+}
+
+func cancelOneMarketWithNoVerifier(t *testing.T, w *world) {
+	w.run(t, 0, "send --key .quayside/faucet.key 10 USD --to "+client.AddressOf(keyOf(maker)).Checksummed())
+	w.restMany(t, w.signer(t, maker), 0, 1100, 100)
+
+	w.each(deploy.Verifier, (*devnet.Node).Pause)
+	w.each(deploy.Sequencer, (*devnet.Node).Pause)
+	w.run(t, 4, "order cancel-all LAX-USD --force --key 1.key --key-number 1", "not confirmed")
+	w.each(deploy.Verifier, (*devnet.Node).Resume)
+	w.each(deploy.Sequencer, (*devnet.Node).Resume)
+	w.sync(t)
+	require.Zero(t, len(w.openIDs(t, maker)), ordersAreLeft)
 }
 
 func TestAForcedRevocationFindsAKeyThatWasAddedAgain(t *testing.T) { // RU82

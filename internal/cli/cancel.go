@@ -222,7 +222,7 @@ func (f cancelFlags) unconfirmed(err error, check string) error {
 	}
 	text := "the sequencers say that it is posted."
 	if f.Force {
-		text = "the ledger has posted it. One forced transaction removes at most 1,023 orders; `order cancel-all --force` with no market ends them all."
+		text = "the ledger has posted it. Before edition 4 of the rules, one forced transaction ends at most 1,023 orders; `order cancel-all --force` with no market ends them all."
 	}
 	return fmt.Errorf("%w: %s No verifier answers, so its outcome is not confirmed: check with `quayside %s` once one does", client.ErrUnknown, text, check)
 }

@@ -186,6 +186,7 @@ var remedies = map[string]string{
 	"duplicate_order":    "an open order has that --id",
 	"would_cross":        "a post-only or forced order may not trade at once",
 	"unfilled":           "no other account had enough on offer at that price",
+	"still_cancelling":   "a forced cancel has left orders to remove; `quayside order cancel-all` removes them",
 	"switch_tripped":     "the account's dead man's switch has tripped; set it again, or to never, with `quayside order cancel-after`",
 	"not_allowed":        "this key can only trade, or only pay; or the account is guarded, and its owners neither trade nor change but by `quayside guard`",
 	"over_limit":         "see `quayside key list`",

@@ -1,6 +1,6 @@
 # MK63: a cancel was not sent while the verifiers were down
 
-Status: partly fixed
+Status: fixed in edition 4
 
 - **How it showed.** With a healthy ledger and sequencers, `order cancel-all` failed with "no verifier answered", also with `--force`. In TypeScript a cancel stayed unsent behind an order.
 - **Cause.** Five reads came first: the key's number, its forced sequence number, the count of orders, an earlier order's expiry, and the chain's id in TypeScript. A waiting command also held the key's lock.
@@ -21,5 +21,16 @@ Second reading: sweeps still waited for a verifier, which is [RU82](RU82-a-revoc
 
 **Its cost.** A second fee, and no order rests until the switch is set again. The switch is the account's, so a `cancel-all` of one market does not trip it. Its message names the command that does.
 
-**What is left.** That `cancel-all` of one market still removes only 1,023: `jobs.TestAForcedCancelAllInOneMarketWithNoVerifierEndsAllItsOrders` is expected to fail. A client with no verifier cannot know the count,
-so it would charge every user 65 fees, or end the orders of markets that were not named. The cure is a rule: a `cancel_all` that answers `more` ends the rest of that market's orders at once, as the switch does the account's.
+**Third fix,** in edition 4. A `cancel-all` of one market still removed only 1,023, and a client with no verifier cannot know the count. Now a forced `cancel_all` that answers `more` marks its account
+with the market, and the account's orders there have ended. The first later order that finds them gone lifts the mark, and until then one answers `still_cancelling`.
+The flag is a spare bit in the cell that every fill and every resting order reads already. The market's number is in a cell of its own, which only a marked account's orders read.
+
+| option | why not |
+| --- | --- |
+| trip the account's switch | it ends the orders of markets that were not named, even with a verifier up, and the owner must set it again |
+| date each order, so that new ones can rest at once | an order has one spare byte, and an ended one would trade again when that came round |
+| a mark for each market | a search for each fill. With one mark, a second unfinished cancel ends all the account's orders, which takes over 1,023 in each of two markets |
+| the same for a sequenced `cancel_all` | its gas is the sequencer's choice, so an ordinary maker's next orders could be refused |
+
+`exchange.TestAForcedCancelAllEndsTheOrdersThatItCannotRemove`, `machine.TestGuestNativeAndModelAgreeOnUnfinishedCancels` and `jobs.TestAForcedCancelAllInOneMarketWithNoVerifierEndsAllItsOrders` show it.
+That last one's twin for edition 3 is expected to fail. With every maker marked, the dearest fill takes 1,969 stretched steps for a unit, of 2,400.

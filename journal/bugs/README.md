@@ -48,7 +48,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [DP3](DP3-a-late-validator-fetched-chunks-twice.md) | a late validator went on downloading chunks that it had | partly fixed |
 | [GM1](GM1-verifier-leaves-for-good.md) | a true root is removed if all its backers leave for good in a dispute | open |
 | [GM200](GM200-a-crowd-outlasts-a-long-window.md) | under a long window, with over 211 stakes, a verifier had to stay past the window | partly fixed |
-| [MK63](MK63-a-cancel-waited-for-a-verifier.md) | a cancel was not sent while the verifiers were down | partly fixed |
+| [MK63](MK63-a-cancel-waited-for-a-verifier.md) | a cancel was not sent while the verifiers were down | fixed in edition 4 |
 | [D19](D19-stakers-filled-the-defenders-room.md) | idle stakers filled the room that a defender's moves need | partly fixed |
 | [GM74](GM74-a-weeks-slow-moves-passed-its-clock.md) | a week's slow moves passed its clock | partly fixed |
 | [V3](V3-stake-on-a-lost-parent.md) | a challenger staked on a parent that had already lost | partly fixed |

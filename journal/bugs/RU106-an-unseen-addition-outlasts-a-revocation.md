@@ -27,3 +27,11 @@ A refusal named the wrong cause, which is [RU541](RU541-a-barred-keys-refusal-na
 
 **The rule that would end it.** An account counts its forced revocations. An addition or a grant signs the count that it has seen, and through the sequencers it is refused once that has risen. A cap on a grant's life would not do,
 since a held one could wait until its last block was near. With no rule, sequencers could only refuse far last blocks when they accept them, which stops the app and every program of an earlier release.
+
+**Weighed for edition 4, and left out.** None of these was built. Clients serve editions 2 and 3 too, so the watch stays in them under any.
+
+| option | why not |
+| --- | --- |
+| the account notes the clock of its last forced revocation, and a later addition or grant names a block that its signer has seen | It is sound, but a last block cannot serve as that date, so it takes a new field in three clients and a new cell for the account. The clock runs up to 10 blocks ahead of any that a signer can see, so honest ones are refused for that long. No released client could add a key to that account again. |
+| once a key's limits are forced, it takes grants only by force | One line, and no client changes. But whoever forces a limit in an outage must then force every later one, or replace the key, to stop a grant that only a chosen last block lets live. A held addition of the same public key would still pass. |
+| also bar a key that worked | An account has two bars, so revoking two working keys would lift the bar on one that is still held. |

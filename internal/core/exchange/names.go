@@ -66,6 +66,7 @@ const (
 	OverPosition       = events.OverPosition
 	OverBudget         = events.OverBudget
 	SwitchTripped      = events.SwitchTripped
+	StillCancelling    = events.StillCancelling
 	MarketHalted       = events.MarketHalted
 	MarketClosed       = events.MarketClosed
 	NotApproved        = events.NotApproved

@@ -68,6 +68,10 @@ func TestHeaviestStepsWithEveryTermKeepToTheCeilings(t *testing.T) { // GM900
 				x, makers := everyTerm(listed)
 				const listedCell, holdings = 5, 8
 				x.put(state.At(0, listedCell), holdings, 3*exchange.DefaultRoom().Orders) // so that room for balances is crowded
+				for _, maker := range makers {
+					x.cancelling(maker, frame.MaxMarkets-1)
+				}
+				x.cancelling(0, deepMarket) // which its order lifts, if that can rest
 				did := x.weighOnTheDraft(t, txs(makers), 0, frame.MaxFrameWork)
 				require.Equal(t, []exchange.Outcome{exchange.OK}, slices.Compact(did.Outcomes))
 				require.NotEmpty(t, did.Events)

@@ -50,6 +50,8 @@ const (
 	AlreadyOpen // the key has opened an account, and was to do so only once
 
 	// From edition 4.
+	StillCancelling // the order could rest, and orders that a forced cancel-all has ended are still in its market
+
 	NotApproved // it needs a second key's approval, or the one that it names does not cover it
 	OverLimit   // the transfer is in another asset than its paying key's, or more than that has left for the day
 

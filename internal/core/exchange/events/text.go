@@ -16,7 +16,8 @@ var (
 		BadKey: "bad_key", OwnKey: "own_key", StateFull: "state_full", Refunded: "refunded",
 		Expired: "expired", DuplicateReference: "duplicate_reference", ReferenceConflict: "reference_conflict",
 		InsufficientFee: "insufficient_fee", BadAddress: "bad_address", Reopening: "reopening",
-		NoGrant: "no_grant", OverPosition: "over_position", OverBudget: "over_budget", SimilarReference: "similar_reference",
+		StillCancelling: "still_cancelling",
+		NoGrant:         "no_grant", OverPosition: "over_position", OverBudget: "over_budget", SimilarReference: "similar_reference",
 		SwitchTripped: "switch_tripped", MarketHalted: "market_halted", MarketClosed: "market_closed", AlreadyOpen: "already_open",
 		NotApproved: "not_approved", OverLimit: "over_limit",
 	}

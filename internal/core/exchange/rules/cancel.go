@@ -74,3 +74,65 @@ func (x *exchange) cancelFirstOfGroup(group uint16) Outcome {
 	m.close()
 	return outcome
 }
+
+// Whoever forces a cancel-all may have no verifier to say that it answered [More]. So the orders that it leaves have ended: its account
+// is marked as cancelling their market. Orders carry no date, so none may rest there until those are gone. The first that finds them gone lifts the mark.
+
+// cancelCell has the market of each account that is [cancelling], or [frame.AllMarkets].
+type cancelCell [cancelsPerCell]uint16
+
+const cancelsPerCell = 32
+
+func cancelIndex(account uint32) uint64 { return cancelRegion + uint64(account/cancelsPerCell) }
+
+// cancelled does not end the step.
+func (h *Host) cancelled(account uint32) uint16 {
+	return glance[cancelCell](h, cancelIndex(account))[account%cancelsPerCell]
+}
+
+func covers(cancelled, market uint16) bool {
+	return cancelled == market || cancelled == frame.AllMarkets
+}
+
+// endTheRest marks the signer. It has one mark, so while orders remain under an earlier one for another market, all its orders end.
+func (x *exchange) endTheRest(number uint16) {
+	s := x.loadSweep()
+	if s.flags&cancelling != 0 {
+		earlier := x.host.cancelled(x.account)
+		if x.host.Commit(); earlier != number && x.hasOrders(x.toSearch(earlier, x.host.founded), earlier) {
+			number = frame.AllMarkets
+		}
+	}
+	edit[cancelCell](x.host, cancelIndex(x.account))[x.account%cancelsPerCell] = number
+	s.flags, s.endings = s.flags|cancelling, s.endings+1
+	x.storeSweep(s)
+}
+
+// hasOrders reports whether the signer has any in m, which has that number, or else in [frame.AllMarkets].
+func (x *exchange) hasOrders(m *market, number uint16) bool {
+	if number == frame.AllMarkets {
+		return x.openOrders() != 0
+	}
+	var name path
+	found := m.findLowest(&name, x.account)
+	x.host.Commit()
+	return found
+}
+
+// finishCancelling says whether an order of a marked signer may rest.
+func (x *exchange) finishCancelling(m *market) Outcome {
+	number := x.host.cancelled(x.account)
+	switch x.host.Commit(); {
+	case !covers(number, m.number):
+		return OK
+	case !x.work.fill():
+		return OutOfWork
+	case x.hasOrders(m, number):
+		return StillCancelling
+	}
+	s := x.loadSweep()
+	s.flags &^= cancelling
+	edit[cancelCell](x.host, cancelIndex(x.account))[x.account%cancelsPerCell] = 0
+	x.storeSweep(s)
+	return OK
+}

@@ -7,8 +7,8 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 )
 
-// An order ends with its key, its grant, its last block or its account's dead man's switch. Any number
-// can end at once, and an operation's work is bounded, so they leave the book later. Until then an ended
+// An order ends with its key, its grant, its last block, its account's dead man's switch or a forced cancel-all.
+// Any number can end at once, and an operation's work is bounded, so they leave the book later. Until then an ended
 // order never trades: whoever meets it removes it, and anybody may remove it by name. The sequencer
 // does so as a matter of course, and reads leave it out. Both find it with a [Finder].
 
@@ -22,9 +22,11 @@ func (m *market) ended(order *restingCell, height uint64) Reason {
 	case isPast(s.deadline, height):
 		m.host.recordLapse(order)
 		return BySwitch
+	case s.flags&cancelling != 0 && covers(m.host.cancelled(order.account()), m.number):
+		return ByCancel
 	case order.by.key == 0 && s.keyless == NoReason && m.host.oldKeyWasRevoked(order.account()):
 		return ByRevocation
-	case !s.underWay || order.by.key == 0:
+	case s.flags&underWay == 0 || order.by.key == 0:
 		return s.keyless
 	}
 	switch key := get[keyCell](m.host, keyRegion|uint64(order.by.key-1)); {
@@ -106,12 +108,15 @@ func (x *exchange) cancelAfter(lastBlock uint64) Outcome {
 }
 
 // checkLife says whether an order that may rest would be born ended.
-func (x *exchange) checkLife(lastBlock uint32) Outcome {
-	switch {
-	case isPast(lastBlock, x.height):
+func (x *exchange) checkLife(m *market) Outcome {
+	if isPast(m.lastBlock, x.height) {
 		return Expired
-	case x.switchTripped():
+	}
+	switch s := x.loadSweep(); {
+	case isPast(s.deadline, x.height):
 		return SwitchTripped
+	case s.flags&cancelling != 0:
+		return x.finishCancelling(m)
 	}
 	return OK
 }

@@ -57,8 +57,9 @@ const (
 	presenceRegion  uint64 = 10 << regionShift
 	aliasRegion     uint64 = 11 << regionShift
 	holdingRegion   uint64 = 12 << regionShift
-	sweepRegion     uint64 = 13 << regionShift // see [sweepState]
-	alarmRegion     uint64 = 14 << regionShift // see [alarmCell]
+	sweepRegion     uint64 = 13 << regionShift   // see [sweepState]
+	cancelRegion    uint64 = sweepRegion + 1<<32 // see [cancelCell]
+	alarmRegion     uint64 = 14 << regionShift   // see [alarmCell]
 	outboxRegion    uint64 = 15 << regionShift
 )
 

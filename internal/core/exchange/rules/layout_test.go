@@ -28,7 +28,7 @@ func TestEveryCellIsExactly64NamedBytes(t *testing.T) {
 	for _, value := range []any{
 		counters{}, params{}, totals{}, keyCell{}, accountCell{}, walletCell{},
 		table{}, marketCell{}, keyringCell{}, keyNoteCell{}, recentCell{},
-		terms{}, annexCell{}, indexCell{}, referenceCell{}, aliasRing{}, aliasCell{}, openerCell{},
+		terms{}, cancelCell{}, annexCell{}, indexCell{}, referenceCell{}, aliasRing{}, aliasCell{}, openerCell{},
 		fork{}, restingCell{}, queueCell{}, spareCell{}, presenceCell{}, grantCell{}, sweepCell{},
 		listed{}, assetCell{}, holdingCell{}, grantLink{}, allowanceCell{}, approvalCell{},
 	} {

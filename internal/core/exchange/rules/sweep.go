@@ -20,11 +20,17 @@ type placer struct {
 type sweepState struct {
 	id       uint32 // with market, the first name that it has not passed
 	market   uint16
-	underWay bool
+	flags    uint8
 	keyless  Reason // why the orders that name no key have ended, if they have
-	endings  uint32 // counts the sweep's starts, for a [Finder]
+	endings  uint32 // counts the sweep's starts and the unfinished cancels, for a [Finder]
 	deadline uint32 // the last block of the account's dead man's switch, or 0
 }
+
+// The flags of a sweepState.
+const (
+	underWay   = 1 << iota
+	cancelling // see [cancelCell]
+)
 
 const sweepsPerCell = 4
 
@@ -47,7 +53,7 @@ func (x *exchange) storeSweep(s sweepState) {
 // names no key may be any old key's, so all of those end with it. The caller stores the key.
 func (x *exchange) endOrders(key *keyCell, why Reason) {
 	s := x.loadSweep()
-	s.id, s.market, s.underWay, s.endings = 0, 0, true, s.endings+1
+	s.id, s.market, s.flags, s.endings = 0, 0, s.flags|underWay, s.endings+1
 	if key.flags&namedKey == 0 {
 		s.keyless = why
 		key.flags |= namedKey
@@ -65,10 +71,10 @@ func (x *exchange) sweep(index uint64) Outcome {
 
 // sweepFor goes on with the signer's sweep. If one of its keys is revoked, it then frees that key's grants.
 func (x *exchange) sweepFor(index uint64, key *keyCell) Outcome {
-	if s := x.loadSweep(); s.underWay {
+	if s := x.loadSweep(); s.flags&underWay != 0 {
 		finished := x.sweepOrders(&s)
 		if finished {
-			s.id, s.market, s.underWay, s.keyless = 0, 0, false, NoReason
+			s.id, s.market, s.flags, s.keyless = 0, 0, s.flags&^underWay, NoReason
 		}
 		x.storeSweep(s)
 		if !finished {

@@ -219,6 +219,14 @@ func (x *Exchange) place(signer uint64, p *op) string {
 	case !ioc && past(x.Account(account).CancelAfter, x.height):
 		return "switch_tripped"
 	}
+	if cancelling := x.Account(account).cancelling; !ioc && cancelling != nil && o.isIn(*cancelling) {
+		if !x.payForMeeting() {
+			return "out_of_work"
+		} else if x.Account(account).hasOrdersIn(*cancelling) {
+			return "still_cancelling"
+		}
+		x.Account(account).cancelling = nil
+	}
 	asset, amount := x.cost(o, o.Lots)
 	brought, _ := x.cost(&Order{OrderName: o.OrderName, Sell: !o.Sell}, 0)
 	holdingFee, roomToHold := x.holdingFee(account, brought)
@@ -365,7 +373,7 @@ func (x *Exchange) cancelAll(account uint64, market uint16) string {
 	var searches bool
 	for _, order := range x.Account(account).Orders {
 		searches = searches || market != allMarkets && int(min(market, order.Market)) >= x.foundingMarkets && market%groups == order.Market%groups
-		if market == allMarkets || order.Market == market {
+		if order.isIn(market) {
 			orders = append(orders, order)
 		}
 	}

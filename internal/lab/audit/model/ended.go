@@ -51,6 +51,27 @@ func (x *Exchange) cancelAfter(account, lastBlock uint64) string {
 	return outcomeOK
 }
 
+func (o *Order) isIn(market uint16) bool { return market == allMarkets || o.Market == market }
+
+func (a *Account) hasOrdersIn(market uint16) bool {
+	for _, o := range a.Orders {
+		if o.isIn(market) {
+			return true
+		}
+	}
+	return false
+}
+
+func (x *Exchange) endTheRest(a *Account, market uint16) {
+	if a.cancelling != nil && *a.cancelling != market && a.hasOrdersIn(*a.cancelling) {
+		market = allMarkets
+	}
+	a.cancelling, x.mortal = &market, true
+	for _, o := range a.Orders {
+		o.ended = o.ended || o.isIn(market)
+	}
+}
+
 // tend runs the operations that need no account, and all of the operator's.
 func (x *Exchange) tend(signer uint64, o *op) string {
 	operator := signer == OperatorKey

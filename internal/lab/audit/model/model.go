@@ -57,6 +57,7 @@ type Account struct {
 
 	hadFreeKey bool
 	sweepFrom  *OrderName // nil unless its sweep is under way
+	cancelling *uint16    // what a forced cancel_all has left unfinished, until an order finds that empty
 }
 
 // Key is an entry of the key table.
@@ -342,7 +343,11 @@ func (x *Exchange) run(signer uint64, o *op) string {
 	case cancelAfter:
 		return x.cancelAfter(key.Account, o.lastBlock)
 	case cancelAll:
-		return x.cancelAll(key.Account, o.market)
+		outcome := x.cancelAll(key.Account, o.market)
+		if outcome == "more" && x.forced && x.terms.Edition >= 4 {
+			x.endTheRest(x.Account(key.Account), o.market)
+		}
+		return outcome
 	case withdraw:
 		return x.withdraw(key.Account, o)
 	case revokeKey:
