@@ -20,7 +20,6 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [SQ801](SQ801-a-fill-can-still-be-reversed.md) | a provisional fill can still be reversed under a backlog, or by a payment to a new account | open |
 | [SQ872](SQ872-a-gateways-key-can-use-up-memory.md) | a stolen gateway key can use up a sequencer's memory | open |
 | [LE260](LE260-a-restart-beside-two-absent-validators-halts-seven.md) | a restart while two of seven are down halts the ledger until all are up | partly fixed |
-| [LE263](LE263-two-liars-keep-a-rebooted-validator-out.md) | two liars can keep a rebooted validator out, and then censor | open |
 | [LE201](LE201-an-advert-aimed-readers-anywhere.md) | a validator's advert aimed readers at any address | partly fixed |
 | [PA721](PA721-a-saved-file-was-paid-again.md) | a file that LibreOffice had saved was paid again | partly fixed |
 | [PA722](PA722-two-runs-paid-a-row-and-its-rewriting.md) | two runs at once paid a row and its rewriting | partly fixed |
@@ -93,6 +92,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [UP87](UP87-a-half-signed-act-blocks-finishing.md) | a half-signed act keeps its signers from finishing a block | fixed |
 | [LE560](LE560-dates-stood-still-and-then-jumped.md) | dates stood still, then jumped and halted the ledger | fixed |
 | [LE440](LE440-busy-machines-lost-round-after-round.md) | with short blocks, busy machines lost round after round | fixed |
+| [LE263](LE263-two-liars-keep-a-rebooted-validator-out.md) | two liars can keep a rebooted validator out, and then censor | fixed |
 | [LE262](LE262-a-false-height-holds-a-restarted-ledger.md) | a verifier's false height holds a restarted ledger without limit | fixed |
 | [LE261](LE261-a-short-list-of-released-nodes-bears-no-fault.md) | a short list of released ledger nodes bears no fault | fixed |
 | [RU250](RU250-a-forced-limit-always-timed-out.md) | a forced limit always timed out | fixed |

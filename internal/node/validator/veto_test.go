@@ -3,12 +3,8 @@ package validator_test
 import (
 	"io"
 	"slices"
-	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
-	"github.com/tidewell/quayside/internal/sys/knownbug"
 	"github.com/tidewell/quayside/internal/sys/net/linktest"
 )
 
@@ -57,24 +53,33 @@ func TestTwoThatWereCutOffVoteAgainThoughTwoOthersShunThem(t *testing.T) { // LE
 	w.goesOn()
 }
 
-func TestOneThatHasRebootedVotesAgainThoughTwoOthersShunIt(t *testing.T) {
+func TestThoseThatHaveRebootedVoteAgainThoughTwoOthersShunThem(t *testing.T) { // LE263
 	t.Parallel()
-	const symptom = "it waits for the two that shun it"
-	knownbug.Expect(t, knownbug.Bug{ID: "LE263", Symptom: symptom}, func(t *testing.T) {
-		w := newWorld(t, 7)
-		faulty := w.linksBetween([]int{0}, []int{5, 6})
-		w.StartAll()
-		w.goesOn()
-		w.reboot(0)
-		for _, link := range faulty {
-			link.Refuse()
-		}
-		w.Restart(0)
-		started := w.status(2).GetHeight()
-		w.asBlocksPass(2, "the node votes, or has waited for many blocks", func() bool {
-			s := w.status(0)
-			return s.GetVoting() || s.GetHeight() > started+10 && s.GetValidatorsHeard() == 5 && strings.Contains(s.GetProblem(), "start all 7")
+	for name, c := range map[string]struct {
+		rebooted []int
+		emptied  bool
+	}{"one": {[]int{0}, false}, "two at once, with empty disks": {[]int{0, 1}, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 7)
+			faulty := w.linksBetween(c.rebooted, []int{5, 6})
+			w.StartAll()
+			w.goesOn()
+			for _, i := range c.rebooted {
+				if w.reboot(i); c.emptied {
+					w.Wipe(i)
+				}
+			}
+			for _, link := range faulty {
+				link.Refuse()
+			}
+			w.restart(c.rebooted...)
+			for _, i := range c.rebooted {
+				w.asBlocksPass(2, "it votes again", func() bool { return w.status(i).GetVoting() })
+			}
+			w.Stop(5)
+			w.Stop(6)
+			w.goesOn()
 		})
-		require.True(t, w.status(0).GetVoting(), symptom)
-	})
+	}
 }

@@ -10,6 +10,7 @@
 //	curtain.go   keeps a minority from speeding that pace up, and date.go from setting the date
 //	rollcall.go  tells who is up, and how far the ledger is
 //	guard.go     keeps a key whose disk has forgotten from contradicting itself, and lock.go from leaving its lock
+//	fresh.go     lets that key vote again though faulty validators shun it
 //	gate.go      keeps false blocks from consensus, poison.go from its log, and ration.go floods
 //	settle.go    brings a commit that a faulty validator has hidden together with its block
 //	relay.go     lets a proposer send its block once to each peer
@@ -52,4 +53,5 @@
 //  23. It replays a chain's first height from a mark for height 0: TestAnEraThatBeginsLateKeepsItsLockOverARestart.
 //  24. It takes the votes and parts of a fetched block from its queue, at any step: TestAnEraThatBeginsLateTakesItsFirstBlockFromOutside.
 //  25. It locks a block before it precommits to it, and takes the vote's date from the signer: TestTheLedgerGoesOnThoughHalfOfTheClocksAreAhead.
+//  26. It checks every vote that a block holds, and not just a quorum of them: TestForgottenBlocksThatLiarsShowOneByOneLetNoKeySign.
 package comet

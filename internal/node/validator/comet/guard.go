@@ -6,6 +6,9 @@ import "time"
 // for the other validators. Dials are repeated many times within it.
 const rollCallGrace = 2 * time.Second
 
+// fenceBlocks is how far above the last block that it can be shown a key may have signed.
+const fenceBlocks = 2
+
 // guard decides when a node that has started may sign again.
 //
 // No node can tell a plain restart from an old copy of its disk, or a first
@@ -31,6 +34,9 @@ const rollCallGrace = 2 * time.Second
 // A starting node also waits until those it hears include an honest member of every quorum, not counting itself.
 // Of seven that takes five others that are in no doubt. If it went on with four, two liars and an old copy of this disk
 // could sign again the blocks that only two absent validators hold. Only its [mark] can show that the disk is no such copy.
+//
+// None of that waiting outlasts a block that was made after the start: see [freshness]. Otherwise two liars could
+// keep the node out by their silence, be in every quorum, and refuse each block that has a challenger's move.
 type guard struct {
 	peers, quorum int
 	overdue       time.Duration
@@ -51,6 +57,7 @@ type survey struct {
 	answered int           // connected peers that have told what they remember of this key
 	voting   int           // peers that are heard, and vote
 	inDoubt  int           // of this node and those that answered
+	fresh    int64         // a block that was made after this node started, or 0
 }
 
 // A verdict is what the guard allows.
@@ -82,6 +89,10 @@ func leansOnDoubt(answered, inDoubt, quorum int) bool {
 }
 
 func (g *guard) decide(s survey) verdict {
+	if s.fresh > 0 {
+		g.fence = s.fresh
+		return aboveFence
+	}
 	if g.mayBeLost(s) {
 		g.quorumSince = time.Time{}
 		return holdAll
@@ -100,7 +111,7 @@ func (g *guard) decide(s survey) verdict {
 		if s.answered < g.peers && s.now.Sub(g.quorumSince) < rollCallGrace {
 			return holdAll
 		}
-		g.settled, g.heardAll, g.fence = true, s.answered >= g.peers, s.tip+2
+		g.settled, g.heardAll, g.fence = true, s.answered >= g.peers, s.tip+fenceBlocks
 	}
 	// The second test covers peers that claim to vote and do not, or cannot hear each other.
 	if s.height == s.tip && (s.voting < g.quorum || s.idle >= g.overdue && s.now.Sub(g.quorumSince) >= g.overdue) {

@@ -42,7 +42,7 @@ func TestGuard(t *testing.T) {
 		start := time.Now()
 		g := guard{peers: 6, quorum: 5, overdue: 6 * s}
 		for i, x := range c.steps {
-			if got := g.decide(survey{start.Add(x.at), x.height, x.tip, x.idle, x.answered, x.voting, 0}); got != x.want {
+			if got := g.decide(survey{start.Add(x.at), x.height, x.tip, x.idle, x.answered, x.voting, 0, 0}); got != x.want {
 				t.Errorf("%s, step %d: verdict %d, want %d", name, i, got, x.want)
 			}
 		}
@@ -137,6 +137,15 @@ func TestEveryStartIsInDoubtUntilItsFence(t *testing.T) {
 	must(0, s.try(position{8, 0, 1}))
 	if reopen(); !s.inDoubtAt(1000) {
 		t.Error("a file that may be an old copy made the disk pass for a whole one")
+	}
+}
+
+func TestANodeWhoseRecordIsFarAheadOfItsBlocksVouchesForNobody(t *testing.T) {
+	s := newSigner(t)
+	must(s.allow(1, noRound))
+	must(0, s.try(position{20, 0, 1}))
+	if s.setFence(7); !s.inDoubtAt(18) || s.inDoubtAt(19) {
+		t.Error("the doubt must end once the node has block 18, two below its last vote")
 	}
 }
 

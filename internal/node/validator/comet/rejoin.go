@@ -69,7 +69,7 @@ func (e *Engine) askGuard(g *guard) error {
 	from, round, doubt := p.Height+1, peers.round, int64(0)
 	switch g.decide(survey{
 		now: time.Now(), height: p.Height, tip: tip, idle: time.Since(p.At),
-		answered: peers.answered, voting: peers.voting, inDoubt: peers.inDoubt,
+		answered: peers.answered, voting: peers.voting, inDoubt: peers.inDoubt, fresh: e.rollCall.freshness.height(),
 	}) {
 	case holdAll:
 		return nil
@@ -89,7 +89,7 @@ func (e *Engine) askGuard(g *guard) error {
 
 // allow lets the key sign from a height on, though the node is in doubt up to another.
 func (e *Engine) allow(from int64, round int32, doubt int64) error {
-	e.signer.fence.Store(doubt)
+	e.signer.setFence(doubt)
 	votes, err := e.signer.allow(from, round)
 	if err != nil {
 		return err

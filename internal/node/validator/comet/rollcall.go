@@ -73,6 +73,7 @@ type rollCall struct {
 	timing     Timing
 	store      *blockStore
 	signer     *signer
+	freshness  *freshness
 	consensus  *consensus.State
 	fail       func(error)
 	log        *slog.Logger
@@ -220,6 +221,7 @@ func (r *rollCall) Receive(e p2p.Envelope) {
 		r.fail(err)
 		return
 	}
+	r.freshness.hear(e.Src.ID(), theirs)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if l := r.links[e.Src.ID()]; l != nil && l.peer == e.Src {

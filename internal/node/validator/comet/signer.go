@@ -123,6 +123,14 @@ func (s *signer) hold() {
 	s.fence.Store(math.MaxInt64)
 }
 
+// setFence ends the doubt above a height. Peers then take it that the key has signed nothing far above the
+// node's last block. So a node that has kept its record and lost its blocks stays in doubt until it has those.
+func (s *signer) setFence(height int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.fence.Store(max(height, s.last.Position.Height-fenceBlocks))
+}
+
 // allowed reports whether the guard lets the key sign at height.
 func (s *signer) allowed(height int64) bool { return height >= s.from.Load() }
 
