@@ -22,6 +22,11 @@ A third hears only C, and finds a pledge that is good and untrue. Only the ledge
 **The rule that would cure both halves.** A rotation of the posting key to itself carries a few bytes of the sender's choice. The ledger keeps the last such note, and counts those rotations apart from the others.
 B names its witness there, and its early pledge holds only if the note does. The separate count makes the operator's rotations end no pledge, however many there are.
 
+**Why edition 4 does not have it.** The rule is small, but its use is not. B would hold two pledges at once, and a start would choose between them by the note. The search models one node's own pledge,
+and not the use of a peer's ([SQ10](SQ10-first-to-die-cannot-return.md)), which is where this fault lies. The one extension of it ran out of memory.
+A mistake there loses accepted transactions, while the fault only costs time, after two deaths and a third within a block or two. An edition's rules can never be taken back, so none was added for a use that nothing has checked.
+Extend the search first.
+
 [The fence](../fence.md#what-it-does-not-replace) does not cure it.
 
 **Tests.** `sequencer.TestANodeThatDiesBetweenItsRotationAndItsPledgeComesBackBesideOnePeer` and `TestANodeThatMissesTwoRotationsOfThePostingKeyComesBackBesideOnePeer` are expected to fail.
