@@ -29,9 +29,7 @@ func TestValidatorsThatLostABlockAndTheirLogsLearnThatALaterRoundDecidedIt(t *te
 	}
 	for _, m := range w.honest {
 		require.NoError(t, os.Remove(filepath.Join(m.dir, walName)))
-		m.mu.Lock() // a stop does not wait for the ticker, which reads the progress
 		m.records, m.applied = nil, Progress{}
-		m.mu.Unlock()
 		m.start(nil)
 	}
 	w.awaitEach(w.honest, "all links", func(m *member) bool { return m.engine.Standing(1).Heard == len(w.honest) })

@@ -2,6 +2,7 @@ package comet
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -52,6 +53,22 @@ func waiter[T ~timeout](t *testing.T, ticker *ticker[T]) func(timeout) {
 		ticker.ScheduleTimeout(T(timeout{Height: wait.Height, Round: wait.Round - 1, Step: wait.Step})) // which comes too late
 		require.Equal(t, wait, timeout(<-ticker.Chan()))
 	}
+}
+
+func TestAStoppedTickerAsksForNoDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var answered atomic.Bool
+		ticker := newTicker(consensus.NewTimeoutTicker(), func(timeout, time.Time) time.Time {
+			time.Sleep(time.Second)
+			answered.Store(true)
+			return time.Now().Add(time.Hour)
+		})
+		ticker.pending = true
+		require.NoError(t, ticker.Start())
+		synctest.Wait()
+		require.NoError(t, ticker.Stop())
+		require.True(t, answered.Load(), "it outlives its stop")
+	})
 }
 
 func TestProposersThatAreAwayAreHardlyWaitedFor(t *testing.T) {

@@ -26,6 +26,7 @@ type ticker[T ~timeout] struct {
 	changed  chan struct{}
 	stopped  chan struct{}
 	stop     sync.Once
+	running  sync.WaitGroup
 
 	mu      sync.Mutex
 	last    timeout
@@ -42,12 +43,14 @@ func (t *ticker[T]) Chan() <-chan T          { return t.fired }
 func (t *ticker[T]) SetLogger(cmtlog.Logger) {}
 
 func (t *ticker[T]) Start() error {
-	go t.run()
+	t.running.Go(t.run)
 	return nil
 }
 
+// Stop waits for a deadline that is being worked out, since that calls the application.
 func (t *ticker[T]) Stop() error {
 	t.stop.Do(func() { close(t.stopped) })
+	t.running.Wait()
 	return nil
 }
 
