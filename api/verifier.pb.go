@@ -2025,7 +2025,7 @@ type Balance struct {
 	Asset uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
 	// What can be spent now.
 	Available uint64 `protobuf:"varint,2,opt,name=available,proto3" json:"available,omitempty"`
-	// What open orders hold.
+	// What open orders hold, and the earmarks that the account has made.
 	Held          uint64 `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2946,10 +2946,13 @@ type UsedReference struct {
 	// Its place in the request, from 0.
 	Index uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// As a statement shows it.
-	Reference     string `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
-	To            uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
-	Asset         uint32 `protobuf:"varint,4,opt,name=asset,proto3" json:"asset,omitempty"`
-	Amount        uint64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	Reference string `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	To        uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	Asset     uint32 `protobuf:"varint,4,opt,name=asset,proto3" json:"asset,omitempty"`
+	// For an earmark, only what has been released.
+	Amount uint64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Set if an earmark used the reference, and not a transfer.
+	Earmark       *Earmark `protobuf:"bytes,6,opt,name=earmark,proto3" json:"earmark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3017,6 +3020,13 @@ func (x *UsedReference) GetAmount() uint64 {
 		return x.Amount
 	}
 	return 0
+}
+
+func (x *UsedReference) GetEarmark() *Earmark {
+	if x != nil {
+		return x.Earmark
+	}
+	return nil
 }
 
 type ListReferencesRequest struct {
@@ -3170,9 +3180,12 @@ type RememberedReference struct {
 	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	To     uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	Asset  uint32 `protobuf:"varint,4,opt,name=asset,proto3" json:"asset,omitempty"`
+	// For an earmark, only what has been released.
 	Amount uint64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
 	// Those that the transfer carried, each read as a little-endian number.
-	Aliases       []uint64 `protobuf:"fixed64,6,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	Aliases []uint64 `protobuf:"fixed64,6,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	// Set if an earmark used the reference, and not a transfer.
+	Earmark       *Earmark `protobuf:"bytes,7,opt,name=earmark,proto3" json:"earmark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3249,6 +3262,425 @@ func (x *RememberedReference) GetAliases() []uint64 {
 	return nil
 }
 
+func (x *RememberedReference) GetEarmark() *Earmark {
+	if x != nil {
+		return x.Earmark
+	}
+	return nil
+}
+
+// Money that a payer has set aside for a payee. From edition 4. amount = remaining + released + returned.
+type Earmark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Payer uint64                 `protobuf:"varint,1,opt,name=payer,proto3" json:"payer,omitempty"`
+	// As a statement shows it. With the payer, it names the earmark.
+	Reference string `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	Payee     uint64 `protobuf:"varint,3,opt,name=payee,proto3" json:"payee,omitempty"`
+	// A third account, which may release it or return it.
+	Arbiter *uint64 `protobuf:"varint,4,opt,name=arbiter,proto3,oneof" json:"arbiter,omitempty"`
+	Asset   uint32  `protobuf:"varint,5,opt,name=asset,proto3" json:"asset,omitempty"`
+	Amount  uint64  `protobuf:"varint,6,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Still set aside, in the payer's held balance. A release or a return must name it.
+	Remaining uint64 `protobuf:"varint,7,opt,name=remaining,proto3" json:"remaining,omitempty"`
+	// Paid to the payee.
+	Released uint64 `protobuf:"varint,8,opt,name=released,proto3" json:"released,omitempty"`
+	// Available to the payer again.
+	Returned uint64 `protobuf:"varint,9,opt,name=returned,proto3" json:"returned,omitempty"`
+	// After this block anybody may return what remains, and the sequencer does.
+	LastBlock uint64 `protobuf:"varint,10,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
+	// open, run_out (some remains, and anybody may return it), released (all of it) or returned (all that was not released).
+	// A statement's line never has run_out.
+	Status        string `protobuf:"bytes,11,opt,name=status,proto3" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Earmark) Reset() {
+	*x = Earmark{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Earmark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Earmark) ProtoMessage() {}
+
+func (x *Earmark) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Earmark.ProtoReflect.Descriptor instead.
+func (*Earmark) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Earmark) GetPayer() uint64 {
+	if x != nil {
+		return x.Payer
+	}
+	return 0
+}
+
+func (x *Earmark) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *Earmark) GetPayee() uint64 {
+	if x != nil {
+		return x.Payee
+	}
+	return 0
+}
+
+func (x *Earmark) GetArbiter() uint64 {
+	if x != nil && x.Arbiter != nil {
+		return *x.Arbiter
+	}
+	return 0
+}
+
+func (x *Earmark) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *Earmark) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Earmark) GetRemaining() uint64 {
+	if x != nil {
+		return x.Remaining
+	}
+	return 0
+}
+
+func (x *Earmark) GetReleased() uint64 {
+	if x != nil {
+		return x.Released
+	}
+	return 0
+}
+
+func (x *Earmark) GetReturned() uint64 {
+	if x != nil {
+		return x.Returned
+	}
+	return 0
+}
+
+func (x *Earmark) GetLastBlock() uint64 {
+	if x != nil {
+		return x.LastBlock
+	}
+	return 0
+}
+
+func (x *Earmark) GetStatus() string {
+	if x != nil {
+		return x.Status
+	}
+	return ""
+}
+
+type GetEarmarkRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Payer   uint64                 `protobuf:"varint,1,opt,name=payer,proto3" json:"payer,omitempty"`
+	AtLeast *Position              `protobuf:"bytes,2,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	// As the payer wrote it, or as a statement shows it.
+	Reference     string `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetEarmarkRequest) Reset() {
+	*x = GetEarmarkRequest{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetEarmarkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetEarmarkRequest) ProtoMessage() {}
+
+func (x *GetEarmarkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetEarmarkRequest.ProtoReflect.Descriptor instead.
+func (*GetEarmarkRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *GetEarmarkRequest) GetPayer() uint64 {
+	if x != nil {
+		return x.Payer
+	}
+	return 0
+}
+
+func (x *GetEarmarkRequest) GetAtLeast() *Position {
+	if x != nil {
+		return x.AtLeast
+	}
+	return nil
+}
+
+func (x *GetEarmarkRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+type GetEarmarkResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Freshness     *Freshness             `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	Earmark       *Earmark               `protobuf:"bytes,3,opt,name=earmark,proto3" json:"earmark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetEarmarkResponse) Reset() {
+	*x = GetEarmarkResponse{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetEarmarkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetEarmarkResponse) ProtoMessage() {}
+
+func (x *GetEarmarkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetEarmarkResponse.ProtoReflect.Descriptor instead.
+func (*GetEarmarkResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *GetEarmarkResponse) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *GetEarmarkResponse) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *GetEarmarkResponse) GetEarmark() *Earmark {
+	if x != nil {
+		return x.Earmark
+	}
+	return nil
+}
+
+type ListEarmarksRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	AtLeast *Position              `protobuf:"bytes,2,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	// payer, payee or arbiter. By default, any.
+	Role string `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
+	// Only those of which some remains.
+	Open bool `protobuf:"varint,4,opt,name=open,proto3" json:"open,omitempty"`
+	// 100 by default, 1,000 at most.
+	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The last page's `next`, or 0 for the first page.
+	From          uint64 `protobuf:"varint,6,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListEarmarksRequest) Reset() {
+	*x = ListEarmarksRequest{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListEarmarksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListEarmarksRequest) ProtoMessage() {}
+
+func (x *ListEarmarksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListEarmarksRequest.ProtoReflect.Descriptor instead.
+func (*ListEarmarksRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *ListEarmarksRequest) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *ListEarmarksRequest) GetAtLeast() *Position {
+	if x != nil {
+		return x.AtLeast
+	}
+	return nil
+}
+
+func (x *ListEarmarksRequest) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *ListEarmarksRequest) GetOpen() bool {
+	if x != nil {
+		return x.Open
+	}
+	return false
+}
+
+func (x *ListEarmarksRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListEarmarksRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+type ListEarmarksResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Freshness *Freshness             `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	// Newest first. Anybody can name any account as payee or arbiter, so check the payer. A page can be short or empty, and not the last.
+	Earmarks []*Earmark `protobuf:"bytes,3,rep,name=earmarks,proto3" json:"earmarks,omitempty"`
+	// Where the next page starts, or 0 on the last.
+	Next          uint64 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListEarmarksResponse) Reset() {
+	*x = ListEarmarksResponse{}
+	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListEarmarksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListEarmarksResponse) ProtoMessage() {}
+
+func (x *ListEarmarksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListEarmarksResponse.ProtoReflect.Descriptor instead.
+func (*ListEarmarksResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ListEarmarksResponse) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *ListEarmarksResponse) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *ListEarmarksResponse) GetEarmarks() []*Earmark {
+	if x != nil {
+		return x.Earmarks
+	}
+	return nil
+}
+
+func (x *ListEarmarksResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 type ListOrdersRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -3263,7 +3695,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3707,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[30]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3720,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{30}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListOrdersRequest) GetAccount() uint64 {
@@ -3332,7 +3764,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3776,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[31]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3789,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{31}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListOrdersResponse) GetPosition() *Position {
@@ -3409,7 +3841,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3853,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[32]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3866,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{32}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Order) GetId() uint32 {
@@ -3532,7 +3964,7 @@ type OrderEvent struct {
 
 func (x *OrderEvent) Reset() {
 	*x = OrderEvent{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3544,7 +3976,7 @@ func (x *OrderEvent) String() string {
 func (*OrderEvent) ProtoMessage() {}
 
 func (x *OrderEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[33]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3557,7 +3989,7 @@ func (x *OrderEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderEvent.ProtoReflect.Descriptor instead.
 func (*OrderEvent) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{33}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *OrderEvent) GetTransaction() uint64 {
@@ -3681,7 +4113,7 @@ type ListTradingFeesRequest struct {
 
 func (x *ListTradingFeesRequest) Reset() {
 	*x = ListTradingFeesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3693,7 +4125,7 @@ func (x *ListTradingFeesRequest) String() string {
 func (*ListTradingFeesRequest) ProtoMessage() {}
 
 func (x *ListTradingFeesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[34]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3706,7 +4138,7 @@ func (x *ListTradingFeesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradingFeesRequest.ProtoReflect.Descriptor instead.
 func (*ListTradingFeesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{34}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListTradingFeesRequest) GetAtLeast() *Position {
@@ -3728,7 +4160,7 @@ type ListTradingFeesResponse struct {
 
 func (x *ListTradingFeesResponse) Reset() {
 	*x = ListTradingFeesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3740,7 +4172,7 @@ func (x *ListTradingFeesResponse) String() string {
 func (*ListTradingFeesResponse) ProtoMessage() {}
 
 func (x *ListTradingFeesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[35]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3753,7 +4185,7 @@ func (x *ListTradingFeesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradingFeesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradingFeesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{35}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListTradingFeesResponse) GetPosition() *Position {
@@ -3793,7 +4225,7 @@ type TradingFees struct {
 
 func (x *TradingFees) Reset() {
 	*x = TradingFees{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3805,7 +4237,7 @@ func (x *TradingFees) String() string {
 func (*TradingFees) ProtoMessage() {}
 
 func (x *TradingFees) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[36]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3818,7 +4250,7 @@ func (x *TradingFees) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TradingFees.ProtoReflect.Descriptor instead.
 func (*TradingFees) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{36}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TradingFees) GetMarket() uint32 {
@@ -3868,7 +4300,7 @@ type GetBookRequest struct {
 
 func (x *GetBookRequest) Reset() {
 	*x = GetBookRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3880,7 +4312,7 @@ func (x *GetBookRequest) String() string {
 func (*GetBookRequest) ProtoMessage() {}
 
 func (x *GetBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[37]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3893,7 +4325,7 @@ func (x *GetBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBookRequest.ProtoReflect.Descriptor instead.
 func (*GetBookRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{37}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetBookRequest) GetMarket() uint32 {
@@ -3933,7 +4365,7 @@ type GetBookResponse struct {
 
 func (x *GetBookResponse) Reset() {
 	*x = GetBookResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3945,7 +4377,7 @@ func (x *GetBookResponse) String() string {
 func (*GetBookResponse) ProtoMessage() {}
 
 func (x *GetBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[38]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3958,7 +4390,7 @@ func (x *GetBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBookResponse.ProtoReflect.Descriptor instead.
 func (*GetBookResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{38}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetBookResponse) GetPosition() *Position {
@@ -4013,7 +4445,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4025,7 +4457,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[39]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4038,7 +4470,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{39}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Level) GetPrice() uint64 {
@@ -4072,7 +4504,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4084,7 +4516,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[40]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4097,7 +4529,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{40}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -4159,7 +4591,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4171,7 +4603,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[41]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4184,7 +4616,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{41}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetWithdrawalResponse) GetPosition() *Position {
@@ -4292,7 +4724,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4304,7 +4736,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[42]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4317,7 +4749,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{42}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Payout) GetNumber() uint64 {
@@ -4363,7 +4795,7 @@ type Sale struct {
 
 func (x *Sale) Reset() {
 	*x = Sale{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4375,7 +4807,7 @@ func (x *Sale) String() string {
 func (*Sale) ProtoMessage() {}
 
 func (x *Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[43]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4388,7 +4820,7 @@ func (x *Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sale.ProtoReflect.Descriptor instead.
 func (*Sale) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{43}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Sale) GetBuyer() string {
@@ -4423,7 +4855,7 @@ type QuoteWithdrawalRequest struct {
 
 func (x *QuoteWithdrawalRequest) Reset() {
 	*x = QuoteWithdrawalRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +4867,7 @@ func (x *QuoteWithdrawalRequest) String() string {
 func (*QuoteWithdrawalRequest) ProtoMessage() {}
 
 func (x *QuoteWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[44]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4880,7 @@ func (x *QuoteWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*QuoteWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{44}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *QuoteWithdrawalRequest) GetAsset() uint32 {
@@ -4488,7 +4920,7 @@ type QuoteWithdrawalResponse struct {
 
 func (x *QuoteWithdrawalResponse) Reset() {
 	*x = QuoteWithdrawalResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4500,7 +4932,7 @@ func (x *QuoteWithdrawalResponse) String() string {
 func (*QuoteWithdrawalResponse) ProtoMessage() {}
 
 func (x *QuoteWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[45]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4513,7 +4945,7 @@ func (x *QuoteWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*QuoteWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{45}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *QuoteWithdrawalResponse) GetPosition() *Position {
@@ -4565,7 +4997,7 @@ type WithdrawalQuote struct {
 
 func (x *WithdrawalQuote) Reset() {
 	*x = WithdrawalQuote{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4577,7 +5009,7 @@ func (x *WithdrawalQuote) String() string {
 func (*WithdrawalQuote) ProtoMessage() {}
 
 func (x *WithdrawalQuote) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[46]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4590,7 +5022,7 @@ func (x *WithdrawalQuote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalQuote.ProtoReflect.Descriptor instead.
 func (*WithdrawalQuote) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{46}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *WithdrawalQuote) GetProvider() string {
@@ -4625,7 +5057,7 @@ type OfferSaleRequest struct {
 
 func (x *OfferSaleRequest) Reset() {
 	*x = OfferSaleRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4637,7 +5069,7 @@ func (x *OfferSaleRequest) String() string {
 func (*OfferSaleRequest) ProtoMessage() {}
 
 func (x *OfferSaleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[47]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4650,7 +5082,7 @@ func (x *OfferSaleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferSaleRequest.ProtoReflect.Descriptor instead.
 func (*OfferSaleRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{47}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *OfferSaleRequest) GetSale() []byte {
@@ -4683,7 +5115,7 @@ type OfferSaleResponse struct {
 
 func (x *OfferSaleResponse) Reset() {
 	*x = OfferSaleResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4695,7 +5127,7 @@ func (x *OfferSaleResponse) String() string {
 func (*OfferSaleResponse) ProtoMessage() {}
 
 func (x *OfferSaleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[48]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4708,7 +5140,7 @@ func (x *OfferSaleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferSaleResponse.ProtoReflect.Descriptor instead.
 func (*OfferSaleResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{48}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *OfferSaleResponse) GetPosition() *Position {
@@ -4761,7 +5193,7 @@ type ProviderTerms struct {
 
 func (x *ProviderTerms) Reset() {
 	*x = ProviderTerms{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4773,7 +5205,7 @@ func (x *ProviderTerms) String() string {
 func (*ProviderTerms) ProtoMessage() {}
 
 func (x *ProviderTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[49]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4786,7 +5218,7 @@ func (x *ProviderTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProviderTerms.ProtoReflect.Descriptor instead.
 func (*ProviderTerms) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{49}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ProviderTerms) GetHeight() uint64 {
@@ -4822,7 +5254,7 @@ type ProviderAsset struct {
 
 func (x *ProviderAsset) Reset() {
 	*x = ProviderAsset{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4834,7 +5266,7 @@ func (x *ProviderAsset) String() string {
 func (*ProviderAsset) ProtoMessage() {}
 
 func (x *ProviderAsset) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[50]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4847,7 +5279,7 @@ func (x *ProviderAsset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProviderAsset.ProtoReflect.Descriptor instead.
 func (*ProviderAsset) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{50}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ProviderAsset) GetAsset() uint32 {
@@ -4885,7 +5317,7 @@ type PostTermsRequest struct {
 
 func (x *PostTermsRequest) Reset() {
 	*x = PostTermsRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4897,7 +5329,7 @@ func (x *PostTermsRequest) String() string {
 func (*PostTermsRequest) ProtoMessage() {}
 
 func (x *PostTermsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[51]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4910,7 +5342,7 @@ func (x *PostTermsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostTermsRequest.ProtoReflect.Descriptor instead.
 func (*PostTermsRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{51}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *PostTermsRequest) GetProvider() []byte {
@@ -4944,7 +5376,7 @@ type PostTermsResponse struct {
 
 func (x *PostTermsResponse) Reset() {
 	*x = PostTermsResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4956,7 +5388,7 @@ func (x *PostTermsResponse) String() string {
 func (*PostTermsResponse) ProtoMessage() {}
 
 func (x *PostTermsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[52]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4969,7 +5401,7 @@ func (x *PostTermsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostTermsResponse.ProtoReflect.Descriptor instead.
 func (*PostTermsResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{52}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PostTermsResponse) GetSales() [][]byte {
@@ -4993,7 +5425,7 @@ type CheckPurchaseRequest struct {
 
 func (x *CheckPurchaseRequest) Reset() {
 	*x = CheckPurchaseRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5005,7 +5437,7 @@ func (x *CheckPurchaseRequest) String() string {
 func (*CheckPurchaseRequest) ProtoMessage() {}
 
 func (x *CheckPurchaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[53]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5018,7 +5450,7 @@ func (x *CheckPurchaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPurchaseRequest.ProtoReflect.Descriptor instead.
 func (*CheckPurchaseRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{53}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CheckPurchaseRequest) GetBuyer() []byte {
@@ -5065,7 +5497,7 @@ type CheckPurchaseResponse struct {
 
 func (x *CheckPurchaseResponse) Reset() {
 	*x = CheckPurchaseResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5077,7 +5509,7 @@ func (x *CheckPurchaseResponse) String() string {
 func (*CheckPurchaseResponse) ProtoMessage() {}
 
 func (x *CheckPurchaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[54]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5090,7 +5522,7 @@ func (x *CheckPurchaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPurchaseResponse.ProtoReflect.Descriptor instead.
 func (*CheckPurchaseResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{54}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CheckPurchaseResponse) GetHeight() uint64 {
@@ -5160,7 +5592,7 @@ type ProviderFunds struct {
 
 func (x *ProviderFunds) Reset() {
 	*x = ProviderFunds{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5172,7 +5604,7 @@ func (x *ProviderFunds) String() string {
 func (*ProviderFunds) ProtoMessage() {}
 
 func (x *ProviderFunds) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[55]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5185,7 +5617,7 @@ func (x *ProviderFunds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProviderFunds.ProtoReflect.Descriptor instead.
 func (*ProviderFunds) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{55}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ProviderFunds) GetBalance() uint64 {
@@ -5213,7 +5645,7 @@ type ProveBalanceRequest struct {
 
 func (x *ProveBalanceRequest) Reset() {
 	*x = ProveBalanceRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5225,7 +5657,7 @@ func (x *ProveBalanceRequest) String() string {
 func (*ProveBalanceRequest) ProtoMessage() {}
 
 func (x *ProveBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[56]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5238,7 +5670,7 @@ func (x *ProveBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveBalanceRequest.ProtoReflect.Descriptor instead.
 func (*ProveBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{56}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ProveBalanceRequest) GetAccount() uint64 {
@@ -5281,7 +5713,7 @@ type ProveBalanceResponse struct {
 
 func (x *ProveBalanceResponse) Reset() {
 	*x = ProveBalanceResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5293,7 +5725,7 @@ func (x *ProveBalanceResponse) String() string {
 func (*ProveBalanceResponse) ProtoMessage() {}
 
 func (x *ProveBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[57]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5306,7 +5738,7 @@ func (x *ProveBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveBalanceResponse.ProtoReflect.Descriptor instead.
 func (*ProveBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{57}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ProveBalanceResponse) GetPosition() *Position {
@@ -5373,7 +5805,7 @@ type CellProof struct {
 
 func (x *CellProof) Reset() {
 	*x = CellProof{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5385,7 +5817,7 @@ func (x *CellProof) String() string {
 func (*CellProof) ProtoMessage() {}
 
 func (x *CellProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[58]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5398,7 +5830,7 @@ func (x *CellProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellProof.ProtoReflect.Descriptor instead.
 func (*CellProof) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{58}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CellProof) GetIndex() uint64 {
@@ -5443,7 +5875,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5455,7 +5887,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[59]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5468,7 +5900,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{59}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetTransactionRequest) GetBy() isGetTransactionRequest_By {
@@ -5576,7 +6008,7 @@ type KeySequence struct {
 
 func (x *KeySequence) Reset() {
 	*x = KeySequence{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5588,7 +6020,7 @@ func (x *KeySequence) String() string {
 func (*KeySequence) ProtoMessage() {}
 
 func (x *KeySequence) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[60]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5601,7 +6033,7 @@ func (x *KeySequence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySequence.ProtoReflect.Descriptor instead.
 func (*KeySequence) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{60}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *KeySequence) GetKey() uint64 {
@@ -5640,7 +6072,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5652,7 +6084,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[61]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5665,7 +6097,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{61}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetTransactionResponse) GetPosition() *Position {
@@ -5731,7 +6163,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5743,7 +6175,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[62]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5756,7 +6188,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{62}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Transaction) GetNumber() uint64 {
@@ -5855,14 +6287,21 @@ type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// transfer, place_order, replace, cancel, cancel_all, withdraw, open_account, add_key, grant, revoke_key, sweep, deposit,
 	// revoke_public_key, keep_key, revoke_other_keys, revoke_grants, cancel_after, remove_ended, collect_fees, hold_trading, resume_trading,
-	// add_paying_key, approve, use_approval, guard or unguard.
+	// add_paying_key, approve, use_approval, guard, unguard, earmark, release_earmark or return_earmark.
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// `ok`, or one of the other GetChainResponse.outcome_names.
 	Outcome string `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	Asset   uint32 `protobuf:"varint,3,opt,name=asset,proto3" json:"asset,omitempty"`
 	Amount  uint64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
-	// The account that receives a transfer or the fees of a set_fees, or whose order a remove_ended names.
+	// The account that receives a transfer, an earmark or the fees of a set_fees, or whose order a remove_ended names.
 	To uint64 `protobuf:"varint,5,opt,name=to,proto3" json:"to,omitempty"`
+	// An earmark's.
+	Arbiter *uint64 `protobuf:"varint,60,opt,name=arbiter,proto3,oneof" json:"arbiter,omitempty"`
+	// Whose earmark a release_earmark or a return_earmark names, and what it says remains of that.
+	Payer     *uint64 `protobuf:"varint,61,opt,name=payer,proto3,oneof" json:"payer,omitempty"`
+	Remaining uint64  `protobuf:"varint,62,opt,name=remaining,proto3" json:"remaining,omitempty"`
+	// Set if it made, released or returned one: the earmark afterwards.
+	Earmark *Earmark `protobuf:"bytes,63,opt,name=earmark,proto3" json:"earmark,omitempty"`
 	// The rates of a set_fees, in millionths of a trade's quote amount.
 	MakerRate uint32    `protobuf:"varint,42,opt,name=maker_rate,json=makerRate,proto3" json:"maker_rate,omitempty"`
 	TakerRate uint32    `protobuf:"varint,43,opt,name=taker_rate,json=takerRate,proto3" json:"taker_rate,omitempty"`
@@ -5873,7 +6312,7 @@ type Operation struct {
 	OrderId   uint32    `protobuf:"varint,10,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
 	// gtc (good till cancelled), ioc (immediate or cancel), fok (fill or kill) or post_only.
 	TimeInForce string `protobuf:"bytes,11,opt,name=time_in_force,json=timeInForce,proto3" json:"time_in_force,omitempty"`
-	// The last block of an order, a cancel_after or an approve, or 0 for none.
+	// The last block of an order, a cancel_after, an approve or an earmark, or 0 for none.
 	LastBlock uint64 `protobuf:"varint,40,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
 	// A market order's limit on slippage, in basis points.
 	Slippage *uint32 `protobuf:"varint,41,opt,name=slippage,proto3,oneof" json:"slippage,omitempty"`
@@ -5890,7 +6329,7 @@ type Operation struct {
 	StepHash string `protobuf:"bytes,50,opt,name=step_hash,json=stepHash,proto3" json:"step_hash,omitempty"`
 	// The number of a use_approval's step.
 	Step uint64 `protobuf:"varint,51,opt,name=step,proto3" json:"step,omitempty"`
-	// A transfer's reference: the payer's text if that is up to 36 characters of
+	// A transfer's or an earmark's reference: the payer's text if that is up to 36 characters of
 	// printable ASCII, or else `sha256:` and the first 32 hex digits of its hash.
 	Reference string `protobuf:"bytes,19,opt,name=reference,proto3" json:"reference,omitempty"`
 	// A transfer's aliases, each read as a little-endian number, and how many of the chain's references they were not compared with.
@@ -5909,7 +6348,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5921,7 +6360,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[63]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5934,7 +6373,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{63}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Operation) GetKind() string {
@@ -5970,6 +6409,34 @@ func (x *Operation) GetTo() uint64 {
 		return x.To
 	}
 	return 0
+}
+
+func (x *Operation) GetArbiter() uint64 {
+	if x != nil && x.Arbiter != nil {
+		return *x.Arbiter
+	}
+	return 0
+}
+
+func (x *Operation) GetPayer() uint64 {
+	if x != nil && x.Payer != nil {
+		return *x.Payer
+	}
+	return 0
+}
+
+func (x *Operation) GetRemaining() uint64 {
+	if x != nil {
+		return x.Remaining
+	}
+	return 0
+}
+
+func (x *Operation) GetEarmark() *Earmark {
+	if x != nil {
+		return x.Earmark
+	}
+	return nil
 }
 
 func (x *Operation) GetMakerRate() uint32 {
@@ -6173,7 +6640,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6185,7 +6652,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[64]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6198,7 +6665,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{64}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Trade) GetTransaction() uint64 {
@@ -6326,7 +6793,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6338,7 +6805,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[65]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6351,7 +6818,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{65}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *GetStatementRequest) GetAccount() uint64 {
@@ -6444,7 +6911,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6456,7 +6923,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[66]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6469,7 +6936,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{66}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GetStatementResponse) GetPosition() *Position {
@@ -6559,7 +7026,7 @@ type AssetAmount struct {
 
 func (x *AssetAmount) Reset() {
 	*x = AssetAmount{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6571,7 +7038,7 @@ func (x *AssetAmount) String() string {
 func (*AssetAmount) ProtoMessage() {}
 
 func (x *AssetAmount) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[67]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6584,7 +7051,7 @@ func (x *AssetAmount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetAmount.ProtoReflect.Descriptor instead.
 func (*AssetAmount) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{67}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *AssetAmount) GetAsset() uint32 {
@@ -6610,10 +7077,11 @@ type StatementLine struct {
 	// The block's time, in milliseconds since 1970.
 	TimeMs        int64  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	TransactionId string `protobuf:"bytes,5,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
-	// transfer, trade, deposit, withdrawal, fee or trading_fee.
+	// transfer, trade, deposit, withdrawal, fee or trading_fee. An earmark's release is a transfer to its payer and its payee.
+	// Its other steps are notes, which move no money and have no counterparty or reference: earmark, return, and for its arbiter, release.
 	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	Asset  uint32 `protobuf:"varint,7,opt,name=asset,proto3" json:"asset,omitempty"`
-	// One of these is 0.
+	// One of these is 0, and in a note both are.
 	Credit uint64 `protobuf:"varint,8,opt,name=credit,proto3" json:"credit,omitempty"`
 	Debit  uint64 `protobuf:"varint,9,opt,name=debit,proto3" json:"debit,omitempty"`
 	// Available plus held, after this line.
@@ -6627,14 +7095,17 @@ type StatementLine struct {
 	// The key that signed the transaction, if that is one of this account's.
 	Signer *uint64 `protobuf:"varint,14,opt,name=signer,proto3,oneof" json:"signer,omitempty"`
 	// The key whose approval it used.
-	Approver      *uint64 `protobuf:"varint,15,opt,name=approver,proto3,oneof" json:"approver,omitempty"`
+	Approver *uint64 `protobuf:"varint,15,opt,name=approver,proto3,oneof" json:"approver,omitempty"`
+	// Set in a release and in a note: the earmark after that step, and the amount that was set aside, released or returned.
+	Earmark       *Earmark `protobuf:"bytes,16,opt,name=earmark,proto3" json:"earmark,omitempty"`
+	EarmarkStep   uint64   `protobuf:"varint,17,opt,name=earmark_step,json=earmarkStep,proto3" json:"earmark_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6646,7 +7117,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[68]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6659,7 +7130,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{68}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *StatementLine) GetTransaction() uint64 {
@@ -6767,6 +7238,20 @@ func (x *StatementLine) GetApprover() uint64 {
 	return 0
 }
 
+func (x *StatementLine) GetEarmark() *Earmark {
+	if x != nil {
+		return x.Earmark
+	}
+	return nil
+}
+
+func (x *StatementLine) GetEarmarkStep() uint64 {
+	if x != nil {
+		return x.EarmarkStep
+	}
+	return 0
+}
+
 // One account's side of a trade.
 type Fill struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -6786,7 +7271,7 @@ type Fill struct {
 
 func (x *Fill) Reset() {
 	*x = Fill{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6798,7 +7283,7 @@ func (x *Fill) String() string {
 func (*Fill) ProtoMessage() {}
 
 func (x *Fill) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[69]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6811,7 +7296,7 @@ func (x *Fill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fill.ProtoReflect.Descriptor instead.
 func (*Fill) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{69}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Fill) GetTradeId() string {
@@ -6899,7 +7384,7 @@ type ListTradesRequest struct {
 
 func (x *ListTradesRequest) Reset() {
 	*x = ListTradesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6911,7 +7396,7 @@ func (x *ListTradesRequest) String() string {
 func (*ListTradesRequest) ProtoMessage() {}
 
 func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[70]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6924,7 +7409,7 @@ func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesRequest.ProtoReflect.Descriptor instead.
 func (*ListTradesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{70}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListTradesRequest) GetMarket() uint32 {
@@ -7014,7 +7499,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7026,7 +7511,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[71]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7039,7 +7524,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{71}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListTradesResponse) GetPosition() *Position {
@@ -7101,7 +7586,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7113,7 +7598,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[72]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7126,7 +7611,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{72}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *GetOrderRequest) GetAccount() uint64 {
@@ -7196,7 +7681,7 @@ type GetOrderResponse struct {
 
 func (x *GetOrderResponse) Reset() {
 	*x = GetOrderResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7208,7 +7693,7 @@ func (x *GetOrderResponse) String() string {
 func (*GetOrderResponse) ProtoMessage() {}
 
 func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[73]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7221,7 +7706,7 @@ func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
 func (*GetOrderResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{73}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *GetOrderResponse) GetPosition() *Position {
@@ -7307,7 +7792,7 @@ type Candle struct {
 
 func (x *Candle) Reset() {
 	*x = Candle{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7319,7 +7804,7 @@ func (x *Candle) String() string {
 func (*Candle) ProtoMessage() {}
 
 func (x *Candle) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[74]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7332,7 +7817,7 @@ func (x *Candle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candle.ProtoReflect.Descriptor instead.
 func (*Candle) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{74}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Candle) GetTimeMs() int64 {
@@ -7411,7 +7896,7 @@ type ListCandlesRequest struct {
 
 func (x *ListCandlesRequest) Reset() {
 	*x = ListCandlesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7423,7 +7908,7 @@ func (x *ListCandlesRequest) String() string {
 func (*ListCandlesRequest) ProtoMessage() {}
 
 func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[75]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7436,7 +7921,7 @@ func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesRequest.ProtoReflect.Descriptor instead.
 func (*ListCandlesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{75}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ListCandlesRequest) GetMarket() uint32 {
@@ -7507,7 +7992,7 @@ type ListCandlesResponse struct {
 
 func (x *ListCandlesResponse) Reset() {
 	*x = ListCandlesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7519,7 +8004,7 @@ func (x *ListCandlesResponse) String() string {
 func (*ListCandlesResponse) ProtoMessage() {}
 
 func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[76]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7532,7 +8017,7 @@ func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesResponse.ProtoReflect.Descriptor instead.
 func (*ListCandlesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{76}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListCandlesResponse) GetPosition() *Position {
@@ -7597,7 +8082,7 @@ type ListTickersRequest struct {
 
 func (x *ListTickersRequest) Reset() {
 	*x = ListTickersRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7609,7 +8094,7 @@ func (x *ListTickersRequest) String() string {
 func (*ListTickersRequest) ProtoMessage() {}
 
 func (x *ListTickersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[77]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7622,7 +8107,7 @@ func (x *ListTickersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTickersRequest.ProtoReflect.Descriptor instead.
 func (*ListTickersRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{77}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListTickersRequest) GetAtLeast() *Position {
@@ -7662,7 +8147,7 @@ type ListTickersResponse struct {
 
 func (x *ListTickersResponse) Reset() {
 	*x = ListTickersResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7674,7 +8159,7 @@ func (x *ListTickersResponse) String() string {
 func (*ListTickersResponse) ProtoMessage() {}
 
 func (x *ListTickersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[78]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7687,7 +8172,7 @@ func (x *ListTickersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTickersResponse.ProtoReflect.Descriptor instead.
 func (*ListTickersResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{78}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ListTickersResponse) GetPosition() *Position {
@@ -7742,7 +8227,7 @@ type Ticker struct {
 
 func (x *Ticker) Reset() {
 	*x = Ticker{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7754,7 +8239,7 @@ func (x *Ticker) String() string {
 func (*Ticker) ProtoMessage() {}
 
 func (x *Ticker) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[79]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7767,7 +8252,7 @@ func (x *Ticker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticker.ProtoReflect.Descriptor instead.
 func (*Ticker) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{79}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Ticker) GetMarket() uint32 {
@@ -7825,7 +8310,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7837,7 +8322,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[80]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7850,7 +8335,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{80}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListBlocksRequest) GetFrom() uint64 {
@@ -7886,7 +8371,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7898,7 +8383,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[81]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7911,7 +8396,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{81}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ListBlocksResponse) GetPosition() *Position {
@@ -7975,7 +8460,7 @@ type BlockSummary struct {
 
 func (x *BlockSummary) Reset() {
 	*x = BlockSummary{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7987,7 +8472,7 @@ func (x *BlockSummary) String() string {
 func (*BlockSummary) ProtoMessage() {}
 
 func (x *BlockSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[82]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8000,7 +8485,7 @@ func (x *BlockSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockSummary.ProtoReflect.Descriptor instead.
 func (*BlockSummary) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{82}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *BlockSummary) GetHeight() uint64 {
@@ -8158,7 +8643,7 @@ type BlockClock struct {
 
 func (x *BlockClock) Reset() {
 	*x = BlockClock{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8170,7 +8655,7 @@ func (x *BlockClock) String() string {
 func (*BlockClock) ProtoMessage() {}
 
 func (x *BlockClock) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[83]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8183,7 +8668,7 @@ func (x *BlockClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockClock.ProtoReflect.Descriptor instead.
 func (*BlockClock) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{83}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *BlockClock) GetTransaction() uint64 {
@@ -8228,7 +8713,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8240,7 +8725,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[84]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8253,7 +8738,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{84}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ListBatchesRequest) GetFrom() uint64 {
@@ -8315,7 +8800,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8327,7 +8812,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[85]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8340,7 +8825,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{85}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ListBatchesResponse) GetPosition() *Position {
@@ -8418,7 +8903,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8430,7 +8915,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[86]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8443,7 +8928,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{86}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Batch) GetNumber() uint64 {
@@ -8603,7 +9088,7 @@ type RootClaim struct {
 
 func (x *RootClaim) Reset() {
 	*x = RootClaim{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8615,7 +9100,7 @@ func (x *RootClaim) String() string {
 func (*RootClaim) ProtoMessage() {}
 
 func (x *RootClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[87]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8628,7 +9113,7 @@ func (x *RootClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootClaim.ProtoReflect.Descriptor instead.
 func (*RootClaim) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{87}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *RootClaim) GetRoot() string {
@@ -8694,7 +9179,7 @@ type GetDisputeRequest struct {
 
 func (x *GetDisputeRequest) Reset() {
 	*x = GetDisputeRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8706,7 +9191,7 @@ func (x *GetDisputeRequest) String() string {
 func (*GetDisputeRequest) ProtoMessage() {}
 
 func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[88]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8719,7 +9204,7 @@ func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeRequest.ProtoReflect.Descriptor instead.
 func (*GetDisputeRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{88}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *GetDisputeRequest) GetBatch() uint64 {
@@ -8790,7 +9275,7 @@ type GetDisputeResponse struct {
 
 func (x *GetDisputeResponse) Reset() {
 	*x = GetDisputeResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8802,7 +9287,7 @@ func (x *GetDisputeResponse) String() string {
 func (*GetDisputeResponse) ProtoMessage() {}
 
 func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[89]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8815,7 +9300,7 @@ func (x *GetDisputeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeResponse.ProtoReflect.Descriptor instead.
 func (*GetDisputeResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{89}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *GetDisputeResponse) GetPosition() *Position {
@@ -8983,7 +9468,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8995,7 +9480,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[90]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9008,7 +9493,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{90}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -9073,7 +9558,7 @@ type Rival struct {
 
 func (x *Rival) Reset() {
 	*x = Rival{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9085,7 +9570,7 @@ func (x *Rival) String() string {
 func (*Rival) ProtoMessage() {}
 
 func (x *Rival) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[91]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9098,7 +9583,7 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rival.ProtoReflect.Descriptor instead.
 func (*Rival) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{91}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Rival) GetStake() uint64 {
@@ -9232,7 +9717,7 @@ type Duel struct {
 
 func (x *Duel) Reset() {
 	*x = Duel{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9244,7 +9729,7 @@ func (x *Duel) String() string {
 func (*Duel) ProtoMessage() {}
 
 func (x *Duel) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[92]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9257,7 +9742,7 @@ func (x *Duel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duel.ProtoReflect.Descriptor instead.
 func (*Duel) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{92}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Duel) GetNumber() uint64 {
@@ -9394,7 +9879,7 @@ type Narrowing struct {
 
 func (x *Narrowing) Reset() {
 	*x = Narrowing{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9406,7 +9891,7 @@ func (x *Narrowing) String() string {
 func (*Narrowing) ProtoMessage() {}
 
 func (x *Narrowing) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[93]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9419,7 +9904,7 @@ func (x *Narrowing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Narrowing.ProtoReflect.Descriptor instead.
 func (*Narrowing) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{93}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Narrowing) GetHeight() uint64 {
@@ -9483,7 +9968,7 @@ type DecidingStep struct {
 
 func (x *DecidingStep) Reset() {
 	*x = DecidingStep{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9495,7 +9980,7 @@ func (x *DecidingStep) String() string {
 func (*DecidingStep) ProtoMessage() {}
 
 func (x *DecidingStep) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[94]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9508,7 +9993,7 @@ func (x *DecidingStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidingStep.ProtoReflect.Descriptor instead.
 func (*DecidingStep) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{94}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *DecidingStep) GetPosition() uint64 {
@@ -9597,7 +10082,7 @@ type GetEscrowRequest struct {
 
 func (x *GetEscrowRequest) Reset() {
 	*x = GetEscrowRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9609,7 +10094,7 @@ func (x *GetEscrowRequest) String() string {
 func (*GetEscrowRequest) ProtoMessage() {}
 
 func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[95]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9622,7 +10107,7 @@ func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowRequest.ProtoReflect.Descriptor instead.
 func (*GetEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{95}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *GetEscrowRequest) GetAtLeast() *Position {
@@ -9647,7 +10132,7 @@ type GetEscrowResponse struct {
 
 func (x *GetEscrowResponse) Reset() {
 	*x = GetEscrowResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9659,7 +10144,7 @@ func (x *GetEscrowResponse) String() string {
 func (*GetEscrowResponse) ProtoMessage() {}
 
 func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[96]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9672,7 +10157,7 @@ func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowResponse.ProtoReflect.Descriptor instead.
 func (*GetEscrowResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{96}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *GetEscrowResponse) GetPosition() *Position {
@@ -9730,7 +10215,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[97]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9742,7 +10227,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[97]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9755,7 +10240,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{97}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *Escrow) GetAsset() uint32 {
@@ -9801,7 +10286,7 @@ type WatchTransactionsRequest struct {
 
 func (x *WatchTransactionsRequest) Reset() {
 	*x = WatchTransactionsRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[98]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9813,7 +10298,7 @@ func (x *WatchTransactionsRequest) String() string {
 func (*WatchTransactionsRequest) ProtoMessage() {}
 
 func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[98]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9826,7 +10311,7 @@ func (x *WatchTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{98}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *WatchTransactionsRequest) GetFrom() uint64 {
@@ -9866,7 +10351,7 @@ type WatchTransactionsResponse struct {
 
 func (x *WatchTransactionsResponse) Reset() {
 	*x = WatchTransactionsResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[99]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9878,7 +10363,7 @@ func (x *WatchTransactionsResponse) String() string {
 func (*WatchTransactionsResponse) ProtoMessage() {}
 
 func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[99]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9891,7 +10376,7 @@ func (x *WatchTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*WatchTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{99}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *WatchTransactionsResponse) GetNext() uint64 {
@@ -9941,7 +10426,7 @@ type WatchOutcomesRequest struct {
 
 func (x *WatchOutcomesRequest) Reset() {
 	*x = WatchOutcomesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[100]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9953,7 +10438,7 @@ func (x *WatchOutcomesRequest) String() string {
 func (*WatchOutcomesRequest) ProtoMessage() {}
 
 func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[100]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9966,7 +10451,7 @@ func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{100}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *WatchOutcomesRequest) GetFrom() uint64 {
@@ -10022,7 +10507,7 @@ type WatchOutcomesResponse struct {
 
 func (x *WatchOutcomesResponse) Reset() {
 	*x = WatchOutcomesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[101]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10034,7 +10519,7 @@ func (x *WatchOutcomesResponse) String() string {
 func (*WatchOutcomesResponse) ProtoMessage() {}
 
 func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[101]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10047,7 +10532,7 @@ func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{101}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *WatchOutcomesResponse) GetNext() uint64 {
@@ -10161,7 +10646,7 @@ type WatchTradesRequest struct {
 
 func (x *WatchTradesRequest) Reset() {
 	*x = WatchTradesRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[102]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10173,7 +10658,7 @@ func (x *WatchTradesRequest) String() string {
 func (*WatchTradesRequest) ProtoMessage() {}
 
 func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[102]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10186,7 +10671,7 @@ func (x *WatchTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesRequest.ProtoReflect.Descriptor instead.
 func (*WatchTradesRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{102}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *WatchTradesRequest) GetFrom() uint64 {
@@ -10230,7 +10715,7 @@ type WatchTradesResponse struct {
 
 func (x *WatchTradesResponse) Reset() {
 	*x = WatchTradesResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[103]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10242,7 +10727,7 @@ func (x *WatchTradesResponse) String() string {
 func (*WatchTradesResponse) ProtoMessage() {}
 
 func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[103]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10255,7 +10740,7 @@ func (x *WatchTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTradesResponse.ProtoReflect.Descriptor instead.
 func (*WatchTradesResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{103}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *WatchTradesResponse) GetNext() uint64 {
@@ -10307,7 +10792,7 @@ type WatchOrdersRequest struct {
 
 func (x *WatchOrdersRequest) Reset() {
 	*x = WatchOrdersRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[104]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10319,7 +10804,7 @@ func (x *WatchOrdersRequest) String() string {
 func (*WatchOrdersRequest) ProtoMessage() {}
 
 func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[104]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10332,7 +10817,7 @@ func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersRequest.ProtoReflect.Descriptor instead.
 func (*WatchOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{104}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *WatchOrdersRequest) GetFrom() uint64 {
@@ -10381,7 +10866,7 @@ type WatchOrdersResponse struct {
 
 func (x *WatchOrdersResponse) Reset() {
 	*x = WatchOrdersResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[105]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10393,7 +10878,7 @@ func (x *WatchOrdersResponse) String() string {
 func (*WatchOrdersResponse) ProtoMessage() {}
 
 func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[105]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10406,7 +10891,7 @@ func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersResponse.ProtoReflect.Descriptor instead.
 func (*WatchOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{105}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *WatchOrdersResponse) GetNext() uint64 {
@@ -10467,7 +10952,7 @@ type WatchBookRequest struct {
 
 func (x *WatchBookRequest) Reset() {
 	*x = WatchBookRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[106]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10479,7 +10964,7 @@ func (x *WatchBookRequest) String() string {
 func (*WatchBookRequest) ProtoMessage() {}
 
 func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[106]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10492,7 +10977,7 @@ func (x *WatchBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookRequest.ProtoReflect.Descriptor instead.
 func (*WatchBookRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{106}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *WatchBookRequest) GetFrom() uint64 {
@@ -10546,7 +11031,7 @@ type WatchBookResponse struct {
 
 func (x *WatchBookResponse) Reset() {
 	*x = WatchBookResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[107]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10558,7 +11043,7 @@ func (x *WatchBookResponse) String() string {
 func (*WatchBookResponse) ProtoMessage() {}
 
 func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[107]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10571,7 +11056,7 @@ func (x *WatchBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBookResponse.ProtoReflect.Descriptor instead.
 func (*WatchBookResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{107}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *WatchBookResponse) GetNext() uint64 {
@@ -10628,7 +11113,7 @@ type LevelChange struct {
 
 func (x *LevelChange) Reset() {
 	*x = LevelChange{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[108]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10640,7 +11125,7 @@ func (x *LevelChange) String() string {
 func (*LevelChange) ProtoMessage() {}
 
 func (x *LevelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[108]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10653,7 +11138,7 @@ func (x *LevelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LevelChange.ProtoReflect.Descriptor instead.
 func (*LevelChange) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{108}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *LevelChange) GetSide() OrderSide {
@@ -10688,7 +11173,7 @@ type WatchPaymentsRequest struct {
 
 func (x *WatchPaymentsRequest) Reset() {
 	*x = WatchPaymentsRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[109]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10700,7 +11185,7 @@ func (x *WatchPaymentsRequest) String() string {
 func (*WatchPaymentsRequest) ProtoMessage() {}
 
 func (x *WatchPaymentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[109]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10713,7 +11198,7 @@ func (x *WatchPaymentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPaymentsRequest.ProtoReflect.Descriptor instead.
 func (*WatchPaymentsRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{109}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *WatchPaymentsRequest) GetFrom() uint64 {
@@ -10742,7 +11227,7 @@ type WatchPaymentsResponse struct {
 	Next      uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
 	Height    uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	Freshness *Freshness             `protobuf:"bytes,3,opt,name=freshness,proto3" json:"freshness,omitempty"`
-	// Transfers, deposits, withdrawals and fees, other than trading fees.
+	// Transfers, deposits, withdrawals, notes of earmarks, and fees other than trading fees.
 	Lines         []*StatementLine `protobuf:"bytes,4,rep,name=lines,proto3" json:"lines,omitempty"`
 	SigningId     string           `protobuf:"bytes,5,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -10751,7 +11236,7 @@ type WatchPaymentsResponse struct {
 
 func (x *WatchPaymentsResponse) Reset() {
 	*x = WatchPaymentsResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[110]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10763,7 +11248,7 @@ func (x *WatchPaymentsResponse) String() string {
 func (*WatchPaymentsResponse) ProtoMessage() {}
 
 func (x *WatchPaymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[110]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10776,7 +11261,7 @@ func (x *WatchPaymentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPaymentsResponse.ProtoReflect.Descriptor instead.
 func (*WatchPaymentsResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{110}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *WatchPaymentsResponse) GetNext() uint64 {
@@ -10830,7 +11315,7 @@ type WatchBlocksRequest struct {
 
 func (x *WatchBlocksRequest) Reset() {
 	*x = WatchBlocksRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[111]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10842,7 +11327,7 @@ func (x *WatchBlocksRequest) String() string {
 func (*WatchBlocksRequest) ProtoMessage() {}
 
 func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[111]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10855,7 +11340,7 @@ func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksRequest.ProtoReflect.Descriptor instead.
 func (*WatchBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{111}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *WatchBlocksRequest) GetAfterHeight() uint64 {
@@ -10918,7 +11403,7 @@ type WatchBlocksResponse struct {
 
 func (x *WatchBlocksResponse) Reset() {
 	*x = WatchBlocksResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[112]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10930,7 +11415,7 @@ func (x *WatchBlocksResponse) String() string {
 func (*WatchBlocksResponse) ProtoMessage() {}
 
 func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[112]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10943,7 +11428,7 @@ func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksResponse.ProtoReflect.Descriptor instead.
 func (*WatchBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{112}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *WatchBlocksResponse) GetNext() uint64 {
@@ -11049,7 +11534,7 @@ type BlockEvents struct {
 
 func (x *BlockEvents) Reset() {
 	*x = BlockEvents{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[113]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11061,7 +11546,7 @@ func (x *BlockEvents) String() string {
 func (*BlockEvents) ProtoMessage() {}
 
 func (x *BlockEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[113]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11074,7 +11559,7 @@ func (x *BlockEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockEvents.ProtoReflect.Descriptor instead.
 func (*BlockEvents) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{113}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *BlockEvents) GetTrades() []*Trade {
@@ -11102,7 +11587,7 @@ type EncodedAccountEvents struct {
 
 func (x *EncodedAccountEvents) Reset() {
 	*x = EncodedAccountEvents{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[114]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11114,7 +11599,7 @@ func (x *EncodedAccountEvents) String() string {
 func (*EncodedAccountEvents) ProtoMessage() {}
 
 func (x *EncodedAccountEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[114]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11127,7 +11612,7 @@ func (x *EncodedAccountEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedAccountEvents.ProtoReflect.Descriptor instead.
 func (*EncodedAccountEvents) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{114}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *EncodedAccountEvents) GetAccount() uint64 {
@@ -11156,7 +11641,7 @@ type AccountEvents struct {
 
 func (x *AccountEvents) Reset() {
 	*x = AccountEvents{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[115]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11168,7 +11653,7 @@ func (x *AccountEvents) String() string {
 func (*AccountEvents) ProtoMessage() {}
 
 func (x *AccountEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[115]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11181,7 +11666,7 @@ func (x *AccountEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountEvents.ProtoReflect.Descriptor instead.
 func (*AccountEvents) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{115}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *AccountEvents) GetOrderEvents() []*OrderEvent {
@@ -11208,7 +11693,7 @@ type BookChanges struct {
 
 func (x *BookChanges) Reset() {
 	*x = BookChanges{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[116]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11220,7 +11705,7 @@ func (x *BookChanges) String() string {
 func (*BookChanges) ProtoMessage() {}
 
 func (x *BookChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[116]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11233,7 +11718,7 @@ func (x *BookChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookChanges.ProtoReflect.Descriptor instead.
 func (*BookChanges) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{116}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *BookChanges) GetMarket() uint32 {
@@ -11263,7 +11748,7 @@ type MarketCandle struct {
 
 func (x *MarketCandle) Reset() {
 	*x = MarketCandle{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[117]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11275,7 +11760,7 @@ func (x *MarketCandle) String() string {
 func (*MarketCandle) ProtoMessage() {}
 
 func (x *MarketCandle) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[117]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11288,7 +11773,7 @@ func (x *MarketCandle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketCandle.ProtoReflect.Descriptor instead.
 func (*MarketCandle) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{117}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *MarketCandle) GetMarket() uint32 {
@@ -11322,7 +11807,7 @@ type DownloadSnapshotRequest struct {
 
 func (x *DownloadSnapshotRequest) Reset() {
 	*x = DownloadSnapshotRequest{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[118]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11334,7 +11819,7 @@ func (x *DownloadSnapshotRequest) String() string {
 func (*DownloadSnapshotRequest) ProtoMessage() {}
 
 func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[118]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11347,7 +11832,7 @@ func (x *DownloadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{118}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *DownloadSnapshotRequest) GetRecent() bool {
@@ -11367,7 +11852,7 @@ type DownloadSnapshotResponse struct {
 
 func (x *DownloadSnapshotResponse) Reset() {
 	*x = DownloadSnapshotResponse{}
-	mi := &file_quayside_v1_verifier_proto_msgTypes[119]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11379,7 +11864,7 @@ func (x *DownloadSnapshotResponse) String() string {
 func (*DownloadSnapshotResponse) ProtoMessage() {}
 
 func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_verifier_proto_msgTypes[119]
+	mi := &file_quayside_v1_verifier_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11392,7 +11877,7 @@ func (x *DownloadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DownloadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{119}
+	return file_quayside_v1_verifier_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *DownloadSnapshotResponse) GetData() []byte {
@@ -11645,13 +12130,14 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\vnext_number\x18\t \x01(\x04R\n" +
 	"nextNumber\x12\x18\n" +
 	"\aaliases\x18\n" +
-	" \x01(\x04R\aaliases\"\x81\x01\n" +
+	" \x01(\x04R\aaliases\"\xb1\x01\n" +
 	"\rUsedReference\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\tR\treference\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x14\n" +
 	"\x05asset\x18\x04 \x01(\rR\x05asset\x12\x16\n" +
-	"\x06amount\x18\x05 \x01(\x04R\x06amount\"\x8f\x01\n" +
+	"\x06amount\x18\x05 \x01(\x04R\x06amount\x12.\n" +
+	"\aearmark\x18\x06 \x01(\v2\x14.quayside.v1.EarmarkR\aearmark\"\x8f\x01\n" +
 	"\x15ListReferencesRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x12\n" +
@@ -11663,14 +12149,51 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"references\x18\x03 \x03(\v2 .quayside.v1.RememberedReferenceR\n" +
 	"references\x12\x12\n" +
-	"\x04next\x18\x04 \x01(\x06R\x04next\"\x99\x01\n" +
+	"\x04next\x18\x04 \x01(\x06R\x04next\"\xc9\x01\n" +
 	"\x13RememberedReference\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x14\n" +
 	"\x05asset\x18\x04 \x01(\rR\x05asset\x12\x16\n" +
 	"\x06amount\x18\x05 \x01(\x04R\x06amount\x12\x18\n" +
-	"\aaliases\x18\x06 \x03(\x06R\aaliases\"\x9d\x01\n" +
+	"\aaliases\x18\x06 \x03(\x06R\aaliases\x12.\n" +
+	"\aearmark\x18\a \x01(\v2\x14.quayside.v1.EarmarkR\aearmark\"\xb9\x02\n" +
+	"\aEarmark\x12\x14\n" +
+	"\x05payer\x18\x01 \x01(\x04R\x05payer\x12\x1c\n" +
+	"\treference\x18\x02 \x01(\tR\treference\x12\x14\n" +
+	"\x05payee\x18\x03 \x01(\x04R\x05payee\x12\x1d\n" +
+	"\aarbiter\x18\x04 \x01(\x04H\x00R\aarbiter\x88\x01\x01\x12\x14\n" +
+	"\x05asset\x18\x05 \x01(\rR\x05asset\x12\x16\n" +
+	"\x06amount\x18\x06 \x01(\x04R\x06amount\x12\x1c\n" +
+	"\tremaining\x18\a \x01(\x04R\tremaining\x12\x1a\n" +
+	"\breleased\x18\b \x01(\x04R\breleased\x12\x1a\n" +
+	"\breturned\x18\t \x01(\x04R\breturned\x12\x1d\n" +
+	"\n" +
+	"last_block\x18\n" +
+	" \x01(\x04R\tlastBlock\x12\x16\n" +
+	"\x06status\x18\v \x01(\tR\x06statusB\n" +
+	"\n" +
+	"\b_arbiter\"y\n" +
+	"\x11GetEarmarkRequest\x12\x14\n" +
+	"\x05payer\x18\x01 \x01(\x04R\x05payer\x120\n" +
+	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x1c\n" +
+	"\treference\x18\x03 \x01(\tR\treference\"\xad\x01\n" +
+	"\x12GetEarmarkResponse\x121\n" +
+	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
+	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x12.\n" +
+	"\aearmark\x18\x03 \x01(\v2\x14.quayside.v1.EarmarkR\aearmark\"\xb3\x01\n" +
+	"\x13ListEarmarksRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x120\n" +
+	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x12\n" +
+	"\x04role\x18\x03 \x01(\tR\x04role\x12\x12\n" +
+	"\x04open\x18\x04 \x01(\bR\x04open\x12\x14\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04from\x18\x06 \x01(\x04R\x04from\"\xc5\x01\n" +
+	"\x14ListEarmarksResponse\x121\n" +
+	"\bposition\x18\x01 \x01(\v2\x15.quayside.v1.PositionR\bposition\x124\n" +
+	"\tfreshness\x18\x02 \x01(\v2\x16.quayside.v1.FreshnessR\tfreshness\x120\n" +
+	"\bearmarks\x18\x03 \x03(\v2\x14.quayside.v1.EarmarkR\bearmarks\x12\x12\n" +
+	"\x04next\x18\x04 \x01(\x04R\x04next\"\x9d\x01\n" +
 	"\x11ListOrdersRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x120\n" +
 	"\bat_least\x18\x02 \x01(\v2\x15.quayside.v1.PositionR\aatLeast\x12\x1b\n" +
@@ -11880,13 +12403,17 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"last_block\x18\v \x01(\x04R\tlastBlock\x12#\n" +
 	"\rsignature_tag\x18\x14 \x01(\tR\fsignatureTag\x12!\n" +
-	"\finbox_number\x18\x15 \x01(\x04R\vinboxNumber\"\xb1\a\n" +
+	"\finbox_number\x18\x15 \x01(\x04R\vinboxNumber\"\xcf\b\n" +
 	"\tOperation\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x14\n" +
 	"\x05asset\x18\x03 \x01(\rR\x05asset\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x04R\x06amount\x12\x0e\n" +
 	"\x02to\x18\x05 \x01(\x04R\x02to\x12\x1d\n" +
+	"\aarbiter\x18< \x01(\x04H\x00R\aarbiter\x88\x01\x01\x12\x19\n" +
+	"\x05payer\x18= \x01(\x04H\x01R\x05payer\x88\x01\x01\x12\x1c\n" +
+	"\tremaining\x18> \x01(\x04R\tremaining\x12.\n" +
+	"\aearmark\x18? \x01(\v2\x14.quayside.v1.EarmarkR\aearmark\x12\x1d\n" +
 	"\n" +
 	"maker_rate\x18* \x01(\rR\tmakerRate\x12\x1d\n" +
 	"\n" +
@@ -11900,7 +12427,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\rtime_in_force\x18\v \x01(\tR\vtimeInForce\x12\x1d\n" +
 	"\n" +
 	"last_block\x18( \x01(\x04R\tlastBlock\x12\x1f\n" +
-	"\bslippage\x18) \x01(\rH\x00R\bslippage\x88\x01\x01\x12\x1d\n" +
+	"\bslippage\x18) \x01(\rH\x02R\bslippage\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\f \x01(\tR\tpublicKey\x12\x1d\n" +
 	"\n" +
@@ -11918,9 +12445,12 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"withdrawal\x18\x10 \x01(\v2\x13.quayside.v1.PayoutR\n" +
 	"withdrawal\x12$\n" +
-	"\vnew_account\x18\x11 \x01(\x04H\x01R\n" +
+	"\vnew_account\x18\x11 \x01(\x04H\x03R\n" +
 	"newAccount\x88\x01\x01\x12\x1c\n" +
-	"\anew_key\x18\x12 \x01(\x04H\x02R\x06newKey\x88\x01\x01B\v\n" +
+	"\anew_key\x18\x12 \x01(\x04H\x04R\x06newKey\x88\x01\x01B\n" +
+	"\n" +
+	"\b_arbiterB\b\n" +
+	"\x06_payerB\v\n" +
 	"\t_slippageB\x0e\n" +
 	"\f_new_accountB\n" +
 	"\n" +
@@ -11974,7 +12504,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"signing_id\x18\v \x01(\tR\tsigningId\";\n" +
 	"\vAssetAmount\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xf2\x03\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xc5\x04\n" +
 	"\rStatementLine\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12\x16\n" +
@@ -11991,7 +12521,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\treference\x18\f \x01(\tR\treference\x12%\n" +
 	"\x04fill\x18\r \x01(\v2\x11.quayside.v1.FillR\x04fill\x12\x1b\n" +
 	"\x06signer\x18\x0e \x01(\x04H\x01R\x06signer\x88\x01\x01\x12\x1f\n" +
-	"\bapprover\x18\x0f \x01(\x04H\x02R\bapprover\x88\x01\x01B\x0f\n" +
+	"\bapprover\x18\x0f \x01(\x04H\x02R\bapprover\x88\x01\x01\x12.\n" +
+	"\aearmark\x18\x10 \x01(\v2\x14.quayside.v1.EarmarkR\aearmark\x12!\n" +
+	"\fearmark_step\x18\x11 \x01(\x04R\vearmarkStepB\x0f\n" +
 	"\r_counterpartyB\t\n" +
 	"\a_signerB\v\n" +
 	"\t_approver\"\xd2\x01\n" +
@@ -12492,7 +13024,7 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\fDEFEAT_CLOCK\x10\x02\x12\x0f\n" +
 	"\vDEFEAT_RANK\x10\x03\x12\x12\n" +
 	"\x0eDEFEAT_DROPPED\x10\x04\x12\x11\n" +
-	"\rDEFEAT_PARENT\x10\x052\xfb\x17\n" +
+	"\rDEFEAT_PARENT\x10\x052\xa9\x19\n" +
 	"\x0fVerifierService\x12g\n" +
 	"\x11GetVerifierStatus\x12%.quayside.v1.GetVerifierStatusRequest\x1a&.quayside.v1.GetVerifierStatusResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\bGetChain\x12\x1c.quayside.v1.GetChainRequest\x1a\x1d.quayside.v1.GetChainResponse\"\x03\x90\x02\x01\x12R\n" +
@@ -12503,6 +13035,9 @@ const file_quayside_v1_verifier_proto_rawDesc = "" +
 	"\bFindKeys\x12\x1c.quayside.v1.FindKeysRequest\x1a\x1d.quayside.v1.FindKeysResponse\"\x03\x90\x02\x01\x12^\n" +
 	"\x0eFindReferences\x12\".quayside.v1.FindReferencesRequest\x1a#.quayside.v1.FindReferencesResponse\"\x03\x90\x02\x01\x12^\n" +
 	"\x0eListReferences\x12\".quayside.v1.ListReferencesRequest\x1a#.quayside.v1.ListReferencesResponse\"\x03\x90\x02\x01\x12R\n" +
+	"\n" +
+	"GetEarmark\x12\x1e.quayside.v1.GetEarmarkRequest\x1a\x1f.quayside.v1.GetEarmarkResponse\"\x03\x90\x02\x01\x12X\n" +
+	"\fListEarmarks\x12 .quayside.v1.ListEarmarksRequest\x1a!.quayside.v1.ListEarmarksResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\n" +
 	"ListOrders\x12\x1e.quayside.v1.ListOrdersRequest\x1a\x1f.quayside.v1.ListOrdersResponse\"\x03\x90\x02\x01\x12I\n" +
 	"\aGetBook\x12\x1b.quayside.v1.GetBookRequest\x1a\x1c.quayside.v1.GetBookResponse\"\x03\x90\x02\x01\x12a\n" +
@@ -12549,7 +13084,7 @@ func file_quayside_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_quayside_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 120)
+var file_quayside_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 125)
 var file_quayside_v1_verifier_proto_goTypes = []any{
 	(PostedState)(0),                  // 0: quayside.v1.PostedState
 	(Verdict)(0),                      // 1: quayside.v1.Verdict
@@ -12589,96 +13124,101 @@ var file_quayside_v1_verifier_proto_goTypes = []any{
 	(*ListReferencesRequest)(nil),     // 35: quayside.v1.ListReferencesRequest
 	(*ListReferencesResponse)(nil),    // 36: quayside.v1.ListReferencesResponse
 	(*RememberedReference)(nil),       // 37: quayside.v1.RememberedReference
-	(*ListOrdersRequest)(nil),         // 38: quayside.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),        // 39: quayside.v1.ListOrdersResponse
-	(*Order)(nil),                     // 40: quayside.v1.Order
-	(*OrderEvent)(nil),                // 41: quayside.v1.OrderEvent
-	(*ListTradingFeesRequest)(nil),    // 42: quayside.v1.ListTradingFeesRequest
-	(*ListTradingFeesResponse)(nil),   // 43: quayside.v1.ListTradingFeesResponse
-	(*TradingFees)(nil),               // 44: quayside.v1.TradingFees
-	(*GetBookRequest)(nil),            // 45: quayside.v1.GetBookRequest
-	(*GetBookResponse)(nil),           // 46: quayside.v1.GetBookResponse
-	(*Level)(nil),                     // 47: quayside.v1.Level
-	(*GetWithdrawalRequest)(nil),      // 48: quayside.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),     // 49: quayside.v1.GetWithdrawalResponse
-	(*Payout)(nil),                    // 50: quayside.v1.Payout
-	(*Sale)(nil),                      // 51: quayside.v1.Sale
-	(*QuoteWithdrawalRequest)(nil),    // 52: quayside.v1.QuoteWithdrawalRequest
-	(*QuoteWithdrawalResponse)(nil),   // 53: quayside.v1.QuoteWithdrawalResponse
-	(*WithdrawalQuote)(nil),           // 54: quayside.v1.WithdrawalQuote
-	(*OfferSaleRequest)(nil),          // 55: quayside.v1.OfferSaleRequest
-	(*OfferSaleResponse)(nil),         // 56: quayside.v1.OfferSaleResponse
-	(*ProviderTerms)(nil),             // 57: quayside.v1.ProviderTerms
-	(*ProviderAsset)(nil),             // 58: quayside.v1.ProviderAsset
-	(*PostTermsRequest)(nil),          // 59: quayside.v1.PostTermsRequest
-	(*PostTermsResponse)(nil),         // 60: quayside.v1.PostTermsResponse
-	(*CheckPurchaseRequest)(nil),      // 61: quayside.v1.CheckPurchaseRequest
-	(*CheckPurchaseResponse)(nil),     // 62: quayside.v1.CheckPurchaseResponse
-	(*ProviderFunds)(nil),             // 63: quayside.v1.ProviderFunds
-	(*ProveBalanceRequest)(nil),       // 64: quayside.v1.ProveBalanceRequest
-	(*ProveBalanceResponse)(nil),      // 65: quayside.v1.ProveBalanceResponse
-	(*CellProof)(nil),                 // 66: quayside.v1.CellProof
-	(*GetTransactionRequest)(nil),     // 67: quayside.v1.GetTransactionRequest
-	(*KeySequence)(nil),               // 68: quayside.v1.KeySequence
-	(*GetTransactionResponse)(nil),    // 69: quayside.v1.GetTransactionResponse
-	(*Transaction)(nil),               // 70: quayside.v1.Transaction
-	(*Operation)(nil),                 // 71: quayside.v1.Operation
-	(*Trade)(nil),                     // 72: quayside.v1.Trade
-	(*GetStatementRequest)(nil),       // 73: quayside.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),      // 74: quayside.v1.GetStatementResponse
-	(*AssetAmount)(nil),               // 75: quayside.v1.AssetAmount
-	(*StatementLine)(nil),             // 76: quayside.v1.StatementLine
-	(*Fill)(nil),                      // 77: quayside.v1.Fill
-	(*ListTradesRequest)(nil),         // 78: quayside.v1.ListTradesRequest
-	(*ListTradesResponse)(nil),        // 79: quayside.v1.ListTradesResponse
-	(*GetOrderRequest)(nil),           // 80: quayside.v1.GetOrderRequest
-	(*GetOrderResponse)(nil),          // 81: quayside.v1.GetOrderResponse
-	(*Candle)(nil),                    // 82: quayside.v1.Candle
-	(*ListCandlesRequest)(nil),        // 83: quayside.v1.ListCandlesRequest
-	(*ListCandlesResponse)(nil),       // 84: quayside.v1.ListCandlesResponse
-	(*ListTickersRequest)(nil),        // 85: quayside.v1.ListTickersRequest
-	(*ListTickersResponse)(nil),       // 86: quayside.v1.ListTickersResponse
-	(*Ticker)(nil),                    // 87: quayside.v1.Ticker
-	(*ListBlocksRequest)(nil),         // 88: quayside.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),        // 89: quayside.v1.ListBlocksResponse
-	(*BlockSummary)(nil),              // 90: quayside.v1.BlockSummary
-	(*BlockClock)(nil),                // 91: quayside.v1.BlockClock
-	(*ListBatchesRequest)(nil),        // 92: quayside.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),       // 93: quayside.v1.ListBatchesResponse
-	(*Batch)(nil),                     // 94: quayside.v1.Batch
-	(*RootClaim)(nil),                 // 95: quayside.v1.RootClaim
-	(*GetDisputeRequest)(nil),         // 96: quayside.v1.GetDisputeRequest
-	(*GetDisputeResponse)(nil),        // 97: quayside.v1.GetDisputeResponse
-	(*Round)(nil),                     // 98: quayside.v1.Round
-	(*Rival)(nil),                     // 99: quayside.v1.Rival
-	(*Duel)(nil),                      // 100: quayside.v1.Duel
-	(*Narrowing)(nil),                 // 101: quayside.v1.Narrowing
-	(*DecidingStep)(nil),              // 102: quayside.v1.DecidingStep
-	(*GetEscrowRequest)(nil),          // 103: quayside.v1.GetEscrowRequest
-	(*GetEscrowResponse)(nil),         // 104: quayside.v1.GetEscrowResponse
-	(*Escrow)(nil),                    // 105: quayside.v1.Escrow
-	(*WatchTransactionsRequest)(nil),  // 106: quayside.v1.WatchTransactionsRequest
-	(*WatchTransactionsResponse)(nil), // 107: quayside.v1.WatchTransactionsResponse
-	(*WatchOutcomesRequest)(nil),      // 108: quayside.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil),     // 109: quayside.v1.WatchOutcomesResponse
-	(*WatchTradesRequest)(nil),        // 110: quayside.v1.WatchTradesRequest
-	(*WatchTradesResponse)(nil),       // 111: quayside.v1.WatchTradesResponse
-	(*WatchOrdersRequest)(nil),        // 112: quayside.v1.WatchOrdersRequest
-	(*WatchOrdersResponse)(nil),       // 113: quayside.v1.WatchOrdersResponse
-	(*WatchBookRequest)(nil),          // 114: quayside.v1.WatchBookRequest
-	(*WatchBookResponse)(nil),         // 115: quayside.v1.WatchBookResponse
-	(*LevelChange)(nil),               // 116: quayside.v1.LevelChange
-	(*WatchPaymentsRequest)(nil),      // 117: quayside.v1.WatchPaymentsRequest
-	(*WatchPaymentsResponse)(nil),     // 118: quayside.v1.WatchPaymentsResponse
-	(*WatchBlocksRequest)(nil),        // 119: quayside.v1.WatchBlocksRequest
-	(*WatchBlocksResponse)(nil),       // 120: quayside.v1.WatchBlocksResponse
-	(*BlockEvents)(nil),               // 121: quayside.v1.BlockEvents
-	(*EncodedAccountEvents)(nil),      // 122: quayside.v1.EncodedAccountEvents
-	(*AccountEvents)(nil),             // 123: quayside.v1.AccountEvents
-	(*BookChanges)(nil),               // 124: quayside.v1.BookChanges
-	(*MarketCandle)(nil),              // 125: quayside.v1.MarketCandle
-	(*DownloadSnapshotRequest)(nil),   // 126: quayside.v1.DownloadSnapshotRequest
-	(*DownloadSnapshotResponse)(nil),  // 127: quayside.v1.DownloadSnapshotResponse
+	(*Earmark)(nil),                   // 38: quayside.v1.Earmark
+	(*GetEarmarkRequest)(nil),         // 39: quayside.v1.GetEarmarkRequest
+	(*GetEarmarkResponse)(nil),        // 40: quayside.v1.GetEarmarkResponse
+	(*ListEarmarksRequest)(nil),       // 41: quayside.v1.ListEarmarksRequest
+	(*ListEarmarksResponse)(nil),      // 42: quayside.v1.ListEarmarksResponse
+	(*ListOrdersRequest)(nil),         // 43: quayside.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),        // 44: quayside.v1.ListOrdersResponse
+	(*Order)(nil),                     // 45: quayside.v1.Order
+	(*OrderEvent)(nil),                // 46: quayside.v1.OrderEvent
+	(*ListTradingFeesRequest)(nil),    // 47: quayside.v1.ListTradingFeesRequest
+	(*ListTradingFeesResponse)(nil),   // 48: quayside.v1.ListTradingFeesResponse
+	(*TradingFees)(nil),               // 49: quayside.v1.TradingFees
+	(*GetBookRequest)(nil),            // 50: quayside.v1.GetBookRequest
+	(*GetBookResponse)(nil),           // 51: quayside.v1.GetBookResponse
+	(*Level)(nil),                     // 52: quayside.v1.Level
+	(*GetWithdrawalRequest)(nil),      // 53: quayside.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),     // 54: quayside.v1.GetWithdrawalResponse
+	(*Payout)(nil),                    // 55: quayside.v1.Payout
+	(*Sale)(nil),                      // 56: quayside.v1.Sale
+	(*QuoteWithdrawalRequest)(nil),    // 57: quayside.v1.QuoteWithdrawalRequest
+	(*QuoteWithdrawalResponse)(nil),   // 58: quayside.v1.QuoteWithdrawalResponse
+	(*WithdrawalQuote)(nil),           // 59: quayside.v1.WithdrawalQuote
+	(*OfferSaleRequest)(nil),          // 60: quayside.v1.OfferSaleRequest
+	(*OfferSaleResponse)(nil),         // 61: quayside.v1.OfferSaleResponse
+	(*ProviderTerms)(nil),             // 62: quayside.v1.ProviderTerms
+	(*ProviderAsset)(nil),             // 63: quayside.v1.ProviderAsset
+	(*PostTermsRequest)(nil),          // 64: quayside.v1.PostTermsRequest
+	(*PostTermsResponse)(nil),         // 65: quayside.v1.PostTermsResponse
+	(*CheckPurchaseRequest)(nil),      // 66: quayside.v1.CheckPurchaseRequest
+	(*CheckPurchaseResponse)(nil),     // 67: quayside.v1.CheckPurchaseResponse
+	(*ProviderFunds)(nil),             // 68: quayside.v1.ProviderFunds
+	(*ProveBalanceRequest)(nil),       // 69: quayside.v1.ProveBalanceRequest
+	(*ProveBalanceResponse)(nil),      // 70: quayside.v1.ProveBalanceResponse
+	(*CellProof)(nil),                 // 71: quayside.v1.CellProof
+	(*GetTransactionRequest)(nil),     // 72: quayside.v1.GetTransactionRequest
+	(*KeySequence)(nil),               // 73: quayside.v1.KeySequence
+	(*GetTransactionResponse)(nil),    // 74: quayside.v1.GetTransactionResponse
+	(*Transaction)(nil),               // 75: quayside.v1.Transaction
+	(*Operation)(nil),                 // 76: quayside.v1.Operation
+	(*Trade)(nil),                     // 77: quayside.v1.Trade
+	(*GetStatementRequest)(nil),       // 78: quayside.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),      // 79: quayside.v1.GetStatementResponse
+	(*AssetAmount)(nil),               // 80: quayside.v1.AssetAmount
+	(*StatementLine)(nil),             // 81: quayside.v1.StatementLine
+	(*Fill)(nil),                      // 82: quayside.v1.Fill
+	(*ListTradesRequest)(nil),         // 83: quayside.v1.ListTradesRequest
+	(*ListTradesResponse)(nil),        // 84: quayside.v1.ListTradesResponse
+	(*GetOrderRequest)(nil),           // 85: quayside.v1.GetOrderRequest
+	(*GetOrderResponse)(nil),          // 86: quayside.v1.GetOrderResponse
+	(*Candle)(nil),                    // 87: quayside.v1.Candle
+	(*ListCandlesRequest)(nil),        // 88: quayside.v1.ListCandlesRequest
+	(*ListCandlesResponse)(nil),       // 89: quayside.v1.ListCandlesResponse
+	(*ListTickersRequest)(nil),        // 90: quayside.v1.ListTickersRequest
+	(*ListTickersResponse)(nil),       // 91: quayside.v1.ListTickersResponse
+	(*Ticker)(nil),                    // 92: quayside.v1.Ticker
+	(*ListBlocksRequest)(nil),         // 93: quayside.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),        // 94: quayside.v1.ListBlocksResponse
+	(*BlockSummary)(nil),              // 95: quayside.v1.BlockSummary
+	(*BlockClock)(nil),                // 96: quayside.v1.BlockClock
+	(*ListBatchesRequest)(nil),        // 97: quayside.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),       // 98: quayside.v1.ListBatchesResponse
+	(*Batch)(nil),                     // 99: quayside.v1.Batch
+	(*RootClaim)(nil),                 // 100: quayside.v1.RootClaim
+	(*GetDisputeRequest)(nil),         // 101: quayside.v1.GetDisputeRequest
+	(*GetDisputeResponse)(nil),        // 102: quayside.v1.GetDisputeResponse
+	(*Round)(nil),                     // 103: quayside.v1.Round
+	(*Rival)(nil),                     // 104: quayside.v1.Rival
+	(*Duel)(nil),                      // 105: quayside.v1.Duel
+	(*Narrowing)(nil),                 // 106: quayside.v1.Narrowing
+	(*DecidingStep)(nil),              // 107: quayside.v1.DecidingStep
+	(*GetEscrowRequest)(nil),          // 108: quayside.v1.GetEscrowRequest
+	(*GetEscrowResponse)(nil),         // 109: quayside.v1.GetEscrowResponse
+	(*Escrow)(nil),                    // 110: quayside.v1.Escrow
+	(*WatchTransactionsRequest)(nil),  // 111: quayside.v1.WatchTransactionsRequest
+	(*WatchTransactionsResponse)(nil), // 112: quayside.v1.WatchTransactionsResponse
+	(*WatchOutcomesRequest)(nil),      // 113: quayside.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),     // 114: quayside.v1.WatchOutcomesResponse
+	(*WatchTradesRequest)(nil),        // 115: quayside.v1.WatchTradesRequest
+	(*WatchTradesResponse)(nil),       // 116: quayside.v1.WatchTradesResponse
+	(*WatchOrdersRequest)(nil),        // 117: quayside.v1.WatchOrdersRequest
+	(*WatchOrdersResponse)(nil),       // 118: quayside.v1.WatchOrdersResponse
+	(*WatchBookRequest)(nil),          // 119: quayside.v1.WatchBookRequest
+	(*WatchBookResponse)(nil),         // 120: quayside.v1.WatchBookResponse
+	(*LevelChange)(nil),               // 121: quayside.v1.LevelChange
+	(*WatchPaymentsRequest)(nil),      // 122: quayside.v1.WatchPaymentsRequest
+	(*WatchPaymentsResponse)(nil),     // 123: quayside.v1.WatchPaymentsResponse
+	(*WatchBlocksRequest)(nil),        // 124: quayside.v1.WatchBlocksRequest
+	(*WatchBlocksResponse)(nil),       // 125: quayside.v1.WatchBlocksResponse
+	(*BlockEvents)(nil),               // 126: quayside.v1.BlockEvents
+	(*EncodedAccountEvents)(nil),      // 127: quayside.v1.EncodedAccountEvents
+	(*AccountEvents)(nil),             // 128: quayside.v1.AccountEvents
+	(*BookChanges)(nil),               // 129: quayside.v1.BookChanges
+	(*MarketCandle)(nil),              // 130: quayside.v1.MarketCandle
+	(*DownloadSnapshotRequest)(nil),   // 131: quayside.v1.DownloadSnapshotRequest
+	(*DownloadSnapshotResponse)(nil),  // 132: quayside.v1.DownloadSnapshotResponse
 }
 var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	8,   // 0: quayside.v1.HistoryRange.from:type_name -> quayside.v1.Position
@@ -12717,221 +13257,237 @@ var file_quayside_v1_verifier_proto_depIdxs = []int32{
 	8,   // 33: quayside.v1.FindReferencesResponse.position:type_name -> quayside.v1.Position
 	10,  // 34: quayside.v1.FindReferencesResponse.freshness:type_name -> quayside.v1.Freshness
 	34,  // 35: quayside.v1.FindReferencesResponse.used:type_name -> quayside.v1.UsedReference
-	8,   // 36: quayside.v1.ListReferencesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 37: quayside.v1.ListReferencesResponse.position:type_name -> quayside.v1.Position
-	10,  // 38: quayside.v1.ListReferencesResponse.freshness:type_name -> quayside.v1.Freshness
-	37,  // 39: quayside.v1.ListReferencesResponse.references:type_name -> quayside.v1.RememberedReference
-	8,   // 40: quayside.v1.ListOrdersRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 41: quayside.v1.ListOrdersResponse.position:type_name -> quayside.v1.Position
-	10,  // 42: quayside.v1.ListOrdersResponse.freshness:type_name -> quayside.v1.Freshness
-	40,  // 43: quayside.v1.ListOrdersResponse.orders:type_name -> quayside.v1.Order
-	2,   // 44: quayside.v1.Order.side:type_name -> quayside.v1.OrderSide
-	2,   // 45: quayside.v1.OrderEvent.side:type_name -> quayside.v1.OrderSide
-	8,   // 46: quayside.v1.ListTradingFeesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 47: quayside.v1.ListTradingFeesResponse.position:type_name -> quayside.v1.Position
-	10,  // 48: quayside.v1.ListTradingFeesResponse.freshness:type_name -> quayside.v1.Freshness
-	44,  // 49: quayside.v1.ListTradingFeesResponse.markets:type_name -> quayside.v1.TradingFees
-	8,   // 50: quayside.v1.GetBookRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 51: quayside.v1.GetBookResponse.position:type_name -> quayside.v1.Position
-	10,  // 52: quayside.v1.GetBookResponse.freshness:type_name -> quayside.v1.Freshness
-	47,  // 53: quayside.v1.GetBookResponse.bids:type_name -> quayside.v1.Level
-	47,  // 54: quayside.v1.GetBookResponse.asks:type_name -> quayside.v1.Level
-	3,   // 55: quayside.v1.GetBookResponse.status:type_name -> quayside.v1.MarketStatus
-	8,   // 56: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 57: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
-	10,  // 58: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
-	50,  // 59: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
-	0,   // 60: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
-	14,  // 61: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
-	51,  // 62: quayside.v1.GetWithdrawalResponse.sale:type_name -> quayside.v1.Sale
-	8,   // 63: quayside.v1.QuoteWithdrawalRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 64: quayside.v1.QuoteWithdrawalResponse.position:type_name -> quayside.v1.Position
-	10,  // 65: quayside.v1.QuoteWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
-	54,  // 66: quayside.v1.QuoteWithdrawalResponse.quotes:type_name -> quayside.v1.WithdrawalQuote
-	8,   // 67: quayside.v1.OfferSaleRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 68: quayside.v1.OfferSaleResponse.position:type_name -> quayside.v1.Position
-	10,  // 69: quayside.v1.OfferSaleResponse.freshness:type_name -> quayside.v1.Freshness
-	51,  // 70: quayside.v1.OfferSaleResponse.sale:type_name -> quayside.v1.Sale
-	58,  // 71: quayside.v1.ProviderTerms.assets:type_name -> quayside.v1.ProviderAsset
-	50,  // 72: quayside.v1.CheckPurchaseResponse.withdrawals:type_name -> quayside.v1.Payout
-	63,  // 73: quayside.v1.CheckPurchaseResponse.funds:type_name -> quayside.v1.ProviderFunds
-	8,   // 74: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 75: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
-	10,  // 76: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
-	23,  // 77: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
-	66,  // 78: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
-	66,  // 79: quayside.v1.ProveBalanceResponse.listed_cells:type_name -> quayside.v1.CellProof
-	68,  // 80: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
-	8,   // 81: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 82: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
-	10,  // 83: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
-	70,  // 84: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
-	0,   // 85: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
-	4,   // 86: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
-	5,   // 87: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
-	71,  // 88: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
-	2,   // 89: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
-	72,  // 90: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
-	41,  // 91: quayside.v1.Operation.order_events:type_name -> quayside.v1.OrderEvent
-	50,  // 92: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
-	2,   // 93: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
-	8,   // 94: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 95: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
-	10,  // 96: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
-	75,  // 97: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
-	75,  // 98: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
-	76,  // 99: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
-	77,  // 100: quayside.v1.StatementLine.fill:type_name -> quayside.v1.Fill
-	2,   // 101: quayside.v1.Fill.side:type_name -> quayside.v1.OrderSide
-	8,   // 102: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 103: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
-	10,  // 104: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	72,  // 105: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
-	8,   // 106: quayside.v1.GetOrderRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 107: quayside.v1.GetOrderResponse.position:type_name -> quayside.v1.Position
-	10,  // 108: quayside.v1.GetOrderResponse.freshness:type_name -> quayside.v1.Freshness
-	40,  // 109: quayside.v1.GetOrderResponse.order:type_name -> quayside.v1.Order
-	41,  // 110: quayside.v1.GetOrderResponse.events:type_name -> quayside.v1.OrderEvent
-	8,   // 111: quayside.v1.ListCandlesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 112: quayside.v1.ListCandlesResponse.position:type_name -> quayside.v1.Position
-	10,  // 113: quayside.v1.ListCandlesResponse.freshness:type_name -> quayside.v1.Freshness
-	82,  // 114: quayside.v1.ListCandlesResponse.candles:type_name -> quayside.v1.Candle
-	8,   // 115: quayside.v1.ListTickersRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 116: quayside.v1.ListTickersResponse.position:type_name -> quayside.v1.Position
-	10,  // 117: quayside.v1.ListTickersResponse.freshness:type_name -> quayside.v1.Freshness
-	87,  // 118: quayside.v1.ListTickersResponse.tickers:type_name -> quayside.v1.Ticker
-	3,   // 119: quayside.v1.Ticker.status:type_name -> quayside.v1.MarketStatus
-	47,  // 120: quayside.v1.Ticker.bid:type_name -> quayside.v1.Level
-	47,  // 121: quayside.v1.Ticker.ask:type_name -> quayside.v1.Level
-	82,  // 122: quayside.v1.Ticker.day:type_name -> quayside.v1.Candle
-	8,   // 123: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 124: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
-	10,  // 125: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
-	90,  // 126: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
-	91,  // 127: quayside.v1.BlockSummary.clocks:type_name -> quayside.v1.BlockClock
-	8,   // 128: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 129: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
-	10,  // 130: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
-	94,  // 131: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
-	0,   // 132: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
-	95,  // 133: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
-	14,  // 134: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
-	1,   // 135: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
-	6,   // 136: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
-	8,   // 137: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 138: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
-	10,  // 139: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
-	94,  // 140: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
-	99,  // 141: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
-	100, // 142: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
-	98,  // 143: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
-	1,   // 144: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
-	7,   // 145: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
-	101, // 146: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
-	7,   // 147: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
-	102, // 148: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
-	8,   // 149: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
-	8,   // 150: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
-	10,  // 151: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
-	105, // 152: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
-	10,  // 153: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
-	70,  // 154: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
-	10,  // 155: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
-	10,  // 156: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
-	72,  // 157: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
-	10,  // 158: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
-	41,  // 159: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
-	10,  // 160: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
-	116, // 161: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
-	2,   // 162: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
-	10,  // 163: quayside.v1.WatchPaymentsResponse.freshness:type_name -> quayside.v1.Freshness
-	76,  // 164: quayside.v1.WatchPaymentsResponse.lines:type_name -> quayside.v1.StatementLine
-	10,  // 165: quayside.v1.WatchBlocksResponse.freshness:type_name -> quayside.v1.Freshness
-	124, // 166: quayside.v1.WatchBlocksResponse.books:type_name -> quayside.v1.BookChanges
-	41,  // 167: quayside.v1.WatchBlocksResponse.ended:type_name -> quayside.v1.OrderEvent
-	87,  // 168: quayside.v1.WatchBlocksResponse.tickers:type_name -> quayside.v1.Ticker
-	125, // 169: quayside.v1.WatchBlocksResponse.candles:type_name -> quayside.v1.MarketCandle
-	72,  // 170: quayside.v1.BlockEvents.trades:type_name -> quayside.v1.Trade
-	122, // 171: quayside.v1.BlockEvents.accounts:type_name -> quayside.v1.EncodedAccountEvents
-	41,  // 172: quayside.v1.AccountEvents.order_events:type_name -> quayside.v1.OrderEvent
-	76,  // 173: quayside.v1.AccountEvents.payments:type_name -> quayside.v1.StatementLine
-	116, // 174: quayside.v1.BookChanges.changes:type_name -> quayside.v1.LevelChange
-	82,  // 175: quayside.v1.MarketCandle.candle:type_name -> quayside.v1.Candle
-	11,  // 176: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
-	15,  // 177: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
-	19,  // 178: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
-	21,  // 179: quayside.v1.VerifierService.GetAccounts:input_type -> quayside.v1.GetAccountsRequest
-	28,  // 180: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
-	30,  // 181: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
-	32,  // 182: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
-	35,  // 183: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
-	38,  // 184: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
-	45,  // 185: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
-	42,  // 186: quayside.v1.VerifierService.ListTradingFees:input_type -> quayside.v1.ListTradingFeesRequest
-	48,  // 187: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
-	64,  // 188: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
-	67,  // 189: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
-	73,  // 190: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
-	78,  // 191: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
-	80,  // 192: quayside.v1.VerifierService.GetOrder:input_type -> quayside.v1.GetOrderRequest
-	85,  // 193: quayside.v1.VerifierService.ListTickers:input_type -> quayside.v1.ListTickersRequest
-	83,  // 194: quayside.v1.VerifierService.ListCandles:input_type -> quayside.v1.ListCandlesRequest
-	52,  // 195: quayside.v1.VerifierService.QuoteWithdrawal:input_type -> quayside.v1.QuoteWithdrawalRequest
-	55,  // 196: quayside.v1.VerifierService.OfferSale:input_type -> quayside.v1.OfferSaleRequest
-	59,  // 197: quayside.v1.VerifierService.PostTerms:input_type -> quayside.v1.PostTermsRequest
-	61,  // 198: quayside.v1.VerifierService.CheckPurchase:input_type -> quayside.v1.CheckPurchaseRequest
-	88,  // 199: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
-	92,  // 200: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
-	96,  // 201: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
-	103, // 202: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
-	106, // 203: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
-	108, // 204: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
-	110, // 205: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
-	112, // 206: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
-	114, // 207: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
-	117, // 208: quayside.v1.VerifierService.WatchPayments:input_type -> quayside.v1.WatchPaymentsRequest
-	119, // 209: quayside.v1.VerifierService.WatchBlocks:input_type -> quayside.v1.WatchBlocksRequest
-	126, // 210: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
-	12,  // 211: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
-	16,  // 212: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
-	20,  // 213: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
-	22,  // 214: quayside.v1.VerifierService.GetAccounts:output_type -> quayside.v1.GetAccountsResponse
-	29,  // 215: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
-	31,  // 216: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
-	33,  // 217: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
-	36,  // 218: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
-	39,  // 219: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
-	46,  // 220: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
-	43,  // 221: quayside.v1.VerifierService.ListTradingFees:output_type -> quayside.v1.ListTradingFeesResponse
-	49,  // 222: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
-	65,  // 223: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
-	69,  // 224: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
-	74,  // 225: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
-	79,  // 226: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
-	81,  // 227: quayside.v1.VerifierService.GetOrder:output_type -> quayside.v1.GetOrderResponse
-	86,  // 228: quayside.v1.VerifierService.ListTickers:output_type -> quayside.v1.ListTickersResponse
-	84,  // 229: quayside.v1.VerifierService.ListCandles:output_type -> quayside.v1.ListCandlesResponse
-	53,  // 230: quayside.v1.VerifierService.QuoteWithdrawal:output_type -> quayside.v1.QuoteWithdrawalResponse
-	56,  // 231: quayside.v1.VerifierService.OfferSale:output_type -> quayside.v1.OfferSaleResponse
-	60,  // 232: quayside.v1.VerifierService.PostTerms:output_type -> quayside.v1.PostTermsResponse
-	62,  // 233: quayside.v1.VerifierService.CheckPurchase:output_type -> quayside.v1.CheckPurchaseResponse
-	89,  // 234: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
-	93,  // 235: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
-	97,  // 236: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
-	104, // 237: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
-	107, // 238: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
-	109, // 239: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
-	111, // 240: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
-	113, // 241: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
-	115, // 242: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
-	118, // 243: quayside.v1.VerifierService.WatchPayments:output_type -> quayside.v1.WatchPaymentsResponse
-	120, // 244: quayside.v1.VerifierService.WatchBlocks:output_type -> quayside.v1.WatchBlocksResponse
-	127, // 245: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
-	211, // [211:246] is the sub-list for method output_type
-	176, // [176:211] is the sub-list for method input_type
-	176, // [176:176] is the sub-list for extension type_name
-	176, // [176:176] is the sub-list for extension extendee
-	0,   // [0:176] is the sub-list for field type_name
+	38,  // 36: quayside.v1.UsedReference.earmark:type_name -> quayside.v1.Earmark
+	8,   // 37: quayside.v1.ListReferencesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 38: quayside.v1.ListReferencesResponse.position:type_name -> quayside.v1.Position
+	10,  // 39: quayside.v1.ListReferencesResponse.freshness:type_name -> quayside.v1.Freshness
+	37,  // 40: quayside.v1.ListReferencesResponse.references:type_name -> quayside.v1.RememberedReference
+	38,  // 41: quayside.v1.RememberedReference.earmark:type_name -> quayside.v1.Earmark
+	8,   // 42: quayside.v1.GetEarmarkRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 43: quayside.v1.GetEarmarkResponse.position:type_name -> quayside.v1.Position
+	10,  // 44: quayside.v1.GetEarmarkResponse.freshness:type_name -> quayside.v1.Freshness
+	38,  // 45: quayside.v1.GetEarmarkResponse.earmark:type_name -> quayside.v1.Earmark
+	8,   // 46: quayside.v1.ListEarmarksRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 47: quayside.v1.ListEarmarksResponse.position:type_name -> quayside.v1.Position
+	10,  // 48: quayside.v1.ListEarmarksResponse.freshness:type_name -> quayside.v1.Freshness
+	38,  // 49: quayside.v1.ListEarmarksResponse.earmarks:type_name -> quayside.v1.Earmark
+	8,   // 50: quayside.v1.ListOrdersRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 51: quayside.v1.ListOrdersResponse.position:type_name -> quayside.v1.Position
+	10,  // 52: quayside.v1.ListOrdersResponse.freshness:type_name -> quayside.v1.Freshness
+	45,  // 53: quayside.v1.ListOrdersResponse.orders:type_name -> quayside.v1.Order
+	2,   // 54: quayside.v1.Order.side:type_name -> quayside.v1.OrderSide
+	2,   // 55: quayside.v1.OrderEvent.side:type_name -> quayside.v1.OrderSide
+	8,   // 56: quayside.v1.ListTradingFeesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 57: quayside.v1.ListTradingFeesResponse.position:type_name -> quayside.v1.Position
+	10,  // 58: quayside.v1.ListTradingFeesResponse.freshness:type_name -> quayside.v1.Freshness
+	49,  // 59: quayside.v1.ListTradingFeesResponse.markets:type_name -> quayside.v1.TradingFees
+	8,   // 60: quayside.v1.GetBookRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 61: quayside.v1.GetBookResponse.position:type_name -> quayside.v1.Position
+	10,  // 62: quayside.v1.GetBookResponse.freshness:type_name -> quayside.v1.Freshness
+	52,  // 63: quayside.v1.GetBookResponse.bids:type_name -> quayside.v1.Level
+	52,  // 64: quayside.v1.GetBookResponse.asks:type_name -> quayside.v1.Level
+	3,   // 65: quayside.v1.GetBookResponse.status:type_name -> quayside.v1.MarketStatus
+	8,   // 66: quayside.v1.GetWithdrawalRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 67: quayside.v1.GetWithdrawalResponse.position:type_name -> quayside.v1.Position
+	10,  // 68: quayside.v1.GetWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
+	55,  // 69: quayside.v1.GetWithdrawalResponse.withdrawal:type_name -> quayside.v1.Payout
+	0,   // 70: quayside.v1.GetWithdrawalResponse.state:type_name -> quayside.v1.PostedState
+	14,  // 71: quayside.v1.GetWithdrawalResponse.overtime:type_name -> quayside.v1.Overtime
+	56,  // 72: quayside.v1.GetWithdrawalResponse.sale:type_name -> quayside.v1.Sale
+	8,   // 73: quayside.v1.QuoteWithdrawalRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 74: quayside.v1.QuoteWithdrawalResponse.position:type_name -> quayside.v1.Position
+	10,  // 75: quayside.v1.QuoteWithdrawalResponse.freshness:type_name -> quayside.v1.Freshness
+	59,  // 76: quayside.v1.QuoteWithdrawalResponse.quotes:type_name -> quayside.v1.WithdrawalQuote
+	8,   // 77: quayside.v1.OfferSaleRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 78: quayside.v1.OfferSaleResponse.position:type_name -> quayside.v1.Position
+	10,  // 79: quayside.v1.OfferSaleResponse.freshness:type_name -> quayside.v1.Freshness
+	56,  // 80: quayside.v1.OfferSaleResponse.sale:type_name -> quayside.v1.Sale
+	63,  // 81: quayside.v1.ProviderTerms.assets:type_name -> quayside.v1.ProviderAsset
+	55,  // 82: quayside.v1.CheckPurchaseResponse.withdrawals:type_name -> quayside.v1.Payout
+	68,  // 83: quayside.v1.CheckPurchaseResponse.funds:type_name -> quayside.v1.ProviderFunds
+	8,   // 84: quayside.v1.ProveBalanceRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 85: quayside.v1.ProveBalanceResponse.position:type_name -> quayside.v1.Position
+	10,  // 86: quayside.v1.ProveBalanceResponse.freshness:type_name -> quayside.v1.Freshness
+	23,  // 87: quayside.v1.ProveBalanceResponse.balance:type_name -> quayside.v1.Balance
+	71,  // 88: quayside.v1.ProveBalanceResponse.cells:type_name -> quayside.v1.CellProof
+	71,  // 89: quayside.v1.ProveBalanceResponse.listed_cells:type_name -> quayside.v1.CellProof
+	73,  // 90: quayside.v1.GetTransactionRequest.key_sequence:type_name -> quayside.v1.KeySequence
+	8,   // 91: quayside.v1.GetTransactionRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 92: quayside.v1.GetTransactionResponse.position:type_name -> quayside.v1.Position
+	10,  // 93: quayside.v1.GetTransactionResponse.freshness:type_name -> quayside.v1.Freshness
+	75,  // 94: quayside.v1.GetTransactionResponse.transaction:type_name -> quayside.v1.Transaction
+	0,   // 95: quayside.v1.GetTransactionResponse.state:type_name -> quayside.v1.PostedState
+	4,   // 96: quayside.v1.Transaction.route:type_name -> quayside.v1.Route
+	5,   // 97: quayside.v1.Transaction.effect:type_name -> quayside.v1.Effect
+	76,  // 98: quayside.v1.Transaction.operations:type_name -> quayside.v1.Operation
+	38,  // 99: quayside.v1.Operation.earmark:type_name -> quayside.v1.Earmark
+	2,   // 100: quayside.v1.Operation.side:type_name -> quayside.v1.OrderSide
+	77,  // 101: quayside.v1.Operation.trades:type_name -> quayside.v1.Trade
+	46,  // 102: quayside.v1.Operation.order_events:type_name -> quayside.v1.OrderEvent
+	55,  // 103: quayside.v1.Operation.withdrawal:type_name -> quayside.v1.Payout
+	2,   // 104: quayside.v1.Trade.taker_side:type_name -> quayside.v1.OrderSide
+	8,   // 105: quayside.v1.GetStatementRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 106: quayside.v1.GetStatementResponse.position:type_name -> quayside.v1.Position
+	10,  // 107: quayside.v1.GetStatementResponse.freshness:type_name -> quayside.v1.Freshness
+	80,  // 108: quayside.v1.GetStatementResponse.opening:type_name -> quayside.v1.AssetAmount
+	80,  // 109: quayside.v1.GetStatementResponse.closing:type_name -> quayside.v1.AssetAmount
+	81,  // 110: quayside.v1.GetStatementResponse.lines:type_name -> quayside.v1.StatementLine
+	82,  // 111: quayside.v1.StatementLine.fill:type_name -> quayside.v1.Fill
+	38,  // 112: quayside.v1.StatementLine.earmark:type_name -> quayside.v1.Earmark
+	2,   // 113: quayside.v1.Fill.side:type_name -> quayside.v1.OrderSide
+	8,   // 114: quayside.v1.ListTradesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 115: quayside.v1.ListTradesResponse.position:type_name -> quayside.v1.Position
+	10,  // 116: quayside.v1.ListTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	77,  // 117: quayside.v1.ListTradesResponse.trades:type_name -> quayside.v1.Trade
+	8,   // 118: quayside.v1.GetOrderRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 119: quayside.v1.GetOrderResponse.position:type_name -> quayside.v1.Position
+	10,  // 120: quayside.v1.GetOrderResponse.freshness:type_name -> quayside.v1.Freshness
+	45,  // 121: quayside.v1.GetOrderResponse.order:type_name -> quayside.v1.Order
+	46,  // 122: quayside.v1.GetOrderResponse.events:type_name -> quayside.v1.OrderEvent
+	8,   // 123: quayside.v1.ListCandlesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 124: quayside.v1.ListCandlesResponse.position:type_name -> quayside.v1.Position
+	10,  // 125: quayside.v1.ListCandlesResponse.freshness:type_name -> quayside.v1.Freshness
+	87,  // 126: quayside.v1.ListCandlesResponse.candles:type_name -> quayside.v1.Candle
+	8,   // 127: quayside.v1.ListTickersRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 128: quayside.v1.ListTickersResponse.position:type_name -> quayside.v1.Position
+	10,  // 129: quayside.v1.ListTickersResponse.freshness:type_name -> quayside.v1.Freshness
+	92,  // 130: quayside.v1.ListTickersResponse.tickers:type_name -> quayside.v1.Ticker
+	3,   // 131: quayside.v1.Ticker.status:type_name -> quayside.v1.MarketStatus
+	52,  // 132: quayside.v1.Ticker.bid:type_name -> quayside.v1.Level
+	52,  // 133: quayside.v1.Ticker.ask:type_name -> quayside.v1.Level
+	87,  // 134: quayside.v1.Ticker.day:type_name -> quayside.v1.Candle
+	8,   // 135: quayside.v1.ListBlocksRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 136: quayside.v1.ListBlocksResponse.position:type_name -> quayside.v1.Position
+	10,  // 137: quayside.v1.ListBlocksResponse.freshness:type_name -> quayside.v1.Freshness
+	95,  // 138: quayside.v1.ListBlocksResponse.blocks:type_name -> quayside.v1.BlockSummary
+	96,  // 139: quayside.v1.BlockSummary.clocks:type_name -> quayside.v1.BlockClock
+	8,   // 140: quayside.v1.ListBatchesRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 141: quayside.v1.ListBatchesResponse.position:type_name -> quayside.v1.Position
+	10,  // 142: quayside.v1.ListBatchesResponse.freshness:type_name -> quayside.v1.Freshness
+	99,  // 143: quayside.v1.ListBatchesResponse.batches:type_name -> quayside.v1.Batch
+	0,   // 144: quayside.v1.Batch.state:type_name -> quayside.v1.PostedState
+	100, // 145: quayside.v1.Batch.roots:type_name -> quayside.v1.RootClaim
+	14,  // 146: quayside.v1.Batch.overtime:type_name -> quayside.v1.Overtime
+	1,   // 147: quayside.v1.RootClaim.verdict:type_name -> quayside.v1.Verdict
+	6,   // 148: quayside.v1.RootClaim.standing:type_name -> quayside.v1.Standing
+	8,   // 149: quayside.v1.GetDisputeRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 150: quayside.v1.GetDisputeResponse.position:type_name -> quayside.v1.Position
+	10,  // 151: quayside.v1.GetDisputeResponse.freshness:type_name -> quayside.v1.Freshness
+	99,  // 152: quayside.v1.GetDisputeResponse.batch:type_name -> quayside.v1.Batch
+	104, // 153: quayside.v1.GetDisputeResponse.rivals:type_name -> quayside.v1.Rival
+	105, // 154: quayside.v1.GetDisputeResponse.duels:type_name -> quayside.v1.Duel
+	103, // 155: quayside.v1.GetDisputeResponse.rounds:type_name -> quayside.v1.Round
+	1,   // 156: quayside.v1.Rival.verdict:type_name -> quayside.v1.Verdict
+	7,   // 157: quayside.v1.Rival.out:type_name -> quayside.v1.Defeat
+	106, // 158: quayside.v1.Duel.moves:type_name -> quayside.v1.Narrowing
+	7,   // 159: quayside.v1.Duel.end:type_name -> quayside.v1.Defeat
+	107, // 160: quayside.v1.Duel.step:type_name -> quayside.v1.DecidingStep
+	8,   // 161: quayside.v1.GetEscrowRequest.at_least:type_name -> quayside.v1.Position
+	8,   // 162: quayside.v1.GetEscrowResponse.position:type_name -> quayside.v1.Position
+	10,  // 163: quayside.v1.GetEscrowResponse.freshness:type_name -> quayside.v1.Freshness
+	110, // 164: quayside.v1.GetEscrowResponse.assets:type_name -> quayside.v1.Escrow
+	10,  // 165: quayside.v1.WatchTransactionsResponse.freshness:type_name -> quayside.v1.Freshness
+	75,  // 166: quayside.v1.WatchTransactionsResponse.transactions:type_name -> quayside.v1.Transaction
+	10,  // 167: quayside.v1.WatchOutcomesResponse.freshness:type_name -> quayside.v1.Freshness
+	10,  // 168: quayside.v1.WatchTradesResponse.freshness:type_name -> quayside.v1.Freshness
+	77,  // 169: quayside.v1.WatchTradesResponse.trades:type_name -> quayside.v1.Trade
+	10,  // 170: quayside.v1.WatchOrdersResponse.freshness:type_name -> quayside.v1.Freshness
+	46,  // 171: quayside.v1.WatchOrdersResponse.events:type_name -> quayside.v1.OrderEvent
+	10,  // 172: quayside.v1.WatchBookResponse.freshness:type_name -> quayside.v1.Freshness
+	121, // 173: quayside.v1.WatchBookResponse.changes:type_name -> quayside.v1.LevelChange
+	2,   // 174: quayside.v1.LevelChange.side:type_name -> quayside.v1.OrderSide
+	10,  // 175: quayside.v1.WatchPaymentsResponse.freshness:type_name -> quayside.v1.Freshness
+	81,  // 176: quayside.v1.WatchPaymentsResponse.lines:type_name -> quayside.v1.StatementLine
+	10,  // 177: quayside.v1.WatchBlocksResponse.freshness:type_name -> quayside.v1.Freshness
+	129, // 178: quayside.v1.WatchBlocksResponse.books:type_name -> quayside.v1.BookChanges
+	46,  // 179: quayside.v1.WatchBlocksResponse.ended:type_name -> quayside.v1.OrderEvent
+	92,  // 180: quayside.v1.WatchBlocksResponse.tickers:type_name -> quayside.v1.Ticker
+	130, // 181: quayside.v1.WatchBlocksResponse.candles:type_name -> quayside.v1.MarketCandle
+	77,  // 182: quayside.v1.BlockEvents.trades:type_name -> quayside.v1.Trade
+	127, // 183: quayside.v1.BlockEvents.accounts:type_name -> quayside.v1.EncodedAccountEvents
+	46,  // 184: quayside.v1.AccountEvents.order_events:type_name -> quayside.v1.OrderEvent
+	81,  // 185: quayside.v1.AccountEvents.payments:type_name -> quayside.v1.StatementLine
+	121, // 186: quayside.v1.BookChanges.changes:type_name -> quayside.v1.LevelChange
+	87,  // 187: quayside.v1.MarketCandle.candle:type_name -> quayside.v1.Candle
+	11,  // 188: quayside.v1.VerifierService.GetVerifierStatus:input_type -> quayside.v1.GetVerifierStatusRequest
+	15,  // 189: quayside.v1.VerifierService.GetChain:input_type -> quayside.v1.GetChainRequest
+	19,  // 190: quayside.v1.VerifierService.GetAccount:input_type -> quayside.v1.GetAccountRequest
+	21,  // 191: quayside.v1.VerifierService.GetAccounts:input_type -> quayside.v1.GetAccountsRequest
+	28,  // 192: quayside.v1.VerifierService.GetKey:input_type -> quayside.v1.GetKeyRequest
+	30,  // 193: quayside.v1.VerifierService.FindKeys:input_type -> quayside.v1.FindKeysRequest
+	32,  // 194: quayside.v1.VerifierService.FindReferences:input_type -> quayside.v1.FindReferencesRequest
+	35,  // 195: quayside.v1.VerifierService.ListReferences:input_type -> quayside.v1.ListReferencesRequest
+	39,  // 196: quayside.v1.VerifierService.GetEarmark:input_type -> quayside.v1.GetEarmarkRequest
+	41,  // 197: quayside.v1.VerifierService.ListEarmarks:input_type -> quayside.v1.ListEarmarksRequest
+	43,  // 198: quayside.v1.VerifierService.ListOrders:input_type -> quayside.v1.ListOrdersRequest
+	50,  // 199: quayside.v1.VerifierService.GetBook:input_type -> quayside.v1.GetBookRequest
+	47,  // 200: quayside.v1.VerifierService.ListTradingFees:input_type -> quayside.v1.ListTradingFeesRequest
+	53,  // 201: quayside.v1.VerifierService.GetWithdrawal:input_type -> quayside.v1.GetWithdrawalRequest
+	69,  // 202: quayside.v1.VerifierService.ProveBalance:input_type -> quayside.v1.ProveBalanceRequest
+	72,  // 203: quayside.v1.VerifierService.GetTransaction:input_type -> quayside.v1.GetTransactionRequest
+	78,  // 204: quayside.v1.VerifierService.GetStatement:input_type -> quayside.v1.GetStatementRequest
+	83,  // 205: quayside.v1.VerifierService.ListTrades:input_type -> quayside.v1.ListTradesRequest
+	85,  // 206: quayside.v1.VerifierService.GetOrder:input_type -> quayside.v1.GetOrderRequest
+	90,  // 207: quayside.v1.VerifierService.ListTickers:input_type -> quayside.v1.ListTickersRequest
+	88,  // 208: quayside.v1.VerifierService.ListCandles:input_type -> quayside.v1.ListCandlesRequest
+	57,  // 209: quayside.v1.VerifierService.QuoteWithdrawal:input_type -> quayside.v1.QuoteWithdrawalRequest
+	60,  // 210: quayside.v1.VerifierService.OfferSale:input_type -> quayside.v1.OfferSaleRequest
+	64,  // 211: quayside.v1.VerifierService.PostTerms:input_type -> quayside.v1.PostTermsRequest
+	66,  // 212: quayside.v1.VerifierService.CheckPurchase:input_type -> quayside.v1.CheckPurchaseRequest
+	93,  // 213: quayside.v1.VerifierService.ListBlocks:input_type -> quayside.v1.ListBlocksRequest
+	97,  // 214: quayside.v1.VerifierService.ListBatches:input_type -> quayside.v1.ListBatchesRequest
+	101, // 215: quayside.v1.VerifierService.GetDispute:input_type -> quayside.v1.GetDisputeRequest
+	108, // 216: quayside.v1.VerifierService.GetEscrow:input_type -> quayside.v1.GetEscrowRequest
+	111, // 217: quayside.v1.VerifierService.WatchTransactions:input_type -> quayside.v1.WatchTransactionsRequest
+	113, // 218: quayside.v1.VerifierService.WatchOutcomes:input_type -> quayside.v1.WatchOutcomesRequest
+	115, // 219: quayside.v1.VerifierService.WatchTrades:input_type -> quayside.v1.WatchTradesRequest
+	117, // 220: quayside.v1.VerifierService.WatchOrders:input_type -> quayside.v1.WatchOrdersRequest
+	119, // 221: quayside.v1.VerifierService.WatchBook:input_type -> quayside.v1.WatchBookRequest
+	122, // 222: quayside.v1.VerifierService.WatchPayments:input_type -> quayside.v1.WatchPaymentsRequest
+	124, // 223: quayside.v1.VerifierService.WatchBlocks:input_type -> quayside.v1.WatchBlocksRequest
+	131, // 224: quayside.v1.VerifierService.DownloadSnapshot:input_type -> quayside.v1.DownloadSnapshotRequest
+	12,  // 225: quayside.v1.VerifierService.GetVerifierStatus:output_type -> quayside.v1.GetVerifierStatusResponse
+	16,  // 226: quayside.v1.VerifierService.GetChain:output_type -> quayside.v1.GetChainResponse
+	20,  // 227: quayside.v1.VerifierService.GetAccount:output_type -> quayside.v1.GetAccountResponse
+	22,  // 228: quayside.v1.VerifierService.GetAccounts:output_type -> quayside.v1.GetAccountsResponse
+	29,  // 229: quayside.v1.VerifierService.GetKey:output_type -> quayside.v1.GetKeyResponse
+	31,  // 230: quayside.v1.VerifierService.FindKeys:output_type -> quayside.v1.FindKeysResponse
+	33,  // 231: quayside.v1.VerifierService.FindReferences:output_type -> quayside.v1.FindReferencesResponse
+	36,  // 232: quayside.v1.VerifierService.ListReferences:output_type -> quayside.v1.ListReferencesResponse
+	40,  // 233: quayside.v1.VerifierService.GetEarmark:output_type -> quayside.v1.GetEarmarkResponse
+	42,  // 234: quayside.v1.VerifierService.ListEarmarks:output_type -> quayside.v1.ListEarmarksResponse
+	44,  // 235: quayside.v1.VerifierService.ListOrders:output_type -> quayside.v1.ListOrdersResponse
+	51,  // 236: quayside.v1.VerifierService.GetBook:output_type -> quayside.v1.GetBookResponse
+	48,  // 237: quayside.v1.VerifierService.ListTradingFees:output_type -> quayside.v1.ListTradingFeesResponse
+	54,  // 238: quayside.v1.VerifierService.GetWithdrawal:output_type -> quayside.v1.GetWithdrawalResponse
+	70,  // 239: quayside.v1.VerifierService.ProveBalance:output_type -> quayside.v1.ProveBalanceResponse
+	74,  // 240: quayside.v1.VerifierService.GetTransaction:output_type -> quayside.v1.GetTransactionResponse
+	79,  // 241: quayside.v1.VerifierService.GetStatement:output_type -> quayside.v1.GetStatementResponse
+	84,  // 242: quayside.v1.VerifierService.ListTrades:output_type -> quayside.v1.ListTradesResponse
+	86,  // 243: quayside.v1.VerifierService.GetOrder:output_type -> quayside.v1.GetOrderResponse
+	91,  // 244: quayside.v1.VerifierService.ListTickers:output_type -> quayside.v1.ListTickersResponse
+	89,  // 245: quayside.v1.VerifierService.ListCandles:output_type -> quayside.v1.ListCandlesResponse
+	58,  // 246: quayside.v1.VerifierService.QuoteWithdrawal:output_type -> quayside.v1.QuoteWithdrawalResponse
+	61,  // 247: quayside.v1.VerifierService.OfferSale:output_type -> quayside.v1.OfferSaleResponse
+	65,  // 248: quayside.v1.VerifierService.PostTerms:output_type -> quayside.v1.PostTermsResponse
+	67,  // 249: quayside.v1.VerifierService.CheckPurchase:output_type -> quayside.v1.CheckPurchaseResponse
+	94,  // 250: quayside.v1.VerifierService.ListBlocks:output_type -> quayside.v1.ListBlocksResponse
+	98,  // 251: quayside.v1.VerifierService.ListBatches:output_type -> quayside.v1.ListBatchesResponse
+	102, // 252: quayside.v1.VerifierService.GetDispute:output_type -> quayside.v1.GetDisputeResponse
+	109, // 253: quayside.v1.VerifierService.GetEscrow:output_type -> quayside.v1.GetEscrowResponse
+	112, // 254: quayside.v1.VerifierService.WatchTransactions:output_type -> quayside.v1.WatchTransactionsResponse
+	114, // 255: quayside.v1.VerifierService.WatchOutcomes:output_type -> quayside.v1.WatchOutcomesResponse
+	116, // 256: quayside.v1.VerifierService.WatchTrades:output_type -> quayside.v1.WatchTradesResponse
+	118, // 257: quayside.v1.VerifierService.WatchOrders:output_type -> quayside.v1.WatchOrdersResponse
+	120, // 258: quayside.v1.VerifierService.WatchBook:output_type -> quayside.v1.WatchBookResponse
+	123, // 259: quayside.v1.VerifierService.WatchPayments:output_type -> quayside.v1.WatchPaymentsResponse
+	125, // 260: quayside.v1.VerifierService.WatchBlocks:output_type -> quayside.v1.WatchBlocksResponse
+	132, // 261: quayside.v1.VerifierService.DownloadSnapshot:output_type -> quayside.v1.DownloadSnapshotResponse
+	225, // [225:262] is the sub-list for method output_type
+	188, // [188:225] is the sub-list for method input_type
+	188, // [188:188] is the sub-list for extension type_name
+	188, // [188:188] is the sub-list for extension extendee
+	0,   // [0:188] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_verifier_proto_init() }
@@ -12943,36 +13499,37 @@ func file_quayside_v1_verifier_proto_init() {
 	file_quayside_v1_verifier_proto_msgTypes[4].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[11].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[30].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[41].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[59].OneofWrappers = []any{
+	file_quayside_v1_verifier_proto_msgTypes[35].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[46].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[64].OneofWrappers = []any{
 		(*GetTransactionRequest_Id)(nil),
 		(*GetTransactionRequest_KeySequence)(nil),
 		(*GetTransactionRequest_Number)(nil),
 		(*GetTransactionRequest_Deposit)(nil),
 	}
-	file_quayside_v1_verifier_proto_msgTypes[63].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[65].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[68].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[70].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[72].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[73].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[75].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[77].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[88].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[94].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[98].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[100].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[102].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[104].OneofWrappers = []any{}
-	file_quayside_v1_verifier_proto_msgTypes[106].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[80].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[82].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[93].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[99].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[103].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[105].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[107].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[109].OneofWrappers = []any{}
 	file_quayside_v1_verifier_proto_msgTypes[111].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[114].OneofWrappers = []any{}
+	file_quayside_v1_verifier_proto_msgTypes[116].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quayside_v1_verifier_proto_rawDesc), len(file_quayside_v1_verifier_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   120,
+			NumMessages:   125,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -56,6 +56,12 @@ const (
 	// VerifierServiceListReferencesProcedure is the fully-qualified name of the VerifierService's
 	// ListReferences RPC.
 	VerifierServiceListReferencesProcedure = "/quayside.v1.VerifierService/ListReferences"
+	// VerifierServiceGetEarmarkProcedure is the fully-qualified name of the VerifierService's
+	// GetEarmark RPC.
+	VerifierServiceGetEarmarkProcedure = "/quayside.v1.VerifierService/GetEarmark"
+	// VerifierServiceListEarmarksProcedure is the fully-qualified name of the VerifierService's
+	// ListEarmarks RPC.
+	VerifierServiceListEarmarksProcedure = "/quayside.v1.VerifierService/ListEarmarks"
 	// VerifierServiceListOrdersProcedure is the fully-qualified name of the VerifierService's
 	// ListOrders RPC.
 	VerifierServiceListOrdersProcedure = "/quayside.v1.VerifierService/ListOrders"
@@ -159,6 +165,10 @@ type VerifierServiceClient interface {
 	FindReferences(context.Context, *api.FindReferencesRequest) (*api.FindReferencesResponse, error)
 	// The payments under all the references of an account that the rules remember. It needs no history.
 	ListReferences(context.Context, *api.ListReferencesRequest) (*api.ListReferencesResponse, error)
+	// The earmark that a payer has made under a reference, while the rules remember that. It needs no history.
+	GetEarmark(context.Context, *api.GetEarmarkRequest) (*api.GetEarmarkResponse, error)
+	// The earmarks that an account is a party to, while the rules remember them. It needs no history.
+	ListEarmarks(context.Context, *api.ListEarmarksRequest) (*api.ListEarmarksResponse, error)
 	// An account's open orders.
 	ListOrders(context.Context, *api.ListOrdersRequest) (*api.ListOrdersResponse, error)
 	// A market's best price levels.
@@ -283,6 +293,20 @@ func NewVerifierServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+VerifierServiceListReferencesProcedure,
 			connect.WithSchema(verifierServiceMethods.ByName("ListReferences")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getEarmark: connect.NewClient[api.GetEarmarkRequest, api.GetEarmarkResponse](
+			httpClient,
+			baseURL+VerifierServiceGetEarmarkProcedure,
+			connect.WithSchema(verifierServiceMethods.ByName("GetEarmark")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listEarmarks: connect.NewClient[api.ListEarmarksRequest, api.ListEarmarksResponse](
+			httpClient,
+			baseURL+VerifierServiceListEarmarksProcedure,
+			connect.WithSchema(verifierServiceMethods.ByName("ListEarmarks")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -478,6 +502,8 @@ type verifierServiceClient struct {
 	findKeys          *connect.Client[api.FindKeysRequest, api.FindKeysResponse]
 	findReferences    *connect.Client[api.FindReferencesRequest, api.FindReferencesResponse]
 	listReferences    *connect.Client[api.ListReferencesRequest, api.ListReferencesResponse]
+	getEarmark        *connect.Client[api.GetEarmarkRequest, api.GetEarmarkResponse]
+	listEarmarks      *connect.Client[api.ListEarmarksRequest, api.ListEarmarksResponse]
 	listOrders        *connect.Client[api.ListOrdersRequest, api.ListOrdersResponse]
 	getBook           *connect.Client[api.GetBookRequest, api.GetBookResponse]
 	listTradingFees   *connect.Client[api.ListTradingFeesRequest, api.ListTradingFeesResponse]
@@ -573,6 +599,24 @@ func (c *verifierServiceClient) FindReferences(ctx context.Context, req *api.Fin
 // ListReferences calls quayside.v1.VerifierService.ListReferences.
 func (c *verifierServiceClient) ListReferences(ctx context.Context, req *api.ListReferencesRequest) (*api.ListReferencesResponse, error) {
 	response, err := c.listReferences.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetEarmark calls quayside.v1.VerifierService.GetEarmark.
+func (c *verifierServiceClient) GetEarmark(ctx context.Context, req *api.GetEarmarkRequest) (*api.GetEarmarkResponse, error) {
+	response, err := c.getEarmark.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListEarmarks calls quayside.v1.VerifierService.ListEarmarks.
+func (c *verifierServiceClient) ListEarmarks(ctx context.Context, req *api.ListEarmarksRequest) (*api.ListEarmarksResponse, error) {
+	response, err := c.listEarmarks.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -811,6 +855,10 @@ type VerifierServiceHandler interface {
 	FindReferences(context.Context, *api.FindReferencesRequest) (*api.FindReferencesResponse, error)
 	// The payments under all the references of an account that the rules remember. It needs no history.
 	ListReferences(context.Context, *api.ListReferencesRequest) (*api.ListReferencesResponse, error)
+	// The earmark that a payer has made under a reference, while the rules remember that. It needs no history.
+	GetEarmark(context.Context, *api.GetEarmarkRequest) (*api.GetEarmarkResponse, error)
+	// The earmarks that an account is a party to, while the rules remember them. It needs no history.
+	ListEarmarks(context.Context, *api.ListEarmarksRequest) (*api.ListEarmarksResponse, error)
 	// An account's open orders.
 	ListOrders(context.Context, *api.ListOrdersRequest) (*api.ListOrdersResponse, error)
 	// A market's best price levels.
@@ -931,6 +979,20 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 		VerifierServiceListReferencesProcedure,
 		svc.ListReferences,
 		connect.WithSchema(verifierServiceMethods.ByName("ListReferences")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	verifierServiceGetEarmarkHandler := connect.NewUnaryHandlerSimple(
+		VerifierServiceGetEarmarkProcedure,
+		svc.GetEarmark,
+		connect.WithSchema(verifierServiceMethods.ByName("GetEarmark")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	verifierServiceListEarmarksHandler := connect.NewUnaryHandlerSimple(
+		VerifierServiceListEarmarksProcedure,
+		svc.ListEarmarks,
+		connect.WithSchema(verifierServiceMethods.ByName("ListEarmarks")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -1131,6 +1193,10 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 			verifierServiceFindReferencesHandler.ServeHTTP(w, r)
 		case VerifierServiceListReferencesProcedure:
 			verifierServiceListReferencesHandler.ServeHTTP(w, r)
+		case VerifierServiceGetEarmarkProcedure:
+			verifierServiceGetEarmarkHandler.ServeHTTP(w, r)
+		case VerifierServiceListEarmarksProcedure:
+			verifierServiceListEarmarksHandler.ServeHTTP(w, r)
 		case VerifierServiceListOrdersProcedure:
 			verifierServiceListOrdersHandler.ServeHTTP(w, r)
 		case VerifierServiceGetBookProcedure:
@@ -1224,6 +1290,14 @@ func (UnimplementedVerifierServiceHandler) FindReferences(context.Context, *api.
 
 func (UnimplementedVerifierServiceHandler) ListReferences(context.Context, *api.ListReferencesRequest) (*api.ListReferencesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.ListReferences is not implemented"))
+}
+
+func (UnimplementedVerifierServiceHandler) GetEarmark(context.Context, *api.GetEarmarkRequest) (*api.GetEarmarkResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.GetEarmark is not implemented"))
+}
+
+func (UnimplementedVerifierServiceHandler) ListEarmarks(context.Context, *api.ListEarmarksRequest) (*api.ListEarmarksResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.VerifierService.ListEarmarks is not implemented"))
 }
 
 func (UnimplementedVerifierServiceHandler) ListOrders(context.Context, *api.ListOrdersRequest) (*api.ListOrdersResponse, error) {

@@ -109,6 +109,7 @@ func everyOperation(bot, full uint64) []frame.Op {
 		{Kind: frame.RemoveEnded}, {Kind: frame.CollectFees}, {Kind: frame.HoldTrading}, {Kind: frame.ResumeTrading},
 		about(frame.RevokePublicKey, 99), keepOrAdd(dees), revokeOthers, {Kind: frame.RevokeGrants, Key: bot}, {Kind: frame.RevokeKey, Key: 1000},
 		payingKey(usd, 1, 0), {Kind: frame.Approve, Key: full, LastBlock: 1000}, {Kind: frame.UseApproval, Key: full, Amount: 1}, about(frame.Guard, dees), unguard,
+		earmark(1, 1), release(2, 1, 1), giveBack(2, 1),
 	}
 }
 
@@ -124,9 +125,9 @@ func TestAThiefWithOneKeyCanSendOnlyTheListedOperationsByEitherRoute(t *testing.
 	c := openGuarded(t)
 	bot, clerk := c.add(tradingKey(false)), c.add(payingKey(usd, 100, 0))
 	for key, want := range map[uint64][]string{
-		c.cy:  {"cancel", "cancel_all", "sweep", "remove_ended", "collect_fees", "revoke_public_key", "revoke_grants", "revoke_key", "approve"},
-		clerk: {"transfer", "remove_ended", "collect_fees"},
-		bot:   {"place_order", "cancel", "cancel_all", "replace", "sweep", "cancel_after", "remove_ended", "collect_fees"},
+		c.cy:  {"cancel", "cancel_all", "sweep", "remove_ended", "collect_fees", "revoke_public_key", "revoke_grants", "revoke_key", "approve", "return_earmark"},
+		clerk: {"transfer", "remove_ended", "collect_fees", "earmark", "release_earmark", "return_earmark"},
+		bot:   {"place_order", "cancel", "cancel_all", "replace", "sweep", "cancel_after", "remove_ended", "collect_fees", "return_earmark"},
 	} {
 		for _, send := range []func(uint64, ...frame.Op) outcomes{c.do, c.force} {
 			var passed []string

@@ -111,7 +111,7 @@ func (x *venue) events(kind exchange.EventKind) []exchange.Event {
 	return slices.DeleteFunc(slices.Clone(x.log.Events), func(e exchange.Event) bool { return e.Kind != kind })
 }
 
-// audit checks that balances and burned fees add up to the totals, and that holds and books match the open orders.
+// audit checks that balances and burned fees add up to the totals, and that holds and books match the open orders and earmarks.
 func (x *venue) audit() {
 	setup := x.Setup()
 	sums := make([]uint64, setup.Assets)
@@ -128,6 +128,11 @@ func (x *venue) audit() {
 				held[m.Base] += o.Lots * m.Lot
 			}
 			orderLots += o.Lots
+		}
+		for _, e := range x.Earmarks(number, 0) {
+			if e != nil && e.Payer == number {
+				held[e.Asset] += e.Remaining
+			}
 		}
 		for asset := range sums {
 			b := account.Balance(uint16(asset))

@@ -71,6 +71,11 @@ const (
 	MarketClosed       = events.MarketClosed
 	NotApproved        = events.NotApproved
 	OverLimit          = events.OverLimit
+	Earmarked          = events.Earmarked
+	NoSuchEarmark      = events.NoSuchEarmark
+	EarmarkChanged     = events.EarmarkChanged
+	BadParty           = events.BadParty
+	TooLong            = events.TooLong
 	Outcomes           = events.Outcomes
 	Executed           = events.Executed
 	SequenceUsed       = events.SequenceUsed
@@ -105,6 +110,7 @@ const (
 	KeyRemoved         = events.KeyRemoved
 	Reduced            = events.Reduced
 	Dropped            = events.Dropped
+	EarmarkNoted       = events.EarmarkNoted
 	NoAccount          = events.NoAccount
 )
 
@@ -157,6 +163,7 @@ type (
 	EndedOrder    = rules.EndedOrder
 	MarketFees    = rules.MarketFees
 	ProvedCell    = rules.ProvedCell
+	Earmark       = rules.Earmark
 	Payment       = rules.Payment
 	Remembered    = rules.Remembered
 	ReferenceName = rules.ReferenceName
@@ -172,6 +179,8 @@ const (
 	HeadBits            = rules.HeadBits
 	ProvedHoldings      = rules.ProvedHoldings
 	RecentCells         = rules.RecentCells
+	EarmarkHeadCells    = rules.EarmarkHeadCells
+	EarmarkWork         = rules.EarmarkWork
 	ReferenceDays       = rules.ReferenceDays
 	BaseWork            = rules.BaseWork
 	TransferWork        = rules.TransferWork

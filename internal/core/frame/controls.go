@@ -36,7 +36,7 @@ func appendControl(dst []byte, op *Op) []byte {
 	}
 }
 
-// control decodes the fields of an operation that shares kind 0.
+// control decodes the fields of an operation that shares kind 0, or is on an earmark.
 func (c *cursor) control(op *Op, tag byte) (maxFlags byte) {
 	op.Kind, c.edition = OpKind(tag&^tagMore), max(c.edition, ControlsEdition)
 	switch op.Kind {
@@ -54,6 +54,8 @@ func (c *cursor) control(op *Op, tag byte) (maxFlags byte) {
 		c.key(&op.PublicKey)
 		op.Key, op.MaxFee = c.uvarint(), c.uvarint()
 	case Unguard:
+	case Earmark, ReleaseEarmark, ReturnEarmark:
+		c.earmark(op)
 	default:
 		c.fail(flawKind)
 	}
@@ -61,8 +63,8 @@ func (c *cursor) control(op *Op, tag byte) (maxFlags byte) {
 }
 
 // countControl is apart from the other kinds' counts, so that those take no more instructions for it.
-func (c *cursor) countControl(tx *Entry, kind OpKind) {
-	switch kind {
+func (c *cursor) countControl(tx *Entry, op *Op) {
+	switch op.Kind {
 	case AddPayingKey, Guard:
 		tx.PublicKeys++
 	case UseApproval:
@@ -72,6 +74,8 @@ func (c *cursor) countControl(tx *Entry, kind OpKind) {
 		fallthrough
 	case Approve, Unguard:
 		tx.Grants++
+	case Earmark, ReleaseEarmark, ReturnEarmark:
+		countEarmark(tx, op)
 	default:
 	}
 }

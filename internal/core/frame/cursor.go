@@ -25,6 +25,7 @@ const (
 	flawCap
 	flawHint
 	flawStep
+	flawUnnamed
 )
 
 // cursor decodes from the front of data. After a flaw it yields junk but never
@@ -148,7 +149,7 @@ func (c *cursor) body(tx *Entry) {
 		case CancelAll:
 			tx.CancelAlls++
 		default:
-			c.countControl(tx, op.Kind)
+			c.countControl(tx, &op)
 		}
 		if op.LastBlock != 0 {
 			op.LastBlock = 0

@@ -21,7 +21,7 @@ func anyOp(t *rapid.T) frame.Op {
 	key := [32]byte(rapid.SliceOfN(small, 32, 32).Draw(t, "key"))
 	subject := rapid.OneOf(rapid.Uint16(), rapid.Uint16Range(254, 256))
 	a, b, c := subject.Draw(t, "a"), number.Draw(t, "b"), number.Draw(t, "c")
-	id := rapid.Uint32().Draw(t, "id")
+	id, invoice := rapid.Uint32().Draw(t, "id"), frame.NewReference(rapid.StringN(1, -1, -1).Draw(t, "invoice"))
 	return rapid.SampledFrom([]frame.Op{
 		{Kind: frame.Transfer, Asset: a, Account: b, Amount: c},
 		{Kind: frame.PlaceOrder, Market: a, OrderID: id, Price: b, Lots: c, Side: frame.Side(key[0] % 2), TimeInForce: frame.TimeInForce(key[1] % 3)},
@@ -49,6 +49,10 @@ func anyOp(t *rapid.T) frame.Op {
 		{Kind: frame.Approve, Key: b, LastBlock: uint64(id), PublicKey: key},
 		{Kind: frame.Guard, PublicKey: key, Key: b, MaxFee: c},
 		{Kind: frame.Unguard},
+		{Kind: frame.Earmark, Asset: a, Account: b, Amount: c, Reference: invoice, LastBlock: uint64(id), Lots: b ^ c},
+		{Kind: frame.Earmark, Reference: invoice, Capped: true, MaxFee: b, Hint: c, Aliases: frame.Aliases{Names: [3]uint64{b}, Count: 1, After: c}},
+		{Kind: frame.ReleaseEarmark, Account: b, Reference: invoice, Lots: c, Amount: b ^ c},
+		{Kind: frame.ReturnEarmark, Account: b, Reference: invoice, Lots: c},
 	}).Draw(t, "op")
 }
 
@@ -100,6 +104,9 @@ func TestMalformedTransactionsNameTheirFlaw(t *testing.T) {
 		"070203008080808010":           "passes 32 bits",
 		"070200":                       "unknown kind",
 		"070209":                       "unknown kind",
+		"07021a000001010100":           "has no reference",
+		"07023a0501016101":             "undefined flags",
+		"07024a":                       "unknown kind",
 		"07020e":                       "middle of a field",
 		"07022b00010101":               "undefined flags",
 		"07021c000101010101":           "undefined flags",

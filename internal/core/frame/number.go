@@ -21,7 +21,7 @@ const (
 // subject returns the asset or the market that an operation names, or 0.
 func (op *Op) subject() uint16 {
 	switch op.Kind {
-	case Transfer, Withdraw, AddPayingKey:
+	case Transfer, Withdraw, AddPayingKey, Earmark:
 		return op.Asset
 	case PlaceOrder, Replace, Cancel, CancelAll, Grant, RemoveEnded, CollectFees:
 		return op.Market
@@ -52,7 +52,7 @@ func (c *cursor) number() uint16 {
 func (c *cursor) widen(op *Op, high byte) {
 	c.edition = max(c.edition, 2)
 	number := uint16(high)<<8 | op.subject()&allByte
-	if op.Kind == Transfer || op.Kind == Withdraw || op.Kind == AddPayingKey {
+	if op.Kind == Transfer || op.Kind == Withdraw || op.Kind == AddPayingKey || op.Kind == Earmark {
 		op.Asset = number
 	} else {
 		op.Market = number

@@ -129,14 +129,11 @@ const (
 func (op *Op) tag(more bool) byte {
 	var flags byte
 	switch {
-	case op.Kind.isControl():
+	case op.Kind.isControl(), op.Kind.IsOnEarmark():
 	case op.Kind > RevokeKey && op.Kind < Replace || op.Kind > RemoveEnded && op.Kind&tagKind != RemoveEnded || op.Kind > RevokeGrants:
 		return 0
 	case op.Kind == Transfer:
-		flags = op.Reference.form
-		if op.Aliases.Count > 0 {
-			flags |= withAliases
-		}
+		flags = op.transferFlags()
 	case op.Places() && (op.Side > Sell || op.TimeInForce > FillOrKill):
 		return 0 // so that it cannot pass for a different order
 	case op.Places():
@@ -161,6 +158,19 @@ func (op *Op) tag(more bool) byte {
 	return tag
 }
 
+func (op *Op) transferFlags() byte {
+	if op.Aliases.Count > 0 {
+		return op.Reference.form | withAliases
+	}
+	return op.Reference.form
+}
+
+func appendTransfer(dst []byte, op *Op) []byte {
+	dst = binary.AppendUvarint(append(dst, byte(op.Asset)), op.Account)
+	dst = appendReference(binary.AppendUvarint(dst, op.Amount), &op.Reference)
+	return appendAliases(dst, &op.Aliases)
+}
+
 func appendOp(dst []byte, op *Op, more bool) []byte {
 	if op.Capped && op.Hint != 0 {
 		dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(append(dst, tagHinted), op.Hint), op.MaxFee)
@@ -170,9 +180,9 @@ func appendOp(dst []byte, op *Op, more bool) []byte {
 	dst = append(appendWide(dst, op), op.tag(more))
 	switch op.Kind {
 	case Transfer:
-		dst = binary.AppendUvarint(append(dst, byte(op.Asset)), op.Account)
-		dst = appendReference(binary.AppendUvarint(dst, op.Amount), &op.Reference)
-		dst = appendAliases(dst, &op.Aliases)
+		dst = appendTransfer(dst, op)
+	case Earmark, ReleaseEarmark, ReturnEarmark:
+		dst = appendEarmark(dst, op)
 	case PlaceOrder, Replace:
 		dst = binary.AppendUvarint(append(dst, byte(op.Market)), uint64(op.OrderID))
 		dst = binary.AppendUvarint(dst, op.Price)
@@ -279,7 +289,7 @@ func (c *cursor) op(op *Op) (more bool) {
 	if op.Kind >= Replace {
 		c.edition = max(c.edition, 2)
 	}
-	if op.Capped && (op.Kind != Transfer || flags == noReference) {
+	if op.Capped && (op.Kind != Transfer && op.Kind != Earmark || flags == noReference) {
 		c.fail(flawCap)
 	}
 	if flags > maxFlags {

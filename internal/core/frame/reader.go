@@ -45,8 +45,8 @@ type Counts struct {
 	Replacements                uint16 // and sweeps, and collections of fees
 	Removals                    uint16
 	Expiring                    uint16 // of the orders and replacements, those that name a last block
-	References                  uint16 // transfers that have one
-	Aliases                     uint16 // of all those
+	References                  uint16 // transfers that have one, and operations on earmarks
+	Aliases                     uint16 // of all those, and one more for each new earmark
 	PublicKeys                  uint16 // withdrawals, new accounts, new or kept keys, and guards
 	IsStep                      bool   // it starts with a [UseApproval]
 }

@@ -17,6 +17,9 @@ func (k OpKind) String() string {
 	if k.isControl() {
 		return name(k>>tagFlagsShift, "", "add_paying_key", "approve", "use_approval", "guard", "unguard")
 	}
+	if k.IsOnEarmark() {
+		return name(k>>tagFlagsShift, "", "earmark", "release_earmark", "return_earmark")
+	}
 	if k&tagKind == RemoveEnded && k <= RevokeGrants {
 		return name(k>>tagFlagsShift, "remove_ended", "collect_fees", "hold_trading", "resume_trading",
 			"revoke_public_key", "keep_key", "revoke_other_keys", "revoke_grants")
@@ -45,11 +48,12 @@ func (f flaw) String() string {
 		"a key's highest fee is 0",
 		fmt.Sprintf("a transfer does not have 1 to %d aliases", MaxAliases),
 		fmt.Sprintf("an order's options are not valid: only one that may rest has a last block, and only one that may not has a slippage, of up to %d", SlippageScale),
-		"the last block of an order, a dead man's switch or an approval passes 32 bits",
+		"the last block of an order, a dead man's switch, an approval or an earmark passes 32 bits",
 		"an operation has a high byte that it does not need",
-		"only a transfer with a reference can name a highest fee for it",
+		"only a transfer with a reference can name a highest fee for it, or an earmark",
 		"a transfer's hint is 0",
-		"a use_approval is not the first operation")
+		"a use_approval is not the first operation",
+		"an operation on an earmark has no reference, or undefined flags")
 }
 
 func (c ChainID) String() string { return hex.EncodeToString(c[:]) }

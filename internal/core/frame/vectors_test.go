@@ -40,6 +40,7 @@ type vectors struct {
 	Edition2 []txVector    `json:"edition2"`
 	Edition3 []txVector    `json:"edition3"`
 	Edition4 []txVector    `json:"edition4"`
+	Earmarks []txVector    `json:"earmarks"` // of edition 4 too
 	Aliases  []aliasVector `json:"aliases"`
 	// Frame holds the first three transactions, and declares 100 units of work.
 	Frame hexBytes `json:"frame"`
@@ -110,6 +111,9 @@ func describe(op frame.Op) map[string]any {
 		frame.UseApproval:     {"approver": decimal(op.Key), "step": decimal(op.Amount), "next": key},
 		frame.Guard:           {"publicKey": key, "key": decimal(op.Key)},
 		frame.Unguard:         {},
+		frame.Earmark:         {"asset": op.Asset, "account": decimal(op.Account), "amount": decimal(op.Amount)},
+		frame.ReleaseEarmark:  {"payer": decimal(op.Account), "remaining": decimal(op.Lots), "amount": decimal(op.Amount)},
+		frame.ReturnEarmark:   {"payer": decimal(op.Account), "remaining": decimal(op.Lots)},
 		frame.Grant: {
 			"market": op.Market, "key": decimal(op.Key), "price": decimal(op.Price),
 			"maxLots": decimal(op.Lots), "maxLoss": decimal(op.Amount), "maxFees": decimal(op.MaxFee),
@@ -117,6 +121,9 @@ func describe(op frame.Op) map[string]any {
 	}[op.Kind]
 	if op.LastBlock != 0 {
 		fields["lastBlock"] = decimal(op.LastBlock)
+	}
+	if arbiter, has := op.Arbiter(); has && op.Kind == frame.Earmark {
+		fields["arbiter"] = decimal(arbiter)
 	}
 	if op.AtMarket {
 		fields["slippageBps"] = op.Slippage
@@ -218,6 +225,7 @@ func buildVectors() vectors {
 
 	v.Edition3 = edition3Vectors(public, func(name string, n uint64, ops ...frame.Op) txVector { return sign(name, sequenced, 7, n, 0, ops...) })
 	v.Edition4 = edition4Vectors(public, func(name string, n uint64, ops ...frame.Op) txVector { return sign(name, sequenced, 7, n, 0, ops...) })
+	v.Earmarks = earmarkVectors(func(name string, n uint64, ops ...frame.Op) txVector { return sign(name, sequenced, 7, n, 0, ops...) })
 
 	aliased := transfer
 	aliased.Reference, aliased.Aliases = frame.NewReference("Inv 2027/07"), aliasesOf("INV2027-7", "INV202707")
@@ -256,7 +264,7 @@ func TestPublishedVectorsAreCurrent(t *testing.T) {
 
 func TestATransactionNamesTheFirstEditionThatReadsIt(t *testing.T) {
 	v := buildVectors()
-	for edition, vectors := range [][]txVector{v.Transactions, v.Edition1, v.Edition2, v.Edition3, v.Edition4} {
+	for edition, vectors := range [][]txVector{v.Transactions, v.Edition1, v.Edition2, v.Edition3, append(v.Edition4, v.Earmarks...)} {
 		for _, vector := range vectors {
 			tx, err := frame.ParseTx(vector.Transaction)
 			require.NoError(t, err)
@@ -323,6 +331,21 @@ func edition4Vectors(public [32]byte, sign func(string, uint64, ...frame.Op) txV
 		sign("an approval", 11, frame.Op{Kind: frame.Approve, Key: 7, LastBlock: 900, PublicKey: frame.StepHash(first)}),
 		sign("its first step", 12, first...),
 		sign("its last step", 13, second...),
+	}
+}
+
+func earmarkVectors(sign func(string, uint64, ...frame.Op) txVector) []txVector {
+	invoice, hashed := frame.NewReference("INV-7"), frame.NewReference("Fattura n° 5")
+	return []txVector{
+		sign("an earmark", 14, frame.Op{Kind: frame.Earmark, Account: 300, Amount: 1250, Reference: invoice, LastBlock: 900}),
+		sign("one with arbiter 0, aliases and a highest fee", 15, frame.Op{
+			Kind: frame.Earmark, Asset: 1, Account: 300, Amount: 1250, Reference: invoice, Aliases: aliasesOf("INV7"), Capped: true, MaxFee: 2,
+			LastBlock: math.MaxUint32, Lots: 1,
+		}),
+		sign("a release, and a return of the rest", 16, frame.Op{Kind: frame.ReleaseEarmark, Account: 7, Reference: invoice, Lots: 1250, Amount: 1000},
+			frame.Op{Kind: frame.ReturnEarmark, Account: 7, Reference: invoice, Lots: 250}),
+		sign("a hashed reference", 17, frame.Op{Kind: frame.Earmark, Account: 300, Amount: 5, Reference: hashed, LastBlock: 900, Lots: 10},
+			frame.Op{Kind: frame.ReleaseEarmark, Account: 7, Reference: hashed, Lots: 5, Amount: 5}),
 	}
 }
 

@@ -27,7 +27,7 @@ const (
 // apart from refunds and forced withdrawals that pass a full outbox.
 func (g *Genesis) WorstCells(room exchange.Room) uint64 {
 	keyrings, notes := g.Opening.Accounts+uint64(room.NewKeys), exchange.MostKeys(g.Opening.Accounts, room)
-	return g.decreeCells(room) + (keyrings+notes)/2 + exchange.RecentCells
+	return g.decreeCells(room) + (keyrings+notes)/2 + exchange.RecentCells + exchange.EarmarkHeadCells
 }
 
 // decreeCells is the worst state of edition 2. The ledger judges decrees by it, so it must not change.

@@ -230,6 +230,10 @@ func TestParsingKeepsToItsCeiling(t *testing.T) {
 	for kind := range frame.OpKind(0x80) {
 		long.Kind = kind
 		ops = append(ops, long, frame.Op{Kind: kind})
+		if kind.IsOnEarmark() {
+			referenced.Kind, referenced.Capped = kind, kind == frame.Earmark
+			ops = append(ops, referenced, frame.Op{Kind: kind, Reference: frame.NewReference("1")})
+		}
 	}
 	x := newExchangeWith(setupOf(exchange.Draft), slices.Repeat([][32]byte{publicKey(0)}, frame.MaxSignatures))
 	for _, op := range ops {

@@ -28,6 +28,7 @@ type companies struct {
 	plans  map[uint64][][]frame.Op // by sender, the steps that are left
 	step   uint64
 	sent   []frame.Op
+	mostly func(signer exchange.Key) frame.Op // draws half of the operations, unless it is nil
 }
 
 func (c *companies) keys(account uint64) []exchange.Key {
@@ -47,6 +48,9 @@ func (c *companies) anyKey(account uint64, full bool) exchange.Key {
 }
 
 func (c *companies) op(signer exchange.Key) frame.Op {
+	if c.mostly != nil && c.random.IntN(2) == 0 {
+		return c.mostly(signer)
+	}
 	n, public := c.random.Uint64N, publicKey(c.random.Uint64N(officers))
 	switch roll := n(40); {
 	case roll < 6 || signer.Paying && roll < 34:

@@ -79,7 +79,7 @@ func runModel(m *model.Exchange, p frame.Placed, verdict exchange.Verdict) (outc
 }
 
 // requireModelAgrees compares every outcome, and at the end every balance.
-func requireModelAgrees(t *testing.T, setup exchange.Setup, x *venue) {
+func requireModelAgrees(t *testing.T, setup exchange.Setup, x *venue) *model.Exchange {
 	m, host := modelOf(setup, x.opening), exchange.NewHost(x.opening.Clone())
 	host.Recorder = new(exchange.Recorder)
 	for i, p := range x.frames {
@@ -109,6 +109,7 @@ func requireModelAgrees(t *testing.T, setup exchange.Setup, x *venue) {
 			require.Equal(t, exchange.Balance(b), view.Balance(uint64(number), b.Asset), "account %d", number)
 		}
 	}
+	return m
 }
 
 func cancelsAll(data []byte) bool {

@@ -31,7 +31,7 @@ func (f *Frame) find(first int, work uint32) uint32 {
 			if op.found = left >= keyWork; op.found {
 				op.usable, left = sig.UsableKey(&op.PublicKey), left-keyWork
 			}
-		case frame.Transfer:
+		case frame.Transfer, frame.Earmark, frame.ReleaseEarmark, frame.ReturnEarmark:
 			if op.found = left >= referenceWork; op.found {
 				var spelling [1 + frame.MaxReferenceText]byte
 				op.low, op.high = host.Digest(spelling[:op.Reference.Spell(&spelling)])
@@ -51,7 +51,7 @@ func (f *Frame) foundAt(n uint32) *longOp {
 
 // UsableKey returns the verdict on a key, if that is the nth operation's and has been checked.
 func (f *Frame) UsableKey(n uint32, key *[32]byte) (usable, found bool) {
-	if op := f.foundAt(n); op != nil && op.Kind != frame.Transfer && op.PublicKey == *key {
+	if op := f.foundAt(n); op != nil && !op.HasReference() && op.PublicKey == *key {
 		return op.usable, true
 	}
 	return false, false
@@ -67,7 +67,7 @@ func (f *Frame) NameStart(n uint32) (low uint64, found bool) {
 
 // Name returns that of a reference, if that is the nth operation's and has been hashed.
 func (f *Frame) Name(n uint32, r *frame.Reference) (low, high uint64, found bool) {
-	if op := f.foundAt(n); op != nil && op.Kind == frame.Transfer && op.Reference == *r {
+	if op := f.foundAt(n); op != nil && op.HasReference() && op.Reference == *r {
 		return op.low, op.high, true
 	}
 	return 0, 0, false

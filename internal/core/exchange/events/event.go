@@ -33,6 +33,10 @@ const (
 	// Amount lots of the order that replaced Account's OrderID neither traded nor rest. For a
 	// new order that is not recorded, since it follows from the operation.
 	Dropped
+	// The operation set aside, released or returned Amount of an earmark in Asset. Each party gets one as Account, and then has After.
+	// Other is the payee, OrderID the arbiter or NoAccount, OtherOrderID the last block, and Price the whole amount.
+	// A release has two balance events in place of the payer's and the payee's, and then the arbiter's, even if that is NoAccount.
+	EarmarkNoted
 )
 
 // NoAccount stands in a record for the world outside the exchange.

@@ -54,6 +54,11 @@ const (
 
 	NotApproved // it needs a second key's approval, or the one that it names does not cover it
 	OverLimit   // the transfer is in another asset than its paying key's, or more than that has left for the day
+	Earmarked   // the account has used the reference for an earmark, which may have been released, returned or neither
+	NoSuchEarmark
+	EarmarkChanged // what remains of it is not what the operation names
+	BadParty       // an earmark's payer, payee and arbiter are not different accounts
+	TooLong        // its last block is over 90 days' blocks ahead
 
 	// Outcomes is how many there are.
 	Outcomes

@@ -20,6 +20,7 @@ var (
 		NoGrant:         "no_grant", OverPosition: "over_position", OverBudget: "over_budget", SimilarReference: "similar_reference",
 		SwitchTripped: "switch_tripped", MarketHalted: "market_halted", MarketClosed: "market_closed", AlreadyOpen: "already_open",
 		NotApproved: "not_approved", OverLimit: "over_limit",
+		Earmarked: "earmarked", NoSuchEarmark: "no_such_earmark", EarmarkChanged: "earmark_changed", BadParty: "bad_party", TooLong: "too_long",
 	}
 	statusNames = []string{
 		Executed: "executed", SequenceUsed: "sequence_used", SequenceGap: "sequence_gap", UnknownKey: "unknown_key",
@@ -34,7 +35,7 @@ var (
 	eventNames = []string{
 		Credited: "credited", Debited: "debited", Filled: "filled", Rested: "rested", Cancelled: "cancelled",
 		Withdrew: "withdrew", AccountOpened: "account_opened", KeyAdded: "key_added", KeyRemoved: "key_revoked",
-		Reduced: "reduced", Dropped: "dropped",
+		Reduced: "reduced", Dropped: "dropped", EarmarkNoted: "earmark_noted",
 	}
 )
 

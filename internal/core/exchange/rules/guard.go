@@ -25,10 +25,10 @@ func (x *exchange) checkControls(op *frame.Op) Outcome {
 		return NotApproved
 	case x.rights&(payingRights|ownerRights|fullRights) == 0:
 		return NotAllowed
-	case op.Kind == frame.UseApproval || op.Kind == frame.RemoveEnded || op.Kind == frame.CollectFees:
+	case op.Kind == frame.UseApproval || op.Kind == frame.RemoveEnded || op.Kind == frame.CollectFees || op.Kind == frame.ReturnEarmark:
 		return OK
 	case x.rights == payingRights:
-		return allowedIf(op.Kind == frame.Transfer)
+		return allowedIf(op.Kind == frame.Transfer || op.Kind == frame.Earmark || op.Kind == frame.ReleaseEarmark)
 	}
 	switch op.Kind {
 	case frame.Approve, frame.Cancel, frame.CancelAll, frame.Sweep, frame.RevokeGrants:

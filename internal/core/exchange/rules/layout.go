@@ -50,6 +50,7 @@ const (
 	keyNoteRegion   uint64 = keyringRegion + 1<<32
 	recentRegion    uint64 = keyringRegion + 2<<32 // see [recentCell]
 	controlRegion   uint64 = keyringRegion + 3<<32 // by key, an [allowanceCell] or an [approvalCell]
+	headsRegion     uint64 = keyringRegion + 4<<32 // of the chains of earmarks
 	referenceRegion uint64 = 6 << regionShift
 	annexRegion     uint64 = 7 << regionShift
 	openerRegion    uint64 = 8 << regionShift // the index of the keys that opened accounts, at 1 + the key's number
@@ -168,15 +169,16 @@ const annexesPerCell = 4
 
 type annexCell [annexesPerCell]annex
 
-// referenceCell is a used reference, with the payment that used it.
+// referenceCell is a used reference, with the payment or the earmark that used it.
 type referenceCell struct {
 	node
 	amount       uint64
 	payer, payee uint32
 	day          uint32
 	asset        uint16
-	aliases      uint8 // how many it carried, which follow each other in their ring
-	Unused       [5]byte
+	aliases      uint8  // how many it carried, which follow each other in their ring
+	use          uint8  // 0 for a payment, or [forEarmark]
+	lastBlock    uint32 // an earmark's
 	firstAlias   ref
 }
 

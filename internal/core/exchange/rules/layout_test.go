@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"reflect"
 	"testing"
+	"unsafe"
 
 	"github.com/tidewell/quayside/internal/core/state"
 )
@@ -30,11 +31,14 @@ func TestEveryCellIsExactly64NamedBytes(t *testing.T) {
 		table{}, marketCell{}, keyringCell{}, keyNoteCell{}, recentCell{},
 		terms{}, cancelCell{}, annexCell{}, indexCell{}, referenceCell{}, aliasRing{}, aliasCell{}, openerCell{},
 		fork{}, restingCell{}, queueCell{}, spareCell{}, presenceCell{}, grantCell{}, sweepCell{},
-		listed{}, assetCell{}, holdingCell{}, grantLink{}, allowanceCell{}, approvalCell{},
+		listed{}, assetCell{}, holdingCell{}, grantLink{}, allowanceCell{}, approvalCell{}, earmarkCell{}, headsCell{},
 	} {
 		if typ := reflect.TypeOf(value); typ.Size() != state.CellBytes || dense(typ) != state.CellBytes {
 			t.Errorf("%v has %d bytes, %d of them named", typ, typ.Size(), dense(typ))
 		}
+	}
+	if unsafe.Offsetof(referenceCell{}.use) != unsafe.Offsetof(earmarkCell{}.use) {
+		t.Error("an earmark's second cell could pass for a first")
 	}
 	if binary.NativeEndian.Uint16([]byte{1, 0}) != 1 {
 		t.Error("cells are little-endian, and this machine is not")

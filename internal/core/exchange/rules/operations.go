@@ -78,13 +78,19 @@ func termsOf(op *frame.Op) (work uint32, needs rights) {
 	case frame.RevokeKey:
 		return BaseWork, fullRights
 	default:
-		return controlTerms(op.Kind)
+		return laterTerms(op)
 	}
 }
 
-// controlTerms is apart, so that other kinds take no more instructions to find.
-func controlTerms(kind frame.OpKind) (work uint32, needs rights) {
-	switch kind {
+// laterTerms is apart, so that other kinds take no more instructions to find.
+func laterTerms(op *frame.Op) (work uint32, needs rights) {
+	switch op.Kind {
+	case frame.Earmark:
+		return EarmarkWork + AliasWork*uint32(op.Aliases.Count), fullRights
+	case frame.ReleaseEarmark:
+		return ReferenceWork, fullRights
+	case frame.ReturnEarmark:
+		return ReferenceWork, anybody // once it has run out
 	case frame.AddPayingKey:
 		return KeyWork, fullRights
 	case frame.Guard:
@@ -158,12 +164,16 @@ func (x *exchange) operation(op *frame.Op) Outcome {
 	case frame.RevokeKey:
 		return x.revokeKey(op.Key)
 	default:
-		return x.control(op)
+		return x.laterOperation(op)
 	}
 }
 
-func (x *exchange) control(op *frame.Op) Outcome {
+func (x *exchange) laterOperation(op *frame.Op) Outcome {
 	switch op.Kind {
+	case frame.Earmark:
+		return x.earmark(op)
+	case frame.ReleaseEarmark, frame.ReturnEarmark:
+		return x.settleEarmark(op)
 	case frame.AddPayingKey:
 		return x.addPayingKey(op)
 	case frame.Approve:

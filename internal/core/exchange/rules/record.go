@@ -26,6 +26,31 @@ func (h *Host) recordWithdrawal(number uint64, account uint32, w *frame.Withdraw
 
 func (h *Host) recordKey(index uint64, key *keyCell) { h.Recorder.AddKey(key.view(index)) }
 
+// recordEarmark reads the parties' balances only if events are wanted.
+func (x *exchange) recordEarmark(c *referenceCell, arbiter uint32, amount uint64, released bool) {
+	parties := []uint32{c.payer, c.payee, arbiter}
+	if released {
+		parties = parties[2:]
+	} else if arbiter == NoAccount {
+		parties = parties[:2]
+	}
+	for _, party := range parties {
+		e := x.host.Recorder.Add(EarmarkNoted, party, amount, 0)
+		if e == nil {
+			return
+		}
+		e.Asset, e.Other, e.OrderID, e.OtherOrderID, e.Price = c.asset, uint64(c.payee), arbiter, c.lastBlock, c.amount
+		if party == NoAccount {
+			continue
+		}
+		if p := x.findPurse(party, c.asset); p.index != 0 {
+			b := get[walletCell](x.host, p.index)[p.slot&3]
+			e.After = b.available + b.held
+		}
+		x.host.Commit()
+	}
+}
+
 func (h *Host) recordLapse(order *restingCell) { h.Recorder.Lapse(order.account(), order.id) }
 
 func (h *Host) recordChange(m *market, c *change) {

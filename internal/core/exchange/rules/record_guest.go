@@ -23,6 +23,8 @@ func (*Host) recordWithdrawal(uint64, uint32, *frame.Withdrawal)                
 func (*Host) recordKey(uint64, *keyCell)                                              {}
 func (*Host) recordLapse(*restingCell)                                                {}
 
+func (*exchange) recordEarmark(*referenceCell, uint32, uint64, bool) {}
+
 func (*Host) foundHolding(uint32, uint16) uint64 { return 0 }
 func (*exchange) expectRemovals(uint16)          {}
 func (*exchange) prefetchRemovals(bool)          {}

@@ -168,7 +168,7 @@ type Account struct {
 type Balance struct {
 	Asset     uint16
 	Available uint64
-	Held      uint64 // for open orders
+	Held      uint64 // for open orders and earmarks
 }
 
 // Total returns the available and held amounts together.

@@ -12,11 +12,27 @@ import (
 	"github.com/tidewell/quayside/internal/core/state"
 )
 
-// Payment is the transfer that used a reference.
+// Payment is what has been paid under a reference.
 type Payment struct {
-	To     uint64
-	Asset  uint16
-	Amount uint64
+	To      uint64
+	Asset   uint16
+	Amount  uint64   // of an earmark, what has been released
+	Earmark *Earmark // nil for a transfer
+}
+
+func (v View) paymentAt(at ref) Payment {
+	c := read[referenceCell](v, at.in(referenceRegion))
+	paid := Payment{To: uint64(c.payee), Asset: c.asset, Amount: c.amount, Earmark: v.earmarkAt(at)}
+	if paid.Earmark != nil {
+		paid.Amount = paid.Earmark.Released
+	}
+	return paid
+}
+
+// numberAt undoes [terms.referenceAt], for a place that is in use. For any other it returns one that has not been given.
+func (t *terms) numberAt(at ref) uint64 {
+	room := uint64(t.referenceRoom)
+	return t.forgotten + (uint64(at)+room-uint64(t.referenceAt(t.forgotten)))%room
 }
 
 // Reference returns the payment that an account made under a reference, if the rules remember one.
@@ -29,6 +45,7 @@ func (v View) Reference(account uint64, r frame.Reference) (paid Payment, used b
 type descent struct {
 	index      int
 	name, path digest
+	at         ref
 	cell       *referenceCell
 }
 
@@ -45,15 +62,15 @@ func (v View) FindReferences(account uint64, references []frame.Reference, found
 	top, descents := read[referenceCell](v, root.in(referenceRegion)), make([]descent, len(references))
 	for i := range references {
 		name := referenceName(&references[i])
-		descents[i] = descent{index: i, name: name, path: name, cell: top}
+		descents[i] = descent{index: i, name: name, path: name, at: root, cell: top}
 	}
 	for len(descents) > 0 {
 		deeper := descents[:0]
 		for _, s := range descents {
 			if s.cell.name == s.name {
-				found(s.index, Payment{To: uint64(s.cell.payee), Asset: s.cell.asset, Amount: s.cell.amount})
+				found(s.index, v.paymentAt(s.at))
 			} else if child := s.cell.children[s.path.low&3]; child != 0 {
-				s.cell, s.path = read[referenceCell](v, child.in(referenceRegion)), digest{s.path.low>>2 | s.path.high<<62, s.path.high >> 2}
+				s.at, s.cell, s.path = child, read[referenceCell](v, child.in(referenceRegion)), digest{s.path.low>>2 | s.path.high<<62, s.path.high >> 2}
 				hint.WillRead(raw(s.cell)[:])
 				deeper = append(deeper, s)
 			}
@@ -108,10 +125,9 @@ func (v View) ListReferences(account, from uint64, limit int) (page []Remembered
 
 	t := read[terms](v, termsIndex)
 	for _, at := range seen {
-		c, room := read[referenceCell](v, at.in(referenceRegion)), uint64(t.referenceRoom)
+		c := read[referenceCell](v, at.in(referenceRegion))
 		if rank := rankOf(c.name); rank >= from && (next == 0 || rank < next) {
-			number := t.forgotten + (uint64(at)+room-uint64(t.referenceAt(t.forgotten)))%room
-			page = append(page, Remembered{Payment{To: uint64(c.payee), Asset: c.asset, Amount: c.amount}, ReferenceName(c.name), number, v.aliasesOf(c, t)})
+			page = append(page, Remembered{v.paymentAt(at), ReferenceName(c.name), t.numberAt(at), v.aliasesOf(c, t)})
 		}
 	}
 	return page, next

@@ -9,12 +9,13 @@ import "github.com/tidewell/quayside/internal/core/frame"
 const (
 	BaseWork      = 1 // a revocation by number, or the start of a cancel-all
 	TransferWork  = 4
-	ReferenceWork = 16 // a transfer with a reference, which walks up to three indexes
-	AliasWork     = 16 // more for each of its aliases, which walks its index up to four times
-	OrderWork     = 4  // and FillWork for each resting order that it meets
-	FillWork      = 8  // also for resting at a price that is new, or more than NearTicks behind the best, and for each order or grant in a sweep
-	CancelWork    = 4  // also for each order of a cancel-all
-	KeyWork       = 32 // opening an account or adding a key, which decompresses a point
+	ReferenceWork = 16                        // a transfer with a reference, which walks up to three indexes
+	AliasWork     = 16                        // more for each of its aliases, which walks its index up to four times
+	EarmarkWork   = ReferenceWork + AliasWork // as [frame.Counts] has it; a release or a return costs ReferenceWork
+	OrderWork     = 4                         // and FillWork for each resting order that it meets
+	FillWork      = 8                         // also for resting at a price that is new, or more than NearTicks behind the best, and for each order or grant in a sweep
+	CancelWork    = 4                         // also for each order of a cancel-all
+	KeyWork       = 32                        // opening an account or adding a key, which decompresses a point
 	WithdrawWork  = KeyWork
 	ReplaceWork   = CancelWork + OrderWork + FillWork // so that it can always rest; a sweep costs the same
 	GrantWork     = 32                                // also for a revocation of a public key, of all other keys or of grants

@@ -88,8 +88,8 @@ func (x *Exchange) refusal(signer uint64, o *op) string {
 		return outcomeUnheard
 	case among(holdTrading, resumeTrading):
 		return outcomeBarred
-	case among(useApproval, removeEnded, collectFees):
-	case key.Allowance != nil && o.kind != transfer, key.TradeOnly && !among(placeOrder, replace, cancel, cancelAll, sweep, cancelAfter):
+	case among(useApproval, removeEnded, collectFees, returnEarmark):
+	case key.Allowance != nil && !among(transfer, earmark, releaseEarmark), key.TradeOnly && !among(placeOrder, replace, cancel, cancelAll, sweep, cancelAfter):
 		return outcomeBarred
 	case key.Owner && (among(placeOrder, replace, keepKey, revokeOtherKeys) || slices.ContainsFunc(x.keysOf(key.Account), namesOwner)),
 		key.Owner && o.kind == addKey && o.flags&(tradeOnlyFlag|noLimitFlag) != tradeOnlyFlag:
@@ -104,6 +104,12 @@ func (x *Exchange) refusal(signer uint64, o *op) string {
 func (x *Exchange) control(signer uint64, o *op) string {
 	account := x.Keys[signer].Account
 	switch o.kind {
+	case earmark:
+		return x.earmark(account, o)
+	case releaseEarmark:
+		return x.releaseEarmark(signer, o)
+	case returnEarmark:
+		return x.returnEarmark(signer, o)
 	case addPayingKey:
 		return x.addPayingKey(account, o)
 	case approve:

@@ -69,8 +69,8 @@ type op struct {
 	wide, orAdd     bool
 	target          uint64 // an account, a key or an order's id
 	amount          uint64 // of an asset, or of lots, or the most that a key may cost
-	price           uint64
-	owner           uint64 // of an ended order
+	price           uint64 // or what remains of an earmark
+	owner           uint64 // of an ended order, or 1 + an earmark's arbiter
 	loss, fees      uint64 // of a grant, or a paying key's amount and fees; fees also if it is capped
 	capped          bool
 	key             [32]byte
@@ -78,7 +78,7 @@ type op struct {
 	aliases         []string
 	after           uint64
 	checked         bool
-	until           uint64 // the last block of an approval
+	until           uint64 // the last block of an approval or an earmark
 	covered         []byte // by the approval that it uses
 	orderOptions
 }
@@ -164,18 +164,10 @@ func (r *reader) op() (o op, more bool) {
 	switch o.kind {
 	case transfer:
 		o.asset, o.target, o.amount = r.number(&o), r.varint(), r.varint()
-		switch o.flags &^ aliasFlag {
-		case textFlag:
-			o.reference, allowed = string(r.take(int(r.take(1)[0]))), textFlag
-			unprintable := strings.ContainsFunc(o.reference, func(c rune) bool { return c < 0x20 || c > 0x7e })
-			r.bad = r.bad || o.reference == "" || len(o.reference) > maxText || unprintable
-		case digestFlag:
-			o.reference, allowed = string(r.take(digestBytes)), digestFlag
-		}
-		if allowed != 0 && o.flags&aliasFlag != 0 {
-			allowed |= aliasFlag
-			r.aliases(&o)
-		}
+		allowed = r.reference(&o)
+	case earmarkKind:
+		r.earmark(&o)
+		allowed = o.flags
 	case placeOrder:
 		o.market, o.target, o.price, o.amount = r.number(&o), r.varint(), r.varint(), r.varint()
 		allowed = sellFlag | iocFlag | postOnlyFlag
@@ -224,6 +216,23 @@ func (r *reader) op() (o op, more bool) {
 		r.bad = true
 	}
 	return o, tag&moreFlag != 0
+}
+
+// reference reads one, and any aliases, if the flags call for that. It returns those that it has used.
+func (r *reader) reference(o *op) (allowed byte) {
+	switch o.flags &^ aliasFlag {
+	case textFlag:
+		o.reference, allowed = string(r.take(int(r.take(1)[0]))), textFlag
+		unprintable := strings.ContainsFunc(o.reference, func(c rune) bool { return c < 0x20 || c > 0x7e })
+		r.bad = r.bad || o.reference == "" || len(o.reference) > maxText || unprintable
+	case digestFlag:
+		o.reference, allowed = string(r.take(digestBytes)), digestFlag
+	}
+	if allowed != 0 && o.flags&aliasFlag != 0 {
+		allowed |= aliasFlag
+		r.aliases(o)
+	}
+	return allowed
 }
 
 func (r *reader) tx() Tx {

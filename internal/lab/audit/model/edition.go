@@ -132,23 +132,25 @@ func crowdingFee(used, room uint64) uint64 {
 
 func (x *Exchange) referencedTransfer(from uint64, o *op) string {
 	room, today := x.terms.Room.References, x.height/x.terms.DayBlocks
-	fee := crowdingFee(uint64(len(x.remembered)), room)
-	for n := 0; n < forgottenEach && len(x.remembered) > 0 && today > x.remembered[0].day+referenceDays; n++ {
-		delete(x.references, x.remembered[0].referenceName)
-		x.remembered, fee = x.remembered[1:], 0
+	fee, places := crowdingFee(uint64(len(x.remembered)), room), uint64(1)
+	if o.kind == earmark {
+		places++
 	}
+	fee *= places - min(places, x.forgetReferences(today))
 	oldest := x.aliases.payments - uint64(len(x.remembered))
 	fee = max(fee, x.aliases.forget(len(o.aliases), oldest, aliasRoom*room))
 	name, this := referenceName{from, o.flags &^ aliasFlag, o.reference}, payment{o.target, o.amount, o.asset}
 	earlier, used := x.references[name]
 	switch {
+	case x.earmarks[name] != nil:
+		return "earmarked"
 	case used && earlier == this:
 		return "duplicate_reference"
 	case used:
 		return "reference_conflict"
 	case x.aliases.holds(from, o, max(o.after, oldest)), x.hasRecentTwin(from, o, max(o.after, oldest)):
 		return "similar_reference"
-	case uint64(len(x.remembered)) == room || uint64(len(x.aliases.kept)+len(o.aliases)) > aliasRoom*room, o.capped && fee > o.fees:
+	case uint64(len(x.remembered))+places > room || uint64(len(x.aliases.kept)+len(o.aliases)) > aliasRoom*room, o.capped && fee > o.fees:
 		return outcomeFull
 	}
 	extra, hasRoom := x.holdingFee(o.target, o.asset)
@@ -160,11 +162,31 @@ func (x *Exchange) referencedTransfer(from uint64, o *op) string {
 		return outcome
 	}
 	x.balance(from, feeAsset).Available -= fee // burned
-	x.move(from, o.target, o.asset, o.amount)
 	x.references[name], x.remembered = this, append(x.remembered, usedReference{name, today})
 	x.noteRecent(from, o)
 	x.aliases.add(from, o)
+	if o.kind == earmark {
+		x.keepEarmark(name, o)
+	} else {
+		x.move(from, o.target, o.asset, o.amount)
+	}
 	return outcomeOK
+}
+
+// forgetReferences returns how many places it has freed.
+func (x *Exchange) forgetReferences(today uint64) (freed uint64) {
+	for freed < forgottenEach && len(x.remembered) > 0 && today > x.remembered[0].day+referenceDays {
+		name := x.remembered[0].referenceName
+		if e := x.earmarks[name]; e != nil && e.Remaining > 0 {
+			break
+		} else if e != nil {
+			x.remembered, freed = x.remembered[1:], freed+1
+		}
+		delete(x.references, name)
+		delete(x.earmarks, name)
+		x.remembered, freed = x.remembered[1:], freed+1
+	}
+	return freed
 }
 
 // leaves reports whether an account has less than the fee, or from edition 4 no more, and withdraws all of an asset.

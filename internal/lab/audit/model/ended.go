@@ -82,6 +82,8 @@ func (x *Exchange) tend(signer uint64, o *op) string {
 		return "key_revoked"
 	case !operator && x.refusal(signer, o) != "":
 		return x.refusal(signer, o)
+	case o.kind == returnEarmark:
+		return x.returnEarmark(signer, o)
 	case o.kind < removeEnded || o.kind > resumeTrading:
 		return "not_allowed"
 	case o.kind >= holdTrading:

@@ -122,6 +122,7 @@ type Exchange struct {
 
 	height, tradesFrom uint64
 	references         map[referenceName]payment
+	earmarks           map[referenceName]*Earmark
 	remembered         []usedReference // oldest first
 	aliases            aliasBook
 	recent             map[recentRow][]recentPayment // oldest first
@@ -145,7 +146,7 @@ func New(terms Terms) *Exchange {
 		terms: terms, books: make([][2]side, len(terms.Markets)), totals: make([]uint64, terms.Assets),
 		references: map[referenceName]payment{}, openers: map[[32]byte]uint64{}, waived: map[exit]bool{}, fees: map[uint16]MarketFees{},
 		recent: map[recentRow][]recentPayment{}, lastPlain: map[uint64]uint64{}, unwanted: map[uint64][]uint32{},
-		sorted: map[nameRoot][]uint64{},
+		sorted: map[nameRoot][]uint64{}, earmarks: map[referenceName]*Earmark{},
 	}
 	x.catalog = catalog{terms.Assets, len(terms.Markets), map[uint16]string{}, map[exit]bool{}, map[exit]bool{}}
 	if terms.Edition >= 1 {

@@ -32,6 +32,8 @@ func (x *Exchange) priceOf(o *op) uint64 {
 		return opWork[o.kind]
 	case o.lastBlock != 0 && o.kind != cancelAfter:
 		return laterWork[o.kind] + laterWork[removeEnded]
+	case o.kind == earmark:
+		return earmarkWork + aliasWork*uint64(len(o.aliases))
 	case o.reference != "":
 		return referenceWork + aliasWork*uint64(len(o.aliases))
 	}

@@ -25,6 +25,7 @@ func (p *page) transaction(chain frame.ChainID, i int) *api.Transaction {
 		Route: tx.route(), Effect: tx.effect, Account: tx.account, Key: tx.key, Sequence: tx.sequence,
 		SignatureTag: hex.EncodeToString(tx.signatureTag), InboxNumber: tx.inboxNumber,
 	}
+	var earmarking decodedTx
 	var deposit frame.DepositItem
 	var listing frame.ListingItem
 	if tx.kind == frame.Deposit && deposit.Decode(tx.body) {
@@ -63,6 +64,8 @@ func (p *page) transaction(chain frame.ChainID, i int) *api.Transaction {
 			op.NewAccount, op.NewKey = new(v.Account), new(v.After)
 		case exchange.KeyAdded:
 			op.NewKey = new(v.After)
+		case exchange.EarmarkNoted:
+			op.Earmark = earmarkAfter(tx, earmarking.op(tx.body, int(v.Op)), v)
 		}
 	}
 	return out
@@ -99,6 +102,13 @@ func describeOp(op *frame.Op) *api.Operation {
 	switch op.Kind {
 	case frame.Grant, frame.Transfer:
 		out.Amount, out.MaxFees = op.Amount, op.MaxFee
+	case frame.Earmark:
+		out.Amount, out.MaxFees, out.Lots = op.Amount, op.MaxFee, 0
+		if arbiter, has := op.Arbiter(); has {
+			out.Arbiter = &arbiter
+		}
+	case frame.ReleaseEarmark, frame.ReturnEarmark:
+		out.Payer, out.Remaining, out.To, out.Lots = new(op.Account), op.Lots, 0, 0
 	case frame.PlaceOrder, frame.Replace:
 		out.Side, out.TimeInForce = orderevents.Side(op.Side), op.TimeInForce.String()
 	case frame.Withdraw, frame.OpenAccount, frame.AddKey, frame.KeepKey, frame.RevokePublicKey, frame.Guard:
@@ -154,7 +164,7 @@ func (d *decodedTx) op(body []byte, n int) *frame.Op {
 	return &d.ops[n]
 }
 
-// line describes a Credited or Debited event.
+// line describes an event that [event.isLine].
 func (p *page) line(chain frame.ChainID, v *event, last *decodedTx) *api.StatementLine {
 	line := &api.StatementLine{
 		Transaction: p.number(v), Operation: uint32(v.Op), Height: p.height, TimeMs: p.timeMs,
@@ -181,6 +191,9 @@ func (p *page) line(chain frame.ChainID, v *event, last *decodedTx) *api.Stateme
 	}
 	if v.Reason == exchange.ByTransfer {
 		line.Reference = last.op(tx.body, int(v.Op)).Reference.String()
+	}
+	if v.isNote() || v.Reason == exchange.ByTransfer && last.op(tx.body, int(v.Op)).Kind == frame.ReleaseEarmark {
+		p.addEarmark(line, v, last.op(tx.body, int(v.Op)))
 	}
 	if tx.signed() && tx.account == v.Account {
 		line.Signer = new(tx.key)

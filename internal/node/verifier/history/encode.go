@@ -179,6 +179,9 @@ func appendEvent(dst []byte, tx byte, v *exchange.Event) []byte {
 	case exchange.Rested, exchange.Cancelled, exchange.Reduced, exchange.Dropped:
 		dst = binary.AppendUvarint(append(dst, byte(v.Market), byte(v.Market>>8)<<1|byte(v.Side)), v.Price)
 		return binary.AppendUvarint(dst, uint64(v.OrderID))
+	case exchange.EarmarkNoted:
+		dst = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(dst, v.Price), uint64(v.OrderID)), uint64(v.OtherOrderID))
+		fallthrough
 	default:
 		return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(v.Asset)), v.Other)
 	}

@@ -27,7 +27,7 @@ func (v View) Orders(from, account uint64) (*api.WatchOrdersResponse, error) {
 // involves reports whether an account signed a transaction, or had its balances or its orders changed by it.
 func (p *page) involves(tx *entry, account uint64) bool {
 	return tx.signed() && tx.account == account ||
-		slices.ContainsFunc(p.eventsOf(tx), func(e event) bool { return e.Account == account && (e.changesBalance() || e.changesBook()) })
+		slices.ContainsFunc(p.eventsOf(tx), func(e event) bool { return e.Account == account && (e.isLine() || e.changesBook()) })
 }
 
 // orderEvents describes what the page's i'th transaction did to orders.

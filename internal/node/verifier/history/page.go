@@ -67,13 +67,16 @@ func (v *event) changesBalance() bool {
 	return v.Kind == exchange.Credited || v.Kind == exchange.Debited
 }
 
+// isLine reports whether the event is on its account's statement.
+func (v *event) isLine() bool { return v.changesBalance() || v.isNote() }
+
 // settlesTrade reports whether the event moves a fill's money or its fee.
 func (v *event) settlesTrade() bool {
 	return v.changesBalance() && v.Reason == exchange.ByTrade || v.Kind == exchange.Debited && v.Reason == exchange.ByTradingFee
 }
 
 func (v *event) isPayment() bool {
-	return v.changesBalance() && v.Reason != exchange.ByTrade && v.Reason != exchange.ByTradingFee
+	return v.isLine() && v.Reason != exchange.ByTrade && v.Reason != exchange.ByTradingFee
 }
 
 func (v *event) changesBook() bool {
@@ -172,6 +175,8 @@ func (p *page) tradesFrom(from uint64) (trades uint32) {
 			in.skip(5, 2, 2)
 		case exchange.Rested, exchange.Cancelled, exchange.Reduced, exchange.Dropped:
 			in.skip(3, 2, 2)
+		case exchange.EarmarkNoted:
+			in.skipVarints(8)
 		default:
 			in.skipVarints(5)
 		}
@@ -288,6 +293,9 @@ func (c *cursor) event(v *event) {
 	case exchange.Rested, exchange.Cancelled, exchange.Reduced, exchange.Dropped:
 		low, high := c.byte(), c.byte() // the second has the side in its lowest bit
 		v.Market, v.Side, v.Price, v.OrderID = uint16(high>>1)<<8|uint16(low), frame.Side(high&1), c.uvarint(), uint32(c.uvarint())
+	case exchange.EarmarkNoted:
+		v.Price, v.OrderID, v.OtherOrderID = c.uvarint(), uint32(c.uvarint()), uint32(c.uvarint())
+		fallthrough
 	default:
 		v.Asset, v.Other = uint16(c.uvarint()), c.uvarint()
 	}

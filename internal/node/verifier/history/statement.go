@@ -59,7 +59,7 @@ func (v View) StartOfLatest(h Holdings, limit int) (uint64, error) {
 			return 0, err
 		}
 		for i := len(p.events) - 1; i >= 0; i-- {
-			if e := &p.events[i]; e.changesBalance() && e.Account == h.Account && p.number(e) < h.At {
+			if e := &p.events[i]; e.isLine() && e.Account == h.Account && p.number(e) < h.At {
 				if limit--; limit <= 0 {
 					return p.number(e), nil
 				}
@@ -98,13 +98,15 @@ func (v View) windBack(h Holdings, slot uint8, number uint64, owned []uint64) er
 			met[e.Asset], owned[e.Asset] = true, e.After+e.Amount
 			if e.Kind == exchange.Credited {
 				owned[e.Asset] = e.After - e.Amount
+			} else if e.isNote() {
+				owned[e.Asset] = e.After
 			}
 		}
 		return len(met) < sharing
 	})
 }
 
-// balanceEvents visits the changes to an account's assets in slots low to high, in order, up to h.At or until visit returns false.
+// balanceEvents visits the lines of an account's assets in slots low to high, in order, up to h.At or until visit returns false.
 func (v View) balanceEvents(h Holdings, low, high uint8, from uint64, visit func(*page, *event) bool) error {
 	for p, err := range pages(v.Find(accountTerm(h.Account, low), accountTerm(h.Account, high), from)) {
 		if err != nil {
@@ -114,7 +116,7 @@ func (v View) balanceEvents(h Holdings, low, high uint8, from uint64, visit func
 		for i := range events {
 			e := &events[i]
 			switch {
-			case !e.changesBalance() || e.Account != h.Account || slotOf(e.Asset) < low || slotOf(e.Asset) > high:
+			case !e.isLine() || e.Account != h.Account || slotOf(e.Asset) < low || slotOf(e.Asset) > high:
 			case p.number(e) >= h.At:
 				return nil
 			case int(e.Asset) >= len(h.Amounts):

@@ -145,6 +145,10 @@ func (x *indexer) pageTerms(dst []segmentlog.Term) []segmentlog.Term {
 		switch v := &x.page.events[i]; v.Kind {
 		case exchange.Credited, exchange.Debited:
 			once(accountTerm(v.Account, slotOf(v.Asset)))
+		case exchange.EarmarkNoted:
+			if v.isNote() {
+				once(accountTerm(v.Account, slotOf(v.Asset)))
+			}
 		case exchange.Filled:
 			once(tradedMarkets.term(uint64(v.Market)))
 		case exchange.Cancelled:

@@ -32,7 +32,7 @@ func (s *Service) FindReferences(ctx context.Context, r *api.FindReferencesReque
 		var exists bool
 		h := s.ReadHead(func(v exchange.View) {
 			exists = v.HasAccount(r.Account)
-			out.RulesEdition, out.Used = v.Edition(), usedReferences(v, r)
+			out.RulesEdition, out.Used = v.Edition(), s.usedReferences(v, r)
 			room, fee := v.References()
 			out.Remembered, out.Room, out.Fee, out.NextNumber = room.Used, room.Limit, fee, v.NextReference()
 			out.Aliases = v.Aliases()
@@ -52,7 +52,7 @@ func (s *Service) FindReferences(ctx context.Context, r *api.FindReferencesReque
 	return out, nil
 }
 
-func usedReferences(v exchange.View, r *api.FindReferencesRequest) (used []*api.UsedReference) {
+func (s *Service) usedReferences(v exchange.View, r *api.FindReferencesRequest) (used []*api.UsedReference) {
 	references := make([]frame.Reference, len(r.References))
 	for i, text := range r.References {
 		references[i] = frame.NewReference(text)
@@ -60,6 +60,7 @@ func usedReferences(v exchange.View, r *api.FindReferencesRequest) (used []*api.
 	v.FindReferences(r.Account, references, func(i int, paid exchange.Payment) {
 		used = append(used, &api.UsedReference{
 			Index: uint32(i), Reference: references[i].String(), To: paid.To, Asset: uint32(paid.Asset), Amount: paid.Amount,
+			Earmark: s.describeEarmark(v, paid.Earmark),
 		})
 	})
 	slices.SortFunc(used, func(a, b *api.UsedReference) int { return cmp.Compare(a.Index, b.Index) })
@@ -77,20 +78,21 @@ func (s *Service) ListReferences(ctx context.Context, r *api.ListReferencesReque
 	out := new(api.ListReferencesResponse)
 	err := s.heavy(ctx, func() error {
 		var exists bool
-		var page []exchange.Remembered
 		h := s.ReadHead(func(v exchange.View) {
 			exists = v.HasAccount(r.Account)
+			var page []exchange.Remembered
 			page, out.Next = v.ListReferences(r.Account, r.From, referencesPage)
+			for _, used := range page {
+				if len(r.Payees) == 0 || slices.Contains(r.Payees, used.To) {
+					out.References = append(out.References, &api.RememberedReference{
+						Number: used.Number, Name: used.Name.String(), To: used.To, Asset: uint32(used.Asset), Amount: used.Amount, Aliases: used.Aliases,
+						Earmark: s.describeEarmark(v, used.Earmark),
+					})
+				}
+			}
 		})
 		if !exists {
 			return s.noAccount(r.Account, h.Position)
-		}
-		for _, used := range page {
-			if len(r.Payees) == 0 || slices.Contains(r.Payees, used.To) {
-				out.References = append(out.References, &api.RememberedReference{
-					Name: used.Name.String(), Number: used.Number, To: used.To, Asset: uint32(used.Asset), Amount: used.Amount, Aliases: used.Aliases,
-				})
-			}
 		}
 		out.Position, out.Freshness = s.stamp(h.Position)
 		return nil

@@ -555,18 +555,20 @@ class FindReferencesResponse(_message.Message):
     def __init__(self, position: _Optional[_Union[Position, _Mapping]] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., used: _Optional[_Iterable[_Union[UsedReference, _Mapping]]] = ..., rules_edition: _Optional[int] = ..., upgraded_height: _Optional[int] = ..., fee: _Optional[int] = ..., remembered: _Optional[int] = ..., room: _Optional[int] = ..., next_number: _Optional[int] = ..., aliases: _Optional[int] = ...) -> None: ...
 
 class UsedReference(_message.Message):
-    __slots__ = ("index", "reference", "to", "asset", "amount")
+    __slots__ = ("index", "reference", "to", "asset", "amount", "earmark")
     INDEX_FIELD_NUMBER: _ClassVar[int]
     REFERENCE_FIELD_NUMBER: _ClassVar[int]
     TO_FIELD_NUMBER: _ClassVar[int]
     ASSET_FIELD_NUMBER: _ClassVar[int]
     AMOUNT_FIELD_NUMBER: _ClassVar[int]
+    EARMARK_FIELD_NUMBER: _ClassVar[int]
     index: int
     reference: str
     to: int
     asset: int
     amount: int
-    def __init__(self, index: _Optional[int] = ..., reference: _Optional[str] = ..., to: _Optional[int] = ..., asset: _Optional[int] = ..., amount: _Optional[int] = ...) -> None: ...
+    earmark: Earmark
+    def __init__(self, index: _Optional[int] = ..., reference: _Optional[str] = ..., to: _Optional[int] = ..., asset: _Optional[int] = ..., amount: _Optional[int] = ..., earmark: _Optional[_Union[Earmark, _Mapping]] = ...) -> None: ...
 
 class ListReferencesRequest(_message.Message):
     __slots__ = ("account", "at_least", "payees")
@@ -592,20 +594,95 @@ class ListReferencesResponse(_message.Message):
     def __init__(self, position: _Optional[_Union[Position, _Mapping]] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., references: _Optional[_Iterable[_Union[RememberedReference, _Mapping]]] = ..., next: _Optional[int] = ...) -> None: ...
 
 class RememberedReference(_message.Message):
-    __slots__ = ("name", "number", "to", "asset", "amount", "aliases")
+    __slots__ = ("name", "number", "to", "asset", "amount", "aliases", "earmark")
     NAME_FIELD_NUMBER: _ClassVar[int]
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     TO_FIELD_NUMBER: _ClassVar[int]
     ASSET_FIELD_NUMBER: _ClassVar[int]
     AMOUNT_FIELD_NUMBER: _ClassVar[int]
     ALIASES_FIELD_NUMBER: _ClassVar[int]
+    EARMARK_FIELD_NUMBER: _ClassVar[int]
     name: str
     number: int
     to: int
     asset: int
     amount: int
     aliases: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, name: _Optional[str] = ..., number: _Optional[int] = ..., to: _Optional[int] = ..., asset: _Optional[int] = ..., amount: _Optional[int] = ..., aliases: _Optional[_Iterable[int]] = ...) -> None: ...
+    earmark: Earmark
+    def __init__(self, name: _Optional[str] = ..., number: _Optional[int] = ..., to: _Optional[int] = ..., asset: _Optional[int] = ..., amount: _Optional[int] = ..., aliases: _Optional[_Iterable[int]] = ..., earmark: _Optional[_Union[Earmark, _Mapping]] = ...) -> None: ...
+
+class Earmark(_message.Message):
+    __slots__ = ("payer", "reference", "payee", "arbiter", "asset", "amount", "remaining", "released", "returned", "last_block", "status")
+    PAYER_FIELD_NUMBER: _ClassVar[int]
+    REFERENCE_FIELD_NUMBER: _ClassVar[int]
+    PAYEE_FIELD_NUMBER: _ClassVar[int]
+    ARBITER_FIELD_NUMBER: _ClassVar[int]
+    ASSET_FIELD_NUMBER: _ClassVar[int]
+    AMOUNT_FIELD_NUMBER: _ClassVar[int]
+    REMAINING_FIELD_NUMBER: _ClassVar[int]
+    RELEASED_FIELD_NUMBER: _ClassVar[int]
+    RETURNED_FIELD_NUMBER: _ClassVar[int]
+    LAST_BLOCK_FIELD_NUMBER: _ClassVar[int]
+    STATUS_FIELD_NUMBER: _ClassVar[int]
+    payer: int
+    reference: str
+    payee: int
+    arbiter: int
+    asset: int
+    amount: int
+    remaining: int
+    released: int
+    returned: int
+    last_block: int
+    status: str
+    def __init__(self, payer: _Optional[int] = ..., reference: _Optional[str] = ..., payee: _Optional[int] = ..., arbiter: _Optional[int] = ..., asset: _Optional[int] = ..., amount: _Optional[int] = ..., remaining: _Optional[int] = ..., released: _Optional[int] = ..., returned: _Optional[int] = ..., last_block: _Optional[int] = ..., status: _Optional[str] = ...) -> None: ...
+
+class GetEarmarkRequest(_message.Message):
+    __slots__ = ("payer", "at_least", "reference")
+    PAYER_FIELD_NUMBER: _ClassVar[int]
+    AT_LEAST_FIELD_NUMBER: _ClassVar[int]
+    REFERENCE_FIELD_NUMBER: _ClassVar[int]
+    payer: int
+    at_least: Position
+    reference: str
+    def __init__(self, payer: _Optional[int] = ..., at_least: _Optional[_Union[Position, _Mapping]] = ..., reference: _Optional[str] = ...) -> None: ...
+
+class GetEarmarkResponse(_message.Message):
+    __slots__ = ("position", "freshness", "earmark")
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    FRESHNESS_FIELD_NUMBER: _ClassVar[int]
+    EARMARK_FIELD_NUMBER: _ClassVar[int]
+    position: Position
+    freshness: Freshness
+    earmark: Earmark
+    def __init__(self, position: _Optional[_Union[Position, _Mapping]] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., earmark: _Optional[_Union[Earmark, _Mapping]] = ...) -> None: ...
+
+class ListEarmarksRequest(_message.Message):
+    __slots__ = ("account", "at_least", "role", "open", "limit")
+    ACCOUNT_FIELD_NUMBER: _ClassVar[int]
+    AT_LEAST_FIELD_NUMBER: _ClassVar[int]
+    ROLE_FIELD_NUMBER: _ClassVar[int]
+    OPEN_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    FROM_FIELD_NUMBER: _ClassVar[int]
+    account: int
+    at_least: Position
+    role: str
+    open: bool
+    limit: int
+    def __init__(self, account: _Optional[int] = ..., at_least: _Optional[_Union[Position, _Mapping]] = ..., role: _Optional[str] = ..., open: _Optional[bool] = ..., limit: _Optional[int] = ..., **kwargs) -> None: ...
+
+class ListEarmarksResponse(_message.Message):
+    __slots__ = ("position", "freshness", "earmarks", "next")
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    FRESHNESS_FIELD_NUMBER: _ClassVar[int]
+    EARMARKS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_FIELD_NUMBER: _ClassVar[int]
+    position: Position
+    freshness: Freshness
+    earmarks: _containers.RepeatedCompositeFieldContainer[Earmark]
+    next: int
+    def __init__(self, position: _Optional[_Union[Position, _Mapping]] = ..., freshness: _Optional[_Union[Freshness, _Mapping]] = ..., earmarks: _Optional[_Iterable[_Union[Earmark, _Mapping]]] = ..., next: _Optional[int] = ...) -> None: ...
 
 class ListOrdersRequest(_message.Message):
     __slots__ = ("account", "at_least", "market", "limit")
@@ -1056,12 +1133,16 @@ class Transaction(_message.Message):
     def __init__(self, number: _Optional[int] = ..., height: _Optional[int] = ..., batch: _Optional[int] = ..., id: _Optional[str] = ..., route: _Optional[_Union[Route, str]] = ..., effect: _Optional[_Union[Effect, str]] = ..., account: _Optional[int] = ..., key: _Optional[int] = ..., sequence: _Optional[int] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., last_block: _Optional[int] = ..., signature_tag: _Optional[str] = ..., inbox_number: _Optional[int] = ...) -> None: ...
 
 class Operation(_message.Message):
-    __slots__ = ("kind", "outcome", "asset", "amount", "to", "maker_rate", "taker_rate", "market", "side", "price", "lots", "order_id", "time_in_force", "last_block", "slippage", "public_key", "trade_only", "no_limit", "max_fees", "key", "step_hash", "step", "reference", "aliases", "after", "trades", "order_events", "withdrawal", "new_account", "new_key")
+    __slots__ = ("kind", "outcome", "asset", "amount", "to", "arbiter", "payer", "remaining", "earmark", "maker_rate", "taker_rate", "market", "side", "price", "lots", "order_id", "time_in_force", "last_block", "slippage", "public_key", "trade_only", "no_limit", "max_fees", "key", "step_hash", "step", "reference", "aliases", "after", "trades", "order_events", "withdrawal", "new_account", "new_key")
     KIND_FIELD_NUMBER: _ClassVar[int]
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
     ASSET_FIELD_NUMBER: _ClassVar[int]
     AMOUNT_FIELD_NUMBER: _ClassVar[int]
     TO_FIELD_NUMBER: _ClassVar[int]
+    ARBITER_FIELD_NUMBER: _ClassVar[int]
+    PAYER_FIELD_NUMBER: _ClassVar[int]
+    REMAINING_FIELD_NUMBER: _ClassVar[int]
+    EARMARK_FIELD_NUMBER: _ClassVar[int]
     MAKER_RATE_FIELD_NUMBER: _ClassVar[int]
     TAKER_RATE_FIELD_NUMBER: _ClassVar[int]
     MARKET_FIELD_NUMBER: _ClassVar[int]
@@ -1092,6 +1173,10 @@ class Operation(_message.Message):
     asset: int
     amount: int
     to: int
+    arbiter: int
+    payer: int
+    remaining: int
+    earmark: Earmark
     maker_rate: int
     taker_rate: int
     market: int
@@ -1117,7 +1202,7 @@ class Operation(_message.Message):
     withdrawal: Payout
     new_account: int
     new_key: int
-    def __init__(self, kind: _Optional[str] = ..., outcome: _Optional[str] = ..., asset: _Optional[int] = ..., amount: _Optional[int] = ..., to: _Optional[int] = ..., maker_rate: _Optional[int] = ..., taker_rate: _Optional[int] = ..., market: _Optional[int] = ..., side: _Optional[_Union[OrderSide, str]] = ..., price: _Optional[int] = ..., lots: _Optional[int] = ..., order_id: _Optional[int] = ..., time_in_force: _Optional[str] = ..., last_block: _Optional[int] = ..., slippage: _Optional[int] = ..., public_key: _Optional[str] = ..., trade_only: _Optional[bool] = ..., no_limit: _Optional[bool] = ..., max_fees: _Optional[int] = ..., key: _Optional[int] = ..., step_hash: _Optional[str] = ..., step: _Optional[int] = ..., reference: _Optional[str] = ..., aliases: _Optional[_Iterable[int]] = ..., after: _Optional[int] = ..., trades: _Optional[_Iterable[_Union[Trade, _Mapping]]] = ..., order_events: _Optional[_Iterable[_Union[OrderEvent, _Mapping]]] = ..., withdrawal: _Optional[_Union[Payout, _Mapping]] = ..., new_account: _Optional[int] = ..., new_key: _Optional[int] = ...) -> None: ...
+    def __init__(self, kind: _Optional[str] = ..., outcome: _Optional[str] = ..., asset: _Optional[int] = ..., amount: _Optional[int] = ..., to: _Optional[int] = ..., arbiter: _Optional[int] = ..., payer: _Optional[int] = ..., remaining: _Optional[int] = ..., earmark: _Optional[_Union[Earmark, _Mapping]] = ..., maker_rate: _Optional[int] = ..., taker_rate: _Optional[int] = ..., market: _Optional[int] = ..., side: _Optional[_Union[OrderSide, str]] = ..., price: _Optional[int] = ..., lots: _Optional[int] = ..., order_id: _Optional[int] = ..., time_in_force: _Optional[str] = ..., last_block: _Optional[int] = ..., slippage: _Optional[int] = ..., public_key: _Optional[str] = ..., trade_only: _Optional[bool] = ..., no_limit: _Optional[bool] = ..., max_fees: _Optional[int] = ..., key: _Optional[int] = ..., step_hash: _Optional[str] = ..., step: _Optional[int] = ..., reference: _Optional[str] = ..., aliases: _Optional[_Iterable[int]] = ..., after: _Optional[int] = ..., trades: _Optional[_Iterable[_Union[Trade, _Mapping]]] = ..., order_events: _Optional[_Iterable[_Union[OrderEvent, _Mapping]]] = ..., withdrawal: _Optional[_Union[Payout, _Mapping]] = ..., new_account: _Optional[int] = ..., new_key: _Optional[int] = ...) -> None: ...
 
 class Trade(_message.Message):
     __slots__ = ("transaction", "height", "market", "price", "lots", "taker_side", "taker", "taker_order", "maker", "maker_order", "taker_fee", "maker_fee", "id", "time_ms")
@@ -1206,7 +1291,7 @@ class AssetAmount(_message.Message):
     def __init__(self, asset: _Optional[int] = ..., amount: _Optional[int] = ...) -> None: ...
 
 class StatementLine(_message.Message):
-    __slots__ = ("transaction", "operation", "height", "time_ms", "transaction_id", "reason", "asset", "credit", "debit", "balance", "counterparty", "reference", "fill", "signer", "approver")
+    __slots__ = ("transaction", "operation", "height", "time_ms", "transaction_id", "reason", "asset", "credit", "debit", "balance", "counterparty", "reference", "fill", "signer", "approver", "earmark", "earmark_step")
     TRANSACTION_FIELD_NUMBER: _ClassVar[int]
     OPERATION_FIELD_NUMBER: _ClassVar[int]
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
@@ -1222,6 +1307,8 @@ class StatementLine(_message.Message):
     FILL_FIELD_NUMBER: _ClassVar[int]
     SIGNER_FIELD_NUMBER: _ClassVar[int]
     APPROVER_FIELD_NUMBER: _ClassVar[int]
+    EARMARK_FIELD_NUMBER: _ClassVar[int]
+    EARMARK_STEP_FIELD_NUMBER: _ClassVar[int]
     transaction: int
     operation: int
     height: int
@@ -1237,7 +1324,9 @@ class StatementLine(_message.Message):
     fill: Fill
     signer: int
     approver: int
-    def __init__(self, transaction: _Optional[int] = ..., operation: _Optional[int] = ..., height: _Optional[int] = ..., time_ms: _Optional[int] = ..., transaction_id: _Optional[str] = ..., reason: _Optional[str] = ..., asset: _Optional[int] = ..., credit: _Optional[int] = ..., debit: _Optional[int] = ..., balance: _Optional[int] = ..., counterparty: _Optional[int] = ..., reference: _Optional[str] = ..., fill: _Optional[_Union[Fill, _Mapping]] = ..., signer: _Optional[int] = ..., approver: _Optional[int] = ...) -> None: ...
+    earmark: Earmark
+    earmark_step: int
+    def __init__(self, transaction: _Optional[int] = ..., operation: _Optional[int] = ..., height: _Optional[int] = ..., time_ms: _Optional[int] = ..., transaction_id: _Optional[str] = ..., reason: _Optional[str] = ..., asset: _Optional[int] = ..., credit: _Optional[int] = ..., debit: _Optional[int] = ..., balance: _Optional[int] = ..., counterparty: _Optional[int] = ..., reference: _Optional[str] = ..., fill: _Optional[_Union[Fill, _Mapping]] = ..., signer: _Optional[int] = ..., approver: _Optional[int] = ..., earmark: _Optional[_Union[Earmark, _Mapping]] = ..., earmark_step: _Optional[int] = ...) -> None: ...
 
 class Fill(_message.Message):
     __slots__ = ("trade_id", "market", "order_id", "side", "price", "lots", "fee", "maker")
