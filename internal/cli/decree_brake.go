@@ -30,6 +30,9 @@ func (decreeCapsCmd) Help() string {
 func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
 	return c.draft(ctx, out, govern.Order{Action: govern.Amend, Height: c.At}, func(state *ledger.State, order *govern.Order) error {
 		t := state.Terms()
+		if state.CanDropWidth() {
+			t.Limits.Width = 0
+		}
 		if len(c.Set) == 0 || c.Caps != "" {
 			if state.Edition() == 0 {
 				return errors.New("a new chain's floor is not safe under this chain's rules; upgrade them first, with `quayside decree upgrade`")

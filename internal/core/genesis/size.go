@@ -66,7 +66,7 @@ func LargestDrilledSize() Size {
 }
 
 // UseSize gives l those caps and that floor, and the room for their bytes. A width
-// cannot fall, so if l has one it gets less work, and its worst block is no heavier.
+// cannot fall before edition 4, so if l has one it gets less work, and its worst block is no heavier.
 func (l *Limits) UseSize(s Size) {
 	narrowed := func(work uint64) uint64 { return work / uint64(max(l.Width, 1)) }
 	l.BlockSignatures, l.BlockWork, l.Floor = s.Floor.Signatures, narrowed(max(s.Work, s.Floor.Work)), s.Floor

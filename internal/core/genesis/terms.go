@@ -112,7 +112,7 @@ func (g *Genesis) CheckTerms(from, to Terms, inUse uint64, validators int) error
 	fixed.BlockSignatures, fixed.BlockWork, fixed.Floor = from.Limits.BlockSignatures, from.Limits.BlockWork, from.Limits.Floor
 	fixed.InboxWork, fixed.Width = from.Limits.InboxWork, from.Limits.Width
 	p.need(max(to.Limits.Width, 1) >= from.Limits.Width && to.Limits.Width <= exchange.MaxWidth,
-		"width can only rise, up to %d, since sequencers may hold frames that need it", exchange.MaxWidth)
+		"width can only rise, up to %d, since sequencers may hold frames that need it; from edition 4 it can also be set to 0", exchange.MaxWidth)
 	p.need(to.Limits.ChunkBytes >= from.Limits.ChunkBytes, "chunk_bytes can only rise, since sequencers may hold chunks of that size")
 	p.need(fixed == from.Limits, "of the limits, only the lanes, chunk_bytes, block_bytes, block_signatures, block_work, width, inbox_work and the floor can be amended")
 	was, next := from.Limits.AtFloor(), to.Limits.AtCaps()

@@ -97,13 +97,24 @@ func (s *State) CheckAmendment(a Amendment) error {
 		}
 		inUse, named[back.Address] = inUse+back.Amount, true
 	}
-	if err := s.genesis.CheckTerms(s.Terms(), a.Terms, inUse, len(s.Validators())); err != nil {
+	if err := s.checkTerms(a.Terms, inUse); err != nil {
 		return fmt.Errorf("%w: %w", ErrTerms, err)
 	}
 	if err := checkChunkLimit(s.Limits(), a.Limits); err != nil {
 		return fmt.Errorf("%w: %w", ErrTerms, err)
 	}
 	return nil
+}
+
+// CanDropWidth reports whether an amendment may end the chain's width. No frame can need one from edition 4.
+func (s *State) CanDropWidth() bool { return s.HasClock() }
+
+func (s *State) checkTerms(to genesis.Terms, inUse uint64) error {
+	from := s.Terms()
+	if s.CanDropWidth() && to.Limits.Width == 0 {
+		from.Limits.Width = 0
+	}
+	return s.genesis.CheckTerms(from, to, inUse, len(s.Validators()))
 }
 
 // FirstReleases reports whether a verifier of the first releases can still follow the chain. It exits at any transaction that they lack.

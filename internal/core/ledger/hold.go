@@ -56,7 +56,7 @@ func (s *State) PausesLong(a *Amendment) bool {
 		return false
 	}
 	return a.Game.Long.Period != was.Long.Period || a.Game.Long.Batches != was.Long.Batches ||
-		s.genesis.CheckTerms(s.Terms(), s.interim(a), s.InUse(), len(s.Validators())) != nil
+		s.checkTerms(s.interim(a), s.InUse()) != nil
 }
 
 // finishDecrees carries out those that are due, if nothing is undecided or they can hold back the periods after them.
