@@ -2,6 +2,7 @@ import pytest
 from devnet import Bank, Devnet, load
 
 import quayside as q
+from quayside.v1.verifier_pb2 import Earmark
 
 KEY = q.PrivateKey(b"\1" * 32).public_key
 KINDS = {
@@ -9,6 +10,9 @@ KINDS = {
     "k": lambda _: q.add_paying_key(KEY, q.Amount(1, 500), fees=2),
     "g": lambda _: q.guard(KEY),
     "u": lambda _: q.unguard(),
+    "e": lambda n: q.earmark(n, q.Amount(0, 100), reference=f"INV-{n}", last_block=800),
+    "r": lambda n: q.release_earmark(Earmark(payer=3, reference=f"INV-{n}", remaining=100), q.Amount(0, 40)),
+    "b": lambda n: q.return_earmark(Earmark(payer=3, reference=f"INV-{n}", remaining=100)),
 }
 
 
@@ -70,3 +74,38 @@ async def test_a_program_guards_its_account_has_its_plans_approved_and_gives_a_c
         assert [op.outcome for step in rest for op in step.operations[1:]] == ["ok"] * 137
         with pytest.raises(q.NotTakenError, match="has since sent a later plan"):
             await ann.submit(first)
+
+
+async def test_a_guarded_shipper_earmarks_an_invoice_which_is_released_once_and_split_by_its_arbiter(tmp_path):
+    async with Devnet(tmp_path, "--draft").started("200ms") as devnet, await q.Client.open(devnet.network) as client:
+        bank = await Bank.found(devnet, client)
+        (_, shipper), (_, carrier), (_, arbiter) = await bank.open("100 USD"), await bank.open(), await bank.open()
+        b, c = (q.create_key_file(tmp_path / f"{name}.key") for name in ("second", "third"))
+        await shipper.execute(q.add_key(b.public_key, trade_only=False))
+        second = await client.signer(b, account=shipper.account)
+
+        async def together(*operations):
+            plan = await shipper.propose(*operations, approver=second.key)
+            await second.approve(plan)
+            return [op.outcome for step in await shipper.submit(plan) for op in step.operations[1:]]
+
+        load = carrier.account, q.Amount(0, 900)
+        terms = {"last_block": await client.block_in(3600), "arbiter": arbiter.account}
+        assert await together(
+            q.guard(c.public_key),
+            q.earmark(*load, reference="März-7", **terms),
+            q.earmark(*load, reference="marz 007", **terms),
+            q.transfer(*load, reference="März-7"),
+        ) == ["ok", "ok", "similar_reference", "earmarked"]
+
+        seen = (await client.earmark(shipper.account, "März-7")).earmark
+        assert list((await client.earmarks(carrier.account, role="payee", open=True)).earmarks) == [seen]
+        assert not (await client.earmarks(carrier.account, role="payer")).earmarks
+        part = q.release_earmark(seen, q.Amount(0, 100))
+        assert await together(part, part) == ["ok", "earmark_changed"]
+        with pytest.raises(q.OutcomeError, match="may have been done already"):
+            await carrier.execute(q.return_earmark(seen))
+        seen = (await client.earmark(shipper.account, "März-7")).earmark
+        await arbiter.execute(*q.split_earmark(seen, q.Amount(0, 500)))
+        (used,) = (await client.references(shipper.account, ["März-7"])).used
+        assert (used.amount, used.earmark.returned, used.earmark.status) == (600, 300, "returned")

@@ -6,6 +6,7 @@ from scripted import CHAIN, KEY
 
 import quayside as q
 from quayside import _operations
+from quayside._earmarks import set_aside
 from quayside._sales import sign_sale
 from quayside.v1 import verifier_pb2 as v
 
@@ -16,7 +17,7 @@ ORDER = {"market": 0, "order_id": 1, "side": "buy", "price": 1, "lots": 1}
 
 
 def operation(kind, aliases=None, **vector):
-    if kind == "transfer" and (max_fee := vector.pop("maxFee", None)):
+    if kind in ("transfer", "earmark") and (max_fee := vector.pop("maxFee", None)):
         return q.cap_fee(operation(kind, aliases, **vector), int(max_fee))
     fields = {
         re.sub("([A-Z])", r"_\1", name).lower(): int(value)
@@ -26,6 +27,14 @@ def operation(kind, aliases=None, **vector):
     }
     if "asset" in fields:
         fields["amount"] = q.Amount(fields.pop("asset"), fields["amount"])
+    if kind == "earmark" and not aliases:
+        terms = fields.pop("last_block"), fields.pop("arbiter", None)
+        return set_aside(q.transfer(**fields), *terms)
+    if kind == "earmark":
+        return q.earmark(fields.pop("account"), **fields)
+    if kind.endswith("_earmark"):
+        part = [q.Amount(0, fields.pop("amount"))] if "amount" in fields else []
+        return getattr(q, kind)(v.Earmark(**fields), *part)
     if kind in ("approve", "use_approval"):  # which only a plan makes
         return getattr(_operations, kind)(
             **fields | {name: vector[name] for name in ("hash", "next") if name in vector}
@@ -39,7 +48,7 @@ def sign(*operations):
 
 @pytest.mark.parametrize(
     "vector",
-    VECTORS["transactions"] + [vector for n in range(1, 5) for vector in VECTORS[f"edition{n}"]],
+    VECTORS["transactions"] + [vector for n in range(1, 5) for vector in VECTORS[f"edition{n}"]] + VECTORS["earmarks"],
     ids=lambda vector: vector["name"],
 )
 def test_a_vector_is_reproduced(vector):
@@ -85,6 +94,9 @@ MISTAKES = {
     "not 42": lambda: q.transfer(1, CENT, reference=42),
     "wrong encoding": lambda: q.transfer(1, CENT, reference="K\udcf6ln"),
     "not None": lambda: q.transfer_unless_similar(1, CENT, reference=None),
+    "give an Earmark": lambda: q.release_earmark(v.GetEarmarkResponse()),
+    "only 0 units of the earmark": lambda: q.release_earmark(v.Earmark(reference="7"), CENT),
+    "the earmark is in asset 1": lambda: q.release_earmark(v.Earmark(reference="7", asset=1, remaining=1), CENT),
     "order_id must be from 0 to 4294967295": lambda: q.cancel(0, 2**32),
     "side must be buy or sell": lambda: q.place_order(**ORDER | {"side": "SELL"}),
     "must be gtc or post_only, not 'ioc'": lambda: q.replace_order(**ORDER, time_in_force="ioc"),

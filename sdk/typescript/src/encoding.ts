@@ -5,7 +5,7 @@ import { parseOwner } from "./address.js";
 import { InputError } from "./errors.js";
 import type { SigningKey } from "./keys.js";
 import { checkNames } from "./names.js";
-import { ALL_MARKETS, MAX_OPERATIONS, type Operation, type Order, type Whole } from "./operations.js";
+import { ALL_MARKETS, MAX_OPERATIONS, type Operation, type Order, type Payment, type Whole } from "./operations.js";
 
 /** `T` for the sequencer, `F` for a transaction forced through the ledger's inbox. */
 export type Domain = "T" | "F";
@@ -124,7 +124,7 @@ export function littleEndian(numbers: bigint[]): Uint8Array {
   return new Uint8Array(view.buffer);
 }
 
-function encodeAliases({ reference, aliases, after, checked }: Operation & { kind: "transfer" }): number[] {
+function encodeAliases({ reference, aliases, after, checked }: Payment): number[] {
   if (aliases === undefined && after === undefined && !checked) {
     return [];
   }
@@ -140,9 +140,42 @@ function byte(name: string, value: number): number {
   return Number(whole(name, value, 16)) & 0xff;
 }
 
-/** What comes before a transfer that names a highest fee. */
+/** A transfer's flags and fields, which an earmark has too. */
+function encodePayment(op: Payment): { flags: number; bytes: number[] } {
+  const { flags, bytes } = encodeReference(op.reference);
+  const aliases = encodeAliases(op);
+  return {
+    flags: flags | (aliases.length > 0 ? WITH_ALIASES : 0),
+    bytes: [
+      byte("asset", op.asset),
+      ...varint("account", op.account),
+      ...varint("amount", op.amount),
+      ...bytes,
+      ...aliases,
+    ],
+  };
+}
+
+/** An operation on an earmark has a transfer's flags in a byte of their own. */
+function earmarkForm(flags: number): number {
+  if (flags === 0) {
+    throw new InputError("an earmark needs a reference");
+  }
+  return flags >> 4;
+}
+
+const isPayment = (op: Operation) => op.kind === "transfer" || op.kind === "earmark";
+
+/** Has a payment that names no highest fee name that of a reference. An earmark takes the room of two. */
+export function capped(op: Operation, referenceFee: bigint | undefined): Operation {
+  return isPayment(op) && op.reference && op.maxFee === undefined && referenceFee !== undefined
+    ? { ...op, maxFee: op.kind === "earmark" ? 2n * referenceFee : referenceFee }
+    : op;
+}
+
+/** What comes before a payment that names a highest fee. */
 function feeCap(op: Operation): number[] {
-  if (op.kind !== "transfer" || op.maxFee === undefined) {
+  if (!isPayment(op) || op.maxFee === undefined) {
     return [];
   }
   if (!op.reference) {
@@ -155,11 +188,7 @@ function feeCap(op: Operation): number[] {
 /** What comes before an operation whose asset or market does not fit its byte. */
 function highByte(op: Operation): number[] {
   const number =
-    op.kind === "transfer" || op.kind === "withdraw" || op.kind === "add_paying_key"
-      ? op.asset
-      : "market" in op
-        ? op.market
-        : 0;
+    isPayment(op) || op.kind === "withdraw" || op.kind === "add_paying_key" ? op.asset : "market" in op ? op.market : 0;
   return number >= 0xff && number !== ALL_MARKETS ? [WIDE_TAG, number >> 8] : [];
 }
 
@@ -203,10 +232,23 @@ function encodeTerms(order: Order, timesInForce: Map<string, number>): { flags: 
   return { flags, bytes: flags === WITH_OPTIONS ? [options] : [] };
 }
 
+const PAYMENT_FIELDS = [
+  "kind",
+  "account",
+  "asset",
+  "amount",
+  "reference",
+  "aliases",
+  "after",
+  "checked",
+  "hint",
+  "maxFee",
+];
 const ORDER_FIELDS = ["kind", "market", "orderId", "side", "price", "lots", "timeInForce", "lastBlock"];
 /** The operations with a field that may be left out, where a misspelling would go unnoticed. */
 const FIELDS: Partial<Record<Operation["kind"], string[]>> = {
-  transfer: ["kind", "account", "asset", "amount", "reference", "aliases", "after", "checked", "hint", "maxFee"],
+  transfer: PAYMENT_FIELDS,
+  earmark: [...PAYMENT_FIELDS, "lastBlock", "arbiter"],
   place_order: [...ORDER_FIELDS, "slippageBps"],
   replace: ORDER_FIELDS,
   open_account: ["kind", "publicKey", "once"],
@@ -225,16 +267,27 @@ function encodeOperation(op: Operation, follows: number): number[] {
   }
   switch (kind) {
     case "transfer": {
-      const { flags, bytes } = encodeReference(op.reference);
-      const aliases = encodeAliases(op);
+      const { flags, bytes } = encodePayment(op);
+      return [follows | 1 | flags, ...bytes];
+    }
+    case "earmark": {
+      const { flags, bytes } = encodePayment(op);
+      const arbiter = op.arbiter === undefined ? 0 : whole("arbiter", op.arbiter) + 1n;
       return [
-        follows | 1 | flags | (aliases.length > 0 ? WITH_ALIASES : 0),
-        byte("asset", op.asset),
-        ...varint("account", op.account),
-        ...varint("amount", op.amount),
+        follows | 0x1a,
+        earmarkForm(flags),
         ...bytes,
-        ...aliases,
+        ...varint("lastBlock", op.lastBlock, 32),
+        ...varint("arbiter", arbiter),
       ];
+    }
+    case "release_earmark":
+    case "return_earmark": {
+      const { flags, bytes } = encodeReference(op.reference);
+      const named = [earmarkForm(flags), ...varint("payer", op.payer), ...bytes, ...varint("remaining", op.remaining)];
+      return op.kind === "return_earmark"
+        ? [follows | 0x3a, ...named]
+        : [follows | 0x2a, ...named, ...varint("amount", op.amount)];
     }
     case "place_order":
     case "replace": {

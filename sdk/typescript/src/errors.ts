@@ -126,6 +126,8 @@ const MEANINGS = new Map([
   ["expired", ": it reached the ledger after its last block, and none of it took effect"],
   ["duplicate_reference", ": this payment was already made under that reference, and was not made again"],
   ["reference_conflict", ": the reference was already used for another payee or amount, and nothing was paid"],
+  ["earmarked", ": an earmark has used that reference, which does not mean that it was paid; read the earmark"],
+  ["earmark_changed", ": another amount remains than was read, so this may have been done already; read the earmark"],
 ]);
 
 /** A transaction was posted, and this is the first of its operations whose outcome was not `ok`. */

@@ -21,7 +21,7 @@ const OLDEST_EDITION = 1;
 const NEWS: Record<number, string> = {
   2: "the newer kinds of order, replacements, grants and aliases",
   3: "highest fees for references, and the newer operations on keys,",
-  4: "paying keys, approvals and guards",
+  4: "earmarks, paying keys, approvals and guards",
 };
 
 const needsEdition2 = (op: Operation) =>
@@ -36,7 +36,7 @@ const needsEdition3 = (op: Operation) =>
   (op.kind === "transfer" && (op.maxFee !== undefined || op.checked === true));
 
 const needsEdition4 = ({ kind }: Operation) =>
-  ["add_paying_key", "approve", "use_approval", "guard", "unguard"].includes(kind);
+  ["add_paying_key", "approve", "use_approval", "guard", "unguard"].includes(kind) || kind.endsWith("earmark");
 
 /** Returns the first edition of the rules that can read a transaction. */
 const editionFor = (operations: readonly Operation[]) =>

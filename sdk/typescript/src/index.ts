@@ -25,6 +25,7 @@ export {
   type SignedTransaction,
   type UnsignedTransaction,
 } from "./encoding.js";
+export * from "./earmarks.js";
 export * from "./errors.js";
 export * as relay from "./gen/quayside/v1/relay_pb.js";
 export * as sequencer from "./gen/quayside/v1/sequencer_pb.js";

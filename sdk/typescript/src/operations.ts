@@ -57,22 +57,27 @@ export interface KeptKey {
   maxFee?: Whole;
 }
 
+/** What a transfer and an earmark share. */
+export interface Payment {
+  account: Whole;
+  asset: number;
+  amount: Whole;
+  reference?: string;
+  aliases?: readonly Whole[];
+  after?: Whole;
+  /** An equal payment from `after` on that has no aliases stops it too, unless its reference plainly differs. It needs edition 3. */
+  checked?: boolean;
+  /** Another name for the invoice, where a hash hides its text. It is sent only with `maxFee`. */
+  hint?: Whole;
+  maxFee?: Whole;
+}
+
 /** One operation of a transaction. Public keys and ledger addresses are in hex. */
 export type Operation =
-  | {
-      kind: "transfer";
-      account: Whole;
-      asset: number;
-      amount: Whole;
-      reference?: string;
-      aliases?: readonly Whole[];
-      after?: Whole;
-      /** An equal payment from `after` on that has no aliases stops it too, unless its reference plainly differs. It needs edition 3. */
-      checked?: boolean;
-      /** Another name for the invoice, where a hash hides its text. It is sent only with `maxFee`. */
-      hint?: Whole;
-      maxFee?: Whole;
-    }
+  | ({ kind: "transfer" } & Payment)
+  | ({ kind: "earmark"; lastBlock: Whole; arbiter?: Whole } & Payment)
+  | { kind: "release_earmark"; payer: Whole; reference: string; remaining: Whole; amount: Whole }
+  | { kind: "return_earmark"; payer: Whole; reference: string; remaining: Whole }
   | ({ kind: "place_order" } & Order)
   | ({ kind: "replace" } & Replacement)
   | { kind: "cancel"; market: number; orderId: number }
@@ -151,11 +156,11 @@ export function transferUnlessSimilar(
 
 /**
  * Makes a payment answer `state_full` if its reference would cost more than `maxFee` units of asset 0. Otherwise a
- * signer names `Reader.referenceFee`. Both need edition 3 of the rules.
+ * signer names `Reader.referenceFee`, or twice that for an earmark. Both need edition 3 of the rules.
  */
 export function capFee(payment: Operation, maxFee: Whole): Operation {
-  if (payment.kind !== "transfer") {
-    throw new InputError(`only a transfer has a fee to cap, and not a ${payment.kind}`);
+  if (payment.kind !== "transfer" && payment.kind !== "earmark") {
+    throw new InputError(`only a transfer or an earmark has a fee to cap, and not a ${payment.kind}`);
   }
   return { ...payment, maxFee };
 }

@@ -2,7 +2,7 @@
 import { sha256, sha512 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { CallOptions } from "./deadline.js";
-import { encodeOperations, littleEndian, whole } from "./encoding.js";
+import { capped, encodeOperations, littleEndian, whole } from "./encoding.js";
 import { InputError, NotTakenError, OldRulesError } from "./errors.js";
 import type { Key } from "./gen/quayside/v1/verifier_pb.js";
 import type { Operation, Whole } from "./operations.js";
@@ -54,8 +54,7 @@ export class Plan {
     }
     const steps: Operation[][] = [[]];
     for (const op of operations) {
-      const uncapped = op.kind === "transfer" && op.reference && op.maxFee === undefined;
-      const count = steps.at(-1)?.push(uncapped ? { ...op, maxFee: terms.referenceFee } : { ...op });
+      const count = steps.at(-1)?.push({ ...capped(op, terms.referenceFee) });
       if (count === STEP_OPERATIONS || !FIXED_GAS.includes(op.kind)) {
         steps.push([]);
       }

@@ -482,7 +482,10 @@ export class Reader {
     });
   }
 
-  /** Which of up to 1,024 references an account has paid under. It comes from the state, and needs no history. */
+  /**
+   * Which of up to 1,024 references an account has used. It comes from the state, and needs no history.
+   * One that has an `earmark` is paid only if that is `released`, and its `amount` is what has been.
+   */
   async references(account: Whole, references: readonly string[], options?: CallOptions) {
     checkCall(options);
     const request = { account: whole("account", account), references: references.map(referenceOf) };
@@ -500,7 +503,7 @@ export class Reader {
     return this.#referenceFee;
   }
 
-  /** The payments to one payee that the rules remember under an account's references. It needs no history. */
+  /** The payments and earmarks to one payee that the rules remember under an account's references. It needs no history. */
   async remembered(account: Whole, payee: Whole, options?: CallOptions): Promise<RememberedReference[]> {
     checkCall(options);
     const request = { account: whole("account", account), payees: [whole("payee", payee)], from: 0n };
@@ -513,6 +516,33 @@ export class Reader {
       request.from = page.next;
     } while (request.from !== 0n);
     return pages.flat();
+  }
+
+  /** The earmark that a payer has made under a reference, while the rules remember that. It needs no history. */
+  async earmark(payer: Whole, reference: string, options?: CallOptions) {
+    checkCall(options);
+    const request = { payer: whole("payer", payer), reference: referenceOf(reference) };
+    return this.#read(options, (node, atLeast, call) => node.getEarmark({ ...request, atLeast }, call));
+  }
+
+  /**
+   * A page of the earmarks that an account is a party to, newest first. Until `next` is 0, pass it as `from`, even after
+   * an empty page. Anybody can earmark any amount under any reference, so check the payer and what remains.
+   */
+  async earmarks(
+    account: Whole,
+    options: CallOptions & { role?: "payer" | "payee" | "arbiter"; open?: boolean; limit?: number; from?: Whole } = {},
+  ) {
+    checkCall(options, "role", "open", "limit", "from");
+    const { role, open, limit, from } = options;
+    const request = {
+      account: whole("account", account),
+      role,
+      open,
+      limit: size("limit", limit),
+      from: optional("from", from),
+    };
+    return this.#read(options, (node, atLeast, call) => node.listEarmarks({ ...request, atLeast }, call));
   }
 
   /** A withdrawal's state, by the number in its operation's outcome. */

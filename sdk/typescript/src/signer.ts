@@ -4,7 +4,7 @@ import { covers, isUrgent, leadingCancels, onlyReduces, type Rank, rankOf, READ_
 import type { Amount } from "./catalog.js";
 import { type CallOptions, expired, Life, onDeadline, toError } from "./deadline.js";
 import { refuseForbidden } from "./devkeys.js";
-import { encodeOperations, idOf, Messages, salted, withSignature } from "./encoding.js";
+import { capped, encodeOperations, idOf, Messages, salted, withSignature } from "./encoding.js";
 import { Expiry } from "./expiry.js";
 import {
   ClosedError,
@@ -138,7 +138,8 @@ export class Signer {
   async send(operations: Operation | readonly Operation[], options: SendOptions = {}): Promise<Sent> {
     checkCall(options, "lastBlock");
     const list = "kind" in operations ? [operations] : operations;
-    const encoded = encodeOperations(list.map((op) => this.#capped(op)));
+    const fee = this.#parts.capsFees ? this.#parts.reader.referenceFee : undefined;
+    const encoded = encodeOperations(list.map((op) => capped(op, fee)));
     list.forEach((op) => this.#checkOwner(op));
     if (this.#parts.onlyCancels && !onlyReduces(list)) {
       throw new InputError("a canceller sends only cancels and revocations");
@@ -340,11 +341,6 @@ export class Signer {
   /** Stops sending. What was accepted is still posted. */
   close(): void {
     this.#life.end(new ClosedError("the signer is closed"));
-  }
-
-  #capped(op: Operation): Operation {
-    const uncapped = this.#parts.capsFees && op.kind === "transfer" && op.reference && op.maxFee === undefined;
-    return uncapped ? { ...op, maxFee: this.#parts.reader.referenceFee } : op;
   }
 
   #checkOwner(op: Operation): void {

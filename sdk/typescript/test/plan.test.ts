@@ -17,11 +17,15 @@ after(async () => {
 for (const { name, operations, times, approver, steps, code, refused } of table.plans) {
   test(`a plan: ${name}`, () => {
     const publicKey = "8a88e3dd7409f195fd52db2d3cba5d72ca6709bf1d94121bf3748801b40f6f5c";
+    const seen = (n: number) => ({ payer: 3n, reference: `INV-${n}`, asset: 0, remaining: 100n });
     const kinds: Record<string, (n: number) => q.Operation> = {
       p: (n) => q.transfer(n, { asset: 0, units: 100n }, { reference: `INV-${n}` }),
       k: () => q.addPayingKey(publicKey, { asset: 1, units: 500n }, { fees: 2 }),
       g: () => q.guard(publicKey),
       u: q.unguard,
+      e: (n) => q.earmark(n, { asset: 0, units: 100n }, { reference: `INV-${n}`, lastBlock: 800 }),
+      r: (n) => q.releaseEarmark(seen(n), { asset: 0, units: 40n }),
+      b: (n) => q.returnEarmark(seen(n)),
     };
     const ids = { chainId: "01".padEnd(40, "0"), signingId: "02".padEnd(40, "0"), account: 3n, sender: 4n, publicKey };
     const terms = { ...ids, lastBlock: 900n, firstStep: 2n ** 60n, referenceFee: 5n };
@@ -78,4 +82,50 @@ test("a program guards its account, has its plans approved, and gives a clerk a 
   const last = (await client.statement(account, { latest: true, limit: 1 })).lines.at(-1);
   assert.deepEqual([last?.reference, last?.signer, last?.approver], ["INV-199", ann.key, cy.key]);
   await assert.rejects(ann.submit(first), /has since sent a later plan/);
+});
+
+test("a guarded shipper earmarks an invoice, which is released once and split by its arbiter", async () => {
+  const key = (name: string) => createKeyFile(join(devnet.folder, `${name}.key`));
+  const [a, b, c] = [await key("shipper"), await key("second"), await key("third")];
+  const cents = (units: bigint) => ({ asset: 0, units });
+  await devnet.deposit("shipper.key", "100 USD");
+  const shipper = await eventually(() => client.signer(a).catch(() => undefined));
+  const [p, r] = [await key("carrier"), await key("arbiter")];
+  await shipper.execute([
+    q.openAccount(p.publicKey),
+    q.openAccount(r.publicKey),
+    q.addKey(b.publicKey, { tradeOnly: false }),
+  ]);
+  const [carrier, arbiter] = [await client.signer(p), await client.signer(r)];
+  const second = await client.signer(b, { account: shipper.account });
+  const together = async (...operations: q.Operation[]) => {
+    const plan = await shipper.propose(operations, { approver: second.key });
+    await second.approve(plan);
+    return (await shipper.submit(plan)).flatMap((step) => step.operations.slice(1).map(({ outcome }) => outcome));
+  };
+  const terms = { reference: "März-7", lastBlock: await client.blockIn(3_600_000), arbiter: arbiter.account };
+  const load = q.earmark(carrier.account, cents(900n), terms);
+  const retyped = q.earmark(carrier.account, cents(900n), { ...terms, reference: "marz 007" });
+  const paid = q.transfer(carrier.account, cents(900n), { reference: "März-7" });
+  assert.deepEqual(await together(q.guard(c.publicKey), load, retyped, paid), [
+    "ok",
+    "ok",
+    "similar_reference",
+    "earmarked",
+  ]);
+
+  const read = async () => (await client.earmark(shipper.account, "März-7")).earmark ?? assert.fail();
+  const seen = await read();
+  assert.deepEqual((await client.earmarks(carrier.account, { role: "payee", open: true })).earmarks, [seen]);
+  assert.deepEqual((await client.earmarks(carrier.account, { role: "payer" })).earmarks, []);
+  assert.throws(() => q.releaseEarmark(seen, cents(901n)), /only 900 units/);
+  assert.throws(() => q.releaseEarmark(seen, { asset: 1, units: 1n }), /is in asset 0/);
+  const part = q.releaseEarmark(seen, cents(100n));
+  await assert.rejects(shipper.execute(part), { outcome: "not_approved" });
+  assert.deepEqual(await together(part, part), ["ok", "earmark_changed"]);
+  await assert.rejects(carrier.execute(q.returnEarmark(seen)), /may have been done already/);
+  await arbiter.execute(q.splitEarmark(await read(), cents(500n)));
+  const [used] = (await client.references(shipper.account, ["März-7"])).used;
+  assert.deepEqual([used?.amount, used?.earmark?.returned, used?.earmark?.status], [600n, 300n, "returned"]);
+  assert.equal((await client.account(carrier.account)).balances[0]?.available, 600n);
 });

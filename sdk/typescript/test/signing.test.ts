@@ -31,6 +31,7 @@ test("every vector is reproduced", async () => {
     ...vectors.edition2,
     ...vectors.edition3,
     ...vectors.edition4,
+    ...vectors.earmarks,
   ]) {
     const { domain, sequence, lastBlock, ops: operations } = vector;
     const tx = { chainId: vectors.chain, domain, key: vector.key, sequence, lastBlock, operations };

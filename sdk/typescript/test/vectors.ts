@@ -9,6 +9,7 @@ interface File {
   edition2: File["transactions"];
   edition3: File["transactions"];
   edition4: File["transactions"];
+  earmarks: File["transactions"];
   aliases: { reference: string; aliases: bigint[] }[];
   transactions: (Omit<UnsignedTransaction, "chainId" | "operations"> & {
     name: string;
@@ -35,6 +36,9 @@ const WIDE = [
   "sender",
   "approver",
   "step",
+  "arbiter",
+  "payer",
+  "remaining",
 ];
 const PKCS8_HEAD = "302e020100300506032b657004220420";
 

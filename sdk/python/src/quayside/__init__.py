@@ -12,6 +12,7 @@ from ._addresses import format_account, format_address, parse_account, parse_add
 from ._book import Book, BookUpdate, Level, OpenOrder, OpenOrders
 from ._catalog import Amount, Catalog
 from ._client import Client
+from ._earmarks import earmark, release_earmark, return_earmark, split_earmark
 from ._keys import PrivateKey, SigningKey, create_key_file, read_key_file
 from ._live import Cursor, Live, LiveUpdate
 from ._network import Network
@@ -129,6 +130,7 @@ __all__ = [
     "cap_fee",
     "collect_fees",
     "create_key_file",
+    "earmark",
     "format_account",
     "format_address",
     "grant",
@@ -142,8 +144,10 @@ __all__ = [
     "place_order",
     "read_key_file",
     "reference_of",
+    "release_earmark",
     "remove_ended",
     "replace_order",
+    "return_earmark",
     "revoke_approval",
     "revoke_grants",
     "revoke_key",
@@ -151,6 +155,7 @@ __all__ = [
     "revoke_public_key",
     "short_reference",
     "sign_transaction",
+    "split_earmark",
     "sweep",
     "tidy_reference",
     "transfer",

@@ -45,17 +45,24 @@ class Operation:
     """What comes before a transfer that names a highest fee."""
     hint: bytes = b""
     """Another name for a transfer's invoice, where a hash hides its text. It is sent only in `cap`."""
+    form: bytes = b""
+    """An earmark's flags, which come between the tag and the asset."""
 
     @property
     def has_reference(self) -> bool:
-        return self.kind == "transfer" and self.tag != 0x01
+        return self.kind in ("transfer", "earmark") and self.tag != 0x01
+
+    def capped(self, reference_fee: int) -> "Operation":
+        """Has a payment that names no highest fee name that of a reference. An earmark takes the room of two."""
+        places = 2 if self.kind == "earmark" else 1
+        return cap_fee(self, places * reference_fee) if self.has_reference and not self.cap else self
 
     def encode(self, *, last: bool) -> bytes:
         tag = self.tag if last else self.tag | 0x80
         if self.listing is None:
             return bytes((tag,)) + self.fields
         prefix = (0x80, self.listing >> 8) if 0xFF <= self.listing < ALL_MARKETS else ()
-        return bytes((*self.cap, *prefix, tag, self.listing & 0xFF)) + self.fields
+        return bytes((*self.cap, *prefix, tag, *self.form, self.listing & 0xFF)) + self.fields
 
 
 def transfer(account: int, amount: Amount, *, reference: str | None = None) -> Operation:
@@ -63,17 +70,16 @@ def transfer(account: int, amount: Amount, *, reference: str | None = None) -> O
 
     A payee's first balance of a listed asset may cost the payer the chain's `crowd_fee`.
     """
-    asset, units = _amount(amount)
+    asset, units = encode_amount(amount)
     fields = varint("account", account) + units
     if reference is None:
         return Operation("transfer", 0x01, fields, asset)
-    shown = _tidy(reference)
+    _tidy(reference)
     if short_reference(reference, account) != reference:  # shortening it would pay twice for a retry across an upgrade
         raise InputError("the reference would be hashed together with its payee's number; use short_reference")
     hint = hint_of(reference, account, with_aliases=False)
-    if len(shown) > _LONGEST_REFERENCE:
-        return Operation("transfer", 0x21, fields + bytes.fromhex(shown.removeprefix("sha256:")), asset, hint=hint)
-    return Operation("transfer", 0x11, fields + bytes((len(shown),)) + shown.encode(), asset, hint=hint)
+    form, name = encode_reference(reference)
+    return Operation("transfer", form << 4 | 0x01, fields + name, asset, hint=hint)
 
 
 def transfer_unless_similar(account: int, amount: Amount, *, reference: str, after: int = 0) -> Operation:
@@ -96,16 +102,23 @@ def transfer_unless_similar(account: int, amount: Amount, *, reference: str, aft
 def cap_fee(payment: Operation, max_fee: int) -> Operation:
     """Makes a payment answer `state_full` if its reference would cost more than `max_fee` units of asset 0."""
     if not payment.has_reference:
-        raise InputError("only a transfer with a reference has a fee to cap")
+        raise InputError("only an earmark or a transfer with a reference has a fee to cap")
     prefix = b"\xa9" + payment.hint if payment.hint else b"\x99"
-    return replace(payment, cap=prefix + varint("max_fee", max_fee), edition=CAPS_EDITION)
+    return replace(payment, cap=prefix + varint("max_fee", max_fee), edition=max(payment.edition, CAPS_EDITION))
 
 
-def _tidy(reference: str) -> str:
+def encode_reference(reference: str) -> tuple[int, bytes]:
+    """Returns its form, which is 1 if it is readable and 2 if it is hashed, and its bytes."""
     shown = reference_of(reference)
+    if len(shown) > _LONGEST_REFERENCE:
+        return 2, bytes.fromhex(shown.removeprefix("sha256:"))
+    return 1, bytes((len(shown),)) + shown.encode()
+
+
+def _tidy(reference: str) -> None:
+    reference_of(reference)  # which refuses what is no text
     if reference != tidy_reference(reference):
         raise InputError("the reference has odd spaces or marks that cannot be seen; use tidy_reference")
-    return shown
 
 
 def place_order(
@@ -198,7 +211,7 @@ def collect_fees(market: int) -> Operation:
 
 def withdraw(address: str, amount: Amount) -> Operation:
     """Moves money to a ledger address. It arrives once a root that covers it is final."""
-    asset, units = _amount(amount)
+    asset, units = encode_amount(amount)
     owner = parse_owner(address, "address")
     return Operation("withdraw", 0x05, owner + units, asset, owner=owner.hex(), typed=address)
 
@@ -281,7 +294,7 @@ def add_paying_key(public_key: str, amount: Amount, *, fees: int = 0, max_fee: i
 
     Unless the amount is in asset 0, `fees` is what it may pay besides for references and crowded room.
     """
-    asset, units = _amount(amount)
+    asset, units = encode_amount(amount)
     owner = parse_owner(public_key, "public_key")
     fields = owner + units + varint("fees", fees) + varint("max_fee", max_fee)
     return Operation("add_paying_key", 0x10, fields, asset, owner=owner.hex(), edition=CONTROLS_EDITION)
@@ -323,7 +336,7 @@ def block(last_block: int) -> int:
     return last_block
 
 
-def _amount(amount: Amount) -> tuple[int, bytes]:
+def encode_amount(amount: Amount) -> tuple[int, bytes]:
     if not isinstance(amount, Amount):
         raise InputError(f"amount must be an Amount, as from catalog.parse_amount, not {amount!r}")
     return whole("asset", amount.asset, 16), varint("amount", amount.units)

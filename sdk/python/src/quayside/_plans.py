@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from hashlib import sha256, sha512
 
 from ._keys import SigningKey
-from ._operations import CONTROLS_EDITION, Operation, approve, cap_fee, use_approval
+from ._operations import CONTROLS_EDITION, Operation, approve, use_approval
 from ._reader import Reader
 from ._ring import left
 from ._signing import encode
@@ -56,7 +56,7 @@ class Plan:
             encode([op])  # which refuses anything else
             if op.kind == "guard" and terms.approver is None:
                 raise InputError("a guard makes its approver an owner, so its plan must name that key")
-            steps[-1].append(cap_fee(op, terms.reference_fee) if op.has_reference and not op.cap else op)
+            steps[-1].append(op.capped(terms.reference_fee))
             if len(steps[-1]) == _STEP_OPERATIONS or op.kind not in _FIXED_GAS:
                 steps.append([])
         self.steps = tuple(tuple(step) for step in steps if step)

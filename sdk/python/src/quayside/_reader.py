@@ -250,7 +250,10 @@ class Reader:
     async def references(
         self, account: int, references: Sequence[str], *, timeout: float | None = None
     ) -> v.FindReferencesResponse:
-        """Which of up to 1,024 references an account has paid under. It needs no history."""
+        """Which of up to 1,024 references an account has used. It needs no history.
+
+        One that has an `earmark` is paid only if that is `released`, and its `amount` is what has been.
+        """
         if isinstance(references, str):
             raise InputError("references must be a list, not one str")
         if len(references) > _MAX_REFERENCES:  # a node's refusal of a large request would pass for a busy node's
@@ -261,6 +264,30 @@ class Reader:
         found = await self._read("FindReferences", request, v.FindReferencesResponse, timeout)
         self._reference_fee = found.fee
         return found
+
+    async def earmark(self, payer: int, reference: str, *, timeout: float | None = None) -> v.GetEarmarkResponse:
+        """The earmark that a payer has made under a reference, while the rules remember that. It needs no history."""
+        request = v.GetEarmarkRequest(payer=whole("payer", payer), reference=reference_of(reference))
+        return await self._read("GetEarmark", request, v.GetEarmarkResponse, timeout)
+
+    async def earmarks(
+        self,
+        account: int,
+        *,
+        role: Literal["payer", "payee", "arbiter"] | None = None,
+        open: bool = False,
+        start: int | None = None,
+        limit: int = 0,
+        timeout: float | None = None,
+    ) -> v.ListEarmarksResponse:
+        """A page of the earmarks that an account is a party to, newest first. Until `next` is 0, pass it as `start`.
+
+        A page can be empty. Anybody can earmark any amount under any reference, so check the payer and what remains.
+        """
+        request = v.ListEarmarksRequest(
+            account=whole("account", account), role=role, open=open, limit=_limit(limit), **_from(start)
+        )
+        return await self._read("ListEarmarks", request, v.ListEarmarksResponse, timeout)
 
     async def withdrawal(
         self, number: int, *, signing_id: str = "", timeout: float | None = None

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from ._addresses import parse_checksummed
 from ._catalog import Amount
 from ._expiry import Expiry, LastBlock, covers, is_urgent, leading_cancels, only_reduces
-from ._operations import ALL_MARKETS, Operation, block, cancel, cancel_after, cancel_all, cap_fee, withdraw
+from ._operations import ALL_MARKETS, Operation, block, cancel, cancel_after, cancel_all, withdraw
 from ._outbox import Outbox
 from ._plans import Plan, find_approver, may_approve, steps_done, terms_for
 from ._reader import Reader
@@ -283,8 +283,8 @@ class Signer:
         return draft
 
     def _capped(self, op: Operation) -> Operation:
-        uncapped = isinstance(op, Operation) and op.has_reference and not op.cap  # `encode` refuses anything else
-        return cap_fee(op, self._reader._reference_fee or 0) if uncapped else op
+        fee = self._reader._reference_fee or 0
+        return op.capped(fee) if isinstance(op, Operation) else op  # `encode` refuses anything else
 
     def _has_room(self) -> bool:
         return not self._asking and self._burst < _MAX_BURST and self._outbox.size < MAX_IN_FLIGHT

@@ -231,6 +231,8 @@ class Client(_Wrapper[_client.Client]):
     transaction = _waits(_client.Client.transaction)
     statement = _waits(_client.Client.statement)
     references = _waits(_client.Client.references)
+    earmark = _waits(_client.Client.earmark)
+    earmarks = _waits(_client.Client.earmarks)
     withdrawal = _waits(_client.Client.withdrawal)
     wait_until_paid = _waits(_client.Client.wait_until_paid)
     quote_withdrawal = _waits(_client.Client.quote_withdrawal)

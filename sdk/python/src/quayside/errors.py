@@ -123,7 +123,9 @@ _MEANINGS = {
     "expired": ": it reached the ledger after its last block, and none of it took effect",
     "duplicate_reference": ": this payment was already made under that reference, and was not made again",
     "reference_conflict": ": the reference was already used for another payee or amount, and nothing was paid",
-    "similar_reference": ": an equal payment was made under a reference that looks alike, and nothing was paid",
+    "similar_reference": ": an equal payment or earmark has a reference that looks alike, and nothing was paid",
+    "earmarked": ": an earmark has used that reference, which does not mean that it was paid; read the earmark",
+    "earmark_changed": ": another amount remains than was read, so this may have been done already; read the earmark",
 }
 
 
