@@ -77,6 +77,9 @@ func (s *State) Passed() uint64 { return max(s.height+1, s.clock.Height) - 1 }
 // MaxLead returns the longest lead that counts on this chain. With it no clock passes the due block of an item that is yet to come.
 func (s *State) MaxLead() uint64 { return min(MaxLead, s.Limits().InboxBlocks) }
 
+// Overtakes reports whether the next block places items whatever its chunks ask for, as it does after a stop.
+func (s *State) Overtakes() bool { return s.inbox.marked > s.inbox.placed }
+
 // ClockLimit returns the highest clock of a frame that goes ahead of these waiting items, or is the first of them.
 // An operator could otherwise run the clock on, and a forced transaction would expire though it was placed in time.
 func ClockLimit(waiting []InboxItem) (limit uint64, limited bool) {

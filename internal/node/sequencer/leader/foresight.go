@@ -11,7 +11,7 @@ type foresight struct {
 // foresee gives the answers of drafts that have been run their outcomes and fills, if only a miss could change those.
 func (b *builder) foresee(d *drafts) {
 	asOf, exact := b.scribe.Exact(&d.Trial)
-	if !exact {
+	if !exact || asOf < d.unsure {
 		return
 	}
 	f, record := &b.foresight, &d.Record

@@ -134,7 +134,7 @@ func (r *runner) quoted() bool {
 // reopen comes before each batch that the leader is open for.
 func (r *runner) reopen(now time.Time, reached bool, silent time.Time) {
 	o, before := &r.outage, r.outage
-	holding := o.holds(moment{now: now, seen: r.head.Seen, reached: reached, silent: silent, quoted: r.quoted(), height: r.head.Height, tip: r.view.Ledger.Tip().Height,
+	holding := o.holds(moment{now: now, seen: r.head.Seen, reached: reached, silent: silent, quoted: r.quoted(), height: r.head.Height, tip: r.stamper.tip,
 		added: r.head.InboxPlaced + uint64(len(r.head.Inbox)), ahead: max(r.inbox, r.head.InboxPlaced)})
 	if o.inGrace && !before.inGrace {
 		r.log.Warn("no transaction could be sent for a while, so cancels go first", "since", before.lastOpen, "hold", o.grace)

@@ -67,7 +67,7 @@ func (r *runner) runBatch(next *batch) {
 	r.timer.Busy()
 	now := time.Now()
 	r.head = r.view.Head() // which may be later than the session's
-	r.stamper.begin(r.head, r.replica.Log())
+	r.stamper.begin(r.head, r.view.Ledger.Tip().Height, r.replica.Log())
 	if r.head != r.seen {
 		r.seen = r.head
 		r.sweeper.newBlock(r.head.Room.Block.Work)
@@ -120,6 +120,7 @@ func (r *runner) then(write func(*builder)) { r.writes = append(r.writes, write)
 func (r *runner) try(d *drafts) {
 	d.keepsWork, d.prices = r.pen.ReadsExtras(), r.pen.View().Prices()
 	r.tryFrames(&d.Trial, true)
+	d.unsure = r.stamper.unsure
 	r.sweeper.due = r.sweeper.due || d.trips || d.ending && d.LeftEnded()
 	r.then(func(b *builder) { b.writeDrafts(d) })
 }

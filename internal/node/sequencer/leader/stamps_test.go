@@ -391,7 +391,7 @@ func TestABrakeMakesNoFullBacklogLate(t *testing.T) {
 		})
 	}
 	s.requireForeseen()
-	require.Greater(t, longest, uint64(2*backlog.UsualLead))
+	require.GreaterOrEqual(t, longest, uint64(backlog.UsualLead-1+backlog.MaxBlocks))
 }
 
 func TestAHaltGivesNoOutcomesAndChangesNone(t *testing.T) {
