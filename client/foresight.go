@@ -25,7 +25,7 @@ func (f *Foresight) WithdrawnBy(reset *api.ProvisionalReset) bool {
 }
 
 // Foreseen waits as [Sent.Accepted] does, and returns the outcomes and fills that came with the receipt. It fails with [ErrUnforeseen]
-// before edition 4 of the rules, while the sequencers are unsure of the ledger, and if only a second attempt was answered.
+// before edition 4 of the rules, while the sequencers are unsure of the ledger, and if the only answer came long after it was posted.
 func (s *Sent) Foreseen(ctx context.Context) (*Foresight, error) {
 	if err := s.Accepted(ctx); err != nil {
 		return nil, err

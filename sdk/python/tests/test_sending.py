@@ -481,3 +481,14 @@ async def test_a_receipt_s_outcomes_stand_until_a_later_reset(stage):
     resets = [s.ProvisionalReset(height=height, log_id=log) for height, log in [(5, 1), (6, 1), (5, 2)]]
     assert [foreseen.withdrawn_by(reset) for reset in resets] == [False, True, True]
     assert await (await signer.send(PAY)).foreseen() is None
+
+
+async def test_a_second_attempt_s_receipt_gives_the_outcomes(stage):
+    def unsure(request):
+        return receipts(request, status="UNKNOWN")
+
+    def foreseeing(request):
+        return receipts(request, status="ACCEPTED", ticket=1, repeated=True, outcomes=["ok"], as_of=5)
+
+    signer = await stage.signer(await stage.node(Submit=in_turn(unsure, foreseeing, posting)))
+    assert (await (await signer.send(PAY)).foreseen()).outcomes == ["ok"]

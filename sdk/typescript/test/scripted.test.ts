@@ -950,3 +950,9 @@ test("a receipt's outcomes stand until a later reset", async (t) => {
   assert.equal(foreseen.withdrawnBy({ height: 5n, logId: 2n }), true);
   assert.equal(await (await signer.send(pay(2))).foreseen(), undefined);
 });
+
+test("a second attempt's receipt gives the outcomes", async (t) => {
+  const foreseeing = { status: Status.ACCEPTED, ticket: 1n, repeated: true, outcomes: ["ok"], asOf: 5n };
+  const { signer } = await scripted(t, { receipt: (_, request) => [{ status: Status.UNKNOWN }, foreseeing][request - 1] ?? posted });
+  assert.deepEqual((await (await signer.send(pay(1))).foreseen())?.outcomes, ["ok"]);
+});

@@ -24,6 +24,7 @@ const (
 	tagOpen   = 6 // u64 Unix milliseconds; only from edition 2, so no earlier release meets one
 	tagJoin   = 7 // u8 count less 1 ‖ a sequenced frame; likewise
 	tagStamp  = 8 // u64 basis ‖ u64 paid ‖ u8 lead ‖ u8 first; only from edition 4
+	tagTold   = 9 // u16 size ‖ the [Step.Told] of the entry's next frame; likewise
 
 	entryVersion = 1
 	entryHead    = 1 + 8 + 8
@@ -51,6 +52,13 @@ func (e Entry) Empty() bool { return len(e) == entryHead }
 
 // Frame accepts the transactions of a sequenced frame.
 func (e *Entry) Frame(data []byte) { *e = append(append(*e, tagFrame), data...) }
+
+// Told comes before a frame, and is at most [MaxTold] bytes.
+func (e *Entry) Told(data []byte) {
+	if len(data) > 0 {
+		*e = append(le.AppendUint16(append(*e, tagTold), uint16(len(data))), data...)
+	}
+}
 
 // Join has the open chunk's last count frames posted as this one, which holds the same transactions in the same order.
 func (e *Entry) Join(count int, data []byte) {
@@ -104,6 +112,7 @@ func (l *Log) Apply(entry []byte) (applied bool, err error) {
 }
 
 func (l *Log) applyRecords(records []byte) error {
+	var told []byte
 	for len(records) > 0 {
 		tag, rest := records[0], records[1:]
 		header, _ := frame.ReadHeader(rest)
@@ -111,7 +120,11 @@ func (l *Log) applyRecords(records []byte) error {
 		switch {
 		case tag == tagFrame && len(rest) >= header.Size():
 			size = header.Size()
-			l.add(Step{Frame: rest[:size:size]})
+			l.add(Step{Frame: rest[:size:size], Told: told})
+			told = nil
+		case tag == tagTold && len(rest) >= 2 && len(rest) >= 2+int(le.Uint16(rest)):
+			size = 2 + int(le.Uint16(rest))
+			told = rest[2:size:size]
 		case tag == tagJoin && len(rest) > 0:
 			header, _ = frame.ReadHeader(rest[1:])
 			size = 1 + header.Size()

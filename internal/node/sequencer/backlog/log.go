@@ -20,6 +20,7 @@ package backlog
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/ledger"
@@ -32,6 +33,8 @@ const (
 	// keptSteps stay after they are posted. A follower that has lagged learns of a step and
 	// of its block together, and running this many costs it less than a new preview.
 	keptSteps = 2048
+	// MaxTold has room for about a thousand fills.
+	MaxTold = 2 * frame.MaxFrameSize
 )
 
 // Link names a chunk. The zero value comes before a chain's first.
@@ -47,6 +50,7 @@ type Step struct {
 	Inbox  uint64
 	Stamp  Stamp
 	Ticket uint64 // of the frame's first transaction, or the next after another step or the operator's own frame
+	Told   []byte // what its leader foresaw of the frame's transactions, for any that is sent again. It is never posted.
 
 	// Those of its frame or its join's. Every answer waits for the log, so no cut may have a whole chunk to hash.
 	pages []merkle.Hash
@@ -120,6 +124,19 @@ func (l *Log) At(position uint64) []Step {
 		return l.dropped[uint64(len(l.dropped))-(l.first-position):]
 	}
 	return nil
+}
+
+// Told returns that of the frame which has a ticket, and the ticket's place in it. It returns nil if that was posted long ago.
+func (l *Log) Told(ticket uint64) (told []byte, place int) {
+	steps := l.steps
+	if ticket <= l.Dropped() {
+		steps = l.dropped
+	}
+	after := sort.Search(len(steps), func(i int) bool { return steps[i].Ticket > ticket })
+	if after == 0 {
+		return nil, 0
+	}
+	return steps[after-1].Told, int(ticket - steps[after-1].Ticket)
 }
 
 // After returns the position that follows a chunk, if that is Head or one of Chunks.

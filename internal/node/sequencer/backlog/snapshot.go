@@ -38,6 +38,7 @@ func (l *Log) Snapshot() []byte {
 		}
 		switch {
 		case step.Frame != nil:
+			records.Told(step.Told)
 			records.Frame(step.Frame)
 		case step.Join != nil:
 			records.Join(step.Join.Count, step.Join.Frame)

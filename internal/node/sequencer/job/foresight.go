@@ -60,6 +60,53 @@ func (f Foresight) Fill(receipt *api.Receipt) {
 	}
 }
 
+// The foresights of a frame are kept together, and most then take one byte:
+//
+//	uvarint block ‖ for each: uvarint size ‖ its bytes after the block
+//
+// None has a size of 1, so that stands for loneOK.
+var loneOK = Foresight([]byte{0, byte(exchange.OK)})
+
+// AppendForesights appends as many of the answers' as fit in so many bytes. All must be empty, or as of that block.
+func AppendForesights(dst []byte, asOf uint64, answers []*Answer, most int) []byte {
+	start := len(dst)
+	dst = binary.AppendUvarint(dst, asOf)
+	skip := len(dst) - start
+	for _, a := range answers {
+		switch rest := a.Foresight[min(skip, len(a.Foresight)):]; {
+		case len(dst)-start+binary.MaxVarintLen32+len(rest) > most:
+			return dst
+		case rest == loneOK:
+			dst = append(dst, 1)
+		default:
+			dst = append(binary.AppendUvarint(dst, uint64(len(rest))), rest...)
+		}
+	}
+	return dst
+}
+
+// ForesightAt returns one of those, unless it is as of a block before oldest.
+func ForesightAt(all []byte, place int, oldest uint64) Foresight {
+	asOf, head := binary.Uvarint(all)
+	if head <= 0 || asOf < oldest {
+		return ""
+	}
+	for rest := all[head:]; ; place-- {
+		size, n := binary.Uvarint(rest)
+		switch {
+		case n <= 0 || size > 1 && size > uint64(len(rest)-n) || place == 0 && size == 0:
+			return ""
+		case size == 1 && place == 0:
+			return Foresight(all[:head]) + loneOK
+		case size == 1:
+			size = 0
+		case place == 0:
+			return Foresight(all[:head]) + Foresight(rest[n:][:size])
+		}
+		rest = rest[n+int(size):]
+	}
+}
+
 // LimitForesight drops what passes [MaxForesight].
 func (j *Job) LimitForesight() {
 	left := MaxForesight

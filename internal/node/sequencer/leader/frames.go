@@ -47,7 +47,7 @@ func (b *builder) writeOwn(data []byte, trial *preview.Trial) {
 	b.restamp(trial.Stamps[0])
 	now, work := time.Now(), b.scribe.Work(nil, trial)
 	b.join(now)
-	b.append(frame.AppendFrame(nil, [][]byte{data}, new([frame.ScalarSize]byte), work[0]), trial, 0, 1, now)
+	b.append(frame.AppendFrame(nil, [][]byte{data}, new([frame.ScalarSize]byte), work[0]), nil, trial, 0, 1, now)
 }
 
 // trades reports whether a transaction can need more work than was foreseen. Before edition 2 it takes that from those behind it in its
@@ -75,7 +75,7 @@ func (b *builder) writeDraft(d *drafts, f *draft) {
 		b.send(nil)
 	}
 	if cap(b.entry)-len(b.entry) <= f.size { // grown once, so that no frame is copied twice
-		b.entry = slices.Grow(b.entry, min(d.size-f.at+len(d.txs)*frame.MaxExtraSize, entryBytes+frame.MaxFrameSize)+len(d.frames)+otherRecordBytes)
+		b.entry = slices.Grow(b.entry, min(d.size-f.at+len(d.txs)*frame.MaxExtraSize+len(b.foresight.bytes), entryBytes+frame.MaxFrameSize)+len(d.frames)+otherRecordBytes)
 	}
 	for first := f.first; first < f.end; {
 		part := b.nextOf(d, f, first)
@@ -126,7 +126,8 @@ func (b *builder) write(t *tried) {
 	if !joins || !b.parts.take(t, work) {
 		b.join(now)
 	}
-	b.append(b.frame, &t.drafts.Trial, t.first, t.first+len(t.txs), now)
+	end := t.first + len(t.txs)
+	b.append(b.frame, b.foresight.forLog(t.drafts.answers[t.first:end]), &t.drafts.Trial, t.first, end, now)
 	if joins {
 		b.parts.add(t, b.frame, b.extras, granted(maxMargin, room))
 	}

@@ -128,3 +128,28 @@ func TestTheLongestSweepsRunAsForeseen(t *testing.T) {
 		})
 	}
 }
+
+// Its client may have seen the reset already, and would wait for no other.
+func TestASecondAttemptGetsNoOutcomesThatAMissHasWithdrawn(t *testing.T) {
+	s := startStepped(t, 1, asItIs)
+	again := func() (told int) {
+		s.sequences[stranger]--
+		clear(s.told)
+		s.sign(stranger, 0, takeOne)
+		for _, receipt := range s.told {
+			told += len(receipt.Outcomes)
+		}
+		return told
+	}
+	for told := 0; told == 0; told = again() {
+		s.step(all)
+		s.sign(stranger, 0, takeOne)
+	}
+	for range backlog.UsualLead + 1 {
+		s.step(none)
+	}
+	for range 2 * backlog.UsualLead {
+		s.step(all)
+		require.Zero(t, again())
+	}
+}

@@ -10,7 +10,7 @@ import (
 // Scribe tells the preview which steps hold what a [Pen] has run, in the same order. It never reads the state, so the pen can go on meanwhile.
 type Scribe struct{ p *Preview }
 
-// Scribe returns the pen's, which is for one other goroutine.
+// Scribe returns the pen's. One other goroutine writes the steps.
 func (pen *Pen) Scribe() Scribe { return Scribe{pen.p} }
 
 // Done says that all that was run up to one [Pen.End] is written.
@@ -39,7 +39,20 @@ func (s Scribe) Exact(t *Trial) (asOf uint64, exact bool) {
 	p := s.p
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.run.height, t.Stamps[0].IsSet() && !p.run.stale && !p.run.doubts(p.view.Head(), p.view.Genesis.BlockTime())
+	return p.run.height, t.Stamps[0].IsSet() && p.isSure()
+}
+
+// Standing returns the first block as of which any leader's outcomes can be given again. A reset may have withdrawn earlier ones.
+func (s Scribe) Standing() (oldest uint64, some bool) {
+	p := s.p
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.run.forkedAt, p.isSure()
+}
+
+func (p *Preview) isSure() bool {
+	head := p.view.Head()
+	return head.HasClock && !p.run.stale && !p.run.doubts(head, p.view.Genesis.BlockTime())
 }
 
 // Frame says which frame holds a trial's transactions from first up to end.
