@@ -953,6 +953,8 @@ test("a receipt's outcomes stand until a later reset", async (t) => {
 
 test("a second attempt's receipt gives the outcomes", async (t) => {
   const foreseeing = { status: Status.ACCEPTED, ticket: 1n, repeated: true, outcomes: ["ok"], asOf: 5n };
-  const { signer } = await scripted(t, { receipt: (_, request) => [{ status: Status.UNKNOWN }, foreseeing][request - 1] ?? posted });
+  const { signer } = await scripted(t, {
+    receipt: (_, request) => [{ status: Status.UNKNOWN }, foreseeing][request - 1] ?? posted,
+  });
   assert.deepEqual((await (await signer.send(pay(1))).foreseen())?.outcomes, ["ok"]);
 });

@@ -125,8 +125,8 @@ export type Receipt = Message<"quayside.v1.Receipt"> & {
   repeated: boolean;
 
   /**
-   * From edition 4 of the rules: one for each operation, such as "ok". There are
-   * none if an earlier attempt got the ticket, while the leader is unsure of the
+   * From edition 4 of the rules: one for each operation, such as "ok". A later
+   * attempt gets the same ones. There are none while the leader is unsure of the
    * ledger, or past some thousands of fills in one request. Posting changes them
    * only after an outage. Every provisional feed then sends a reset whose height
    * is above as_of, or whose log_id is another.
