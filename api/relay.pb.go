@@ -270,6 +270,341 @@ func (x *WatchLevelsResponse) GetLots() []uint64 {
 	return nil
 }
 
+type WatchAccountsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 8,192 may be open. Each is answered with a snapshot.
+	Watch []*AccountWatch `protobuf:"bytes,1,rep,name=watch,proto3" json:"watch,omitempty"`
+	// The ids of watches to end, before those begin.
+	Drop          []uint64 `protobuf:"varint,2,rep,packed,name=drop,proto3" json:"drop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchAccountsRequest) Reset() {
+	*x = WatchAccountsRequest{}
+	mi := &file_quayside_v1_relay_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchAccountsRequest) ProtoMessage() {}
+
+func (x *WatchAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_relay_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchAccountsRequest.ProtoReflect.Descriptor instead.
+func (*WatchAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_relay_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WatchAccountsRequest) GetWatch() []*AccountWatch {
+	if x != nil {
+		return x.Watch
+	}
+	return nil
+}
+
+func (x *WatchAccountsRequest) GetDrop() []uint64 {
+	if x != nil {
+		return x.Drop
+	}
+	return nil
+}
+
+type AccountWatch struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Account uint64                 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	// The snapshot is to have the events since this.
+	After         *Bookmark `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountWatch) Reset() {
+	*x = AccountWatch{}
+	mi := &file_quayside_v1_relay_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountWatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountWatch) ProtoMessage() {}
+
+func (x *AccountWatch) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_relay_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountWatch.ProtoReflect.Descriptor instead.
+func (*AccountWatch) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_relay_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AccountWatch) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AccountWatch) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *AccountWatch) GetAfter() *Bookmark {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+// A place in the accepted order, which means the same on every sequencer.
+type Bookmark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	LogId uint64                 `protobuf:"fixed64,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// How many steps of that log lie before it.
+	Step uint64 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	// The last block with which their outcomes had been compared.
+	AsOf          uint64 `protobuf:"varint,3,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bookmark) Reset() {
+	*x = Bookmark{}
+	mi := &file_quayside_v1_relay_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bookmark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bookmark) ProtoMessage() {}
+
+func (x *Bookmark) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_relay_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bookmark.ProtoReflect.Descriptor instead.
+func (*Bookmark) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_relay_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Bookmark) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *Bookmark) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Bookmark) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+type WatchAccountsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The moment of all that follows, and the last accepted transaction before it.
+	Bookmark *Bookmark `protobuf:"bytes,1,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
+	Ticket   uint64    `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// For watches that had their snapshot in an earlier message; one for each account.
+	Changes       []*AccountNews `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	Snapshots     []*AccountNews `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchAccountsResponse) Reset() {
+	*x = WatchAccountsResponse{}
+	mi := &file_quayside_v1_relay_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchAccountsResponse) ProtoMessage() {}
+
+func (x *WatchAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_relay_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchAccountsResponse.ProtoReflect.Descriptor instead.
+func (*WatchAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_relay_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *WatchAccountsResponse) GetBookmark() *Bookmark {
+	if x != nil {
+		return x.Bookmark
+	}
+	return nil
+}
+
+func (x *WatchAccountsResponse) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *WatchAccountsResponse) GetChanges() []*AccountNews {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *WatchAccountsResponse) GetSnapshots() []*AccountNews {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+type AccountNews struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Events  []*OrderEvent          `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	// In a snapshot, all that are not zero. Otherwise those that changed.
+	Balances []*Balance `protobuf:"bytes,3,rep,name=balances,proto3" json:"balances,omitempty"`
+	// Of a snapshot: its watch, its reason as in RelayMessage, and all open orders.
+	Id            uint64   `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
+	Reason        string   `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Orders        []*Order `protobuf:"bytes,6,rep,name=orders,proto3" json:"orders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountNews) Reset() {
+	*x = AccountNews{}
+	mi := &file_quayside_v1_relay_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountNews) ProtoMessage() {}
+
+func (x *AccountNews) ProtoReflect() protoreflect.Message {
+	mi := &file_quayside_v1_relay_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountNews.ProtoReflect.Descriptor instead.
+func (*AccountNews) Descriptor() ([]byte, []int) {
+	return file_quayside_v1_relay_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AccountNews) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *AccountNews) GetEvents() []*OrderEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *AccountNews) GetBalances() []*Balance {
+	if x != nil {
+		return x.Balances
+	}
+	return nil
+}
+
+func (x *AccountNews) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AccountNews) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *AccountNews) GetOrders() []*Order {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+// It has either channels or transactions.
 type RelayRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Channels, such as "trades/0". Those in `unsubscribe` end first.
@@ -279,14 +614,22 @@ type RelayRequest struct {
 	// and a posted snapshot is no older. By default, the relay's last block.
 	After *uint64 `protobuf:"varint,3,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	// Needed with `after`: the id under which the client learnt of that block.
-	SigningId     string `protobuf:"bytes,4,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
+	SigningId string `protobuf:"bytes,4,opt,name=signing_id,json=signingId,proto3" json:"signing_id,omitempty"`
+	// The last that a provisional account's channel gave. Its snapshot then has the events since.
+	Bookmark string `protobuf:"bytes,5,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
+	// 1 to 256 signed transactions, as in SubmitRequest. They are answered with `receipts`.
+	Transactions [][]byte `protobuf:"bytes,6,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// Any number, which the answer repeats.
+	Id uint64 `protobuf:"varint,7,opt,name=id,proto3" json:"id,omitempty"`
+	// The first transaction's key's pass for the sequencers, so that the relay's other users cannot hold it up.
+	Pass          string `protobuf:"bytes,8,opt,name=pass,proto3" json:"pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_quayside_v1_relay_proto_msgTypes[4]
+	mi := &file_quayside_v1_relay_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +641,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_relay_proto_msgTypes[4]
+	mi := &file_quayside_v1_relay_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +654,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_relay_proto_rawDescGZIP(), []int{4}
+	return file_quayside_v1_relay_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RelayRequest) GetSubscribe() []string {
@@ -342,16 +685,44 @@ func (x *RelayRequest) GetSigningId() string {
 	return ""
 }
 
+func (x *RelayRequest) GetBookmark() string {
+	if x != nil {
+		return x.Bookmark
+	}
+	return ""
+}
+
+func (x *RelayRequest) GetTransactions() [][]byte {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+func (x *RelayRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RelayRequest) GetPass() string {
+	if x != nil {
+		return x.Pass
+	}
+	return ""
+}
+
 type RelayMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// hello, heartbeat, subscribed, unsubscribed, snapshot, update, ended, stalled or error. Pass over any other.
+	// hello, heartbeat, subscribed, unsubscribed, snapshot, update, ended, stalled, receipts or error. Pass over any other.
 	Type string `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
 	// Empty if the message is about the whole connection.
 	Channel string `protobuf:"bytes,2,opt,name=channel,proto3" json:"channel,omitempty"`
 	// Of a posted snapshot or update: its block. Of `subscribed` and `heartbeat`: the channel,
 	// or every channel of events that is subscribed, has told all of this block and those before it.
 	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
-	// The channel's next message continues this block.
+	// The channel's next message continues this block, or this moment.
 	More bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
 	// When the relay had this update to send, in microseconds since 1970, by its own clock.
 	RelayTimeUs int64 `protobuf:"varint,5,opt,name=relay_time_us,json=relayTimeUs,proto3" json:"relay_time_us,omitempty"`
@@ -364,10 +735,12 @@ type RelayMessage struct {
 	// Of `error`: bad_request, no_such_channel, too_many, too_old, too_slow, full, unavailable or restored.
 	Code string `protobuf:"bytes,10,opt,name=code,proto3" json:"code,omitempty"`
 	// Of `error` and `stalled`: the cause, in words. Of a book's snapshot: subscribed, rebuilt or new_source.
+	// Of an account's: subscribed; resumed, with all events since the last message or the bookmark;
+	// or reset, if those cannot be told, or what was told may have changed.
 	Reason string `protobuf:"bytes,11,opt,name=reason,proto3" json:"reason,omitempty"`
 	// This is the operator's word: no block holds it yet, and it can turn out wrong.
 	Provisional bool `protobuf:"varint,12,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	// The last accepted transaction that a provisional book includes.
+	// The last accepted transaction that a provisional book or account includes.
 	Ticket uint64 `protobuf:"varint,13,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// A book's update has the number of the channel's last message, plus 1.
 	Sequence uint64 `protobuf:"varint,14,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -383,14 +756,24 @@ type RelayMessage struct {
 	// The latest. It may be absent if the present interval has had no trade.
 	Candle *Candle `protobuf:"bytes,22,opt,name=candle,proto3" json:"candle,omitempty"`
 	// The relay's verifier lacks history that the ticker or the candle would have drawn on.
-	Partial       bool `protobuf:"varint,23,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,23,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Of a provisional account: where to resume after this message.
+	Bookmark string `protobuf:"bytes,24,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
+	// In a snapshot, all of its open orders, with `events` applied already.
+	Orders []*Order `protobuf:"bytes,25,rep,name=orders,proto3" json:"orders,omitempty"`
+	// In a snapshot, all that are not zero. In an update, those that changed.
+	Balances []*Balance `protobuf:"bytes,26,rep,name=balances,proto3" json:"balances,omitempty"`
+	// Of `receipts`: the request's id, and the rest as in SubmitResponse.
+	Id            uint64     `protobuf:"varint,27,opt,name=id,proto3" json:"id,omitempty"`
+	Receipts      []*Receipt `protobuf:"bytes,28,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	LogId         uint64     `protobuf:"fixed64,29,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayMessage) Reset() {
 	*x = RelayMessage{}
-	mi := &file_quayside_v1_relay_proto_msgTypes[5]
+	mi := &file_quayside_v1_relay_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +785,7 @@ func (x *RelayMessage) String() string {
 func (*RelayMessage) ProtoMessage() {}
 
 func (x *RelayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_quayside_v1_relay_proto_msgTypes[5]
+	mi := &file_quayside_v1_relay_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +798,7 @@ func (x *RelayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayMessage.ProtoReflect.Descriptor instead.
 func (*RelayMessage) Descriptor() ([]byte, []int) {
-	return file_quayside_v1_relay_proto_rawDescGZIP(), []int{5}
+	return file_quayside_v1_relay_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RelayMessage) GetType() string {
@@ -579,11 +962,53 @@ func (x *RelayMessage) GetPartial() bool {
 	return false
 }
 
+func (x *RelayMessage) GetBookmark() string {
+	if x != nil {
+		return x.Bookmark
+	}
+	return ""
+}
+
+func (x *RelayMessage) GetOrders() []*Order {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+func (x *RelayMessage) GetBalances() []*Balance {
+	if x != nil {
+		return x.Balances
+	}
+	return nil
+}
+
+func (x *RelayMessage) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RelayMessage) GetReceipts() []*Receipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+func (x *RelayMessage) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
 var File_quayside_v1_relay_proto protoreflect.FileDescriptor
 
 const file_quayside_v1_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x17quayside/v1/relay.proto\x12\vquayside.v1\x1a\x1aquayside/v1/verifier.proto\"\x17\n" +
+	"\x17quayside/v1/relay.proto\x12\vquayside.v1\x1a\x1bquayside/v1/sequencer.proto\x1a\x1aquayside/v1/verifier.proto\"\x17\n" +
 	"\x15GetRelayStatusRequest\"\xc8\x01\n" +
 	"\x16GetRelayStatusResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x14\n" +
@@ -600,14 +1025,41 @@ const file_quayside_v1_relay_proto_rawDesc = "" +
 	"\x06ticket\x18\x03 \x01(\x04R\x06ticket\x12\x14\n" +
 	"\x05sides\x18\x04 \x03(\rR\x05sides\x12\x16\n" +
 	"\x06prices\x18\x05 \x03(\x04R\x06prices\x12\x12\n" +
-	"\x04lots\x18\x06 \x03(\x04R\x04lots\"\x92\x01\n" +
+	"\x04lots\x18\x06 \x03(\x04R\x04lots\"[\n" +
+	"\x14WatchAccountsRequest\x12/\n" +
+	"\x05watch\x18\x01 \x03(\v2\x19.quayside.v1.AccountWatchR\x05watch\x12\x12\n" +
+	"\x04drop\x18\x02 \x03(\x04R\x04drop\"e\n" +
+	"\fAccountWatch\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12+\n" +
+	"\x05after\x18\x03 \x01(\v2\x15.quayside.v1.BookmarkR\x05after\"J\n" +
+	"\bBookmark\x12\x15\n" +
+	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x13\n" +
+	"\x05as_of\x18\x03 \x01(\x04R\x04asOf\"\xce\x01\n" +
+	"\x15WatchAccountsResponse\x121\n" +
+	"\bbookmark\x18\x01 \x01(\v2\x15.quayside.v1.BookmarkR\bbookmark\x12\x16\n" +
+	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x122\n" +
+	"\achanges\x18\x03 \x03(\v2\x18.quayside.v1.AccountNewsR\achanges\x126\n" +
+	"\tsnapshots\x18\x04 \x03(\v2\x18.quayside.v1.AccountNewsR\tsnapshots\"\xde\x01\n" +
+	"\vAccountNews\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12/\n" +
+	"\x06events\x18\x02 \x03(\v2\x17.quayside.v1.OrderEventR\x06events\x120\n" +
+	"\bbalances\x18\x03 \x03(\v2\x14.quayside.v1.BalanceR\bbalances\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12*\n" +
+	"\x06orders\x18\x06 \x03(\v2\x12.quayside.v1.OrderR\x06orders\"\xf6\x01\n" +
 	"\fRelayRequest\x12\x1c\n" +
 	"\tsubscribe\x18\x01 \x03(\tR\tsubscribe\x12 \n" +
 	"\vunsubscribe\x18\x02 \x03(\tR\vunsubscribe\x12\x19\n" +
 	"\x05after\x18\x03 \x01(\x04H\x00R\x05after\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"signing_id\x18\x04 \x01(\tR\tsigningIdB\b\n" +
-	"\x06_after\"\x95\x06\n" +
+	"signing_id\x18\x04 \x01(\tR\tsigningId\x12\x1a\n" +
+	"\bbookmark\x18\x05 \x01(\tR\bbookmark\x12\"\n" +
+	"\ftransactions\x18\x06 \x03(\fR\ftransactions\x12\x0e\n" +
+	"\x02id\x18\a \x01(\x04R\x02id\x12\x12\n" +
+	"\x04pass\x18\b \x01(\tR\x04passB\b\n" +
+	"\x06_after\"\xe8\a\n" +
 	"\fRelayMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x16\n" +
@@ -633,11 +1085,18 @@ const file_quayside_v1_relay_proto_rawDesc = "" +
 	"\bpayments\x18\x14 \x03(\v2\x1a.quayside.v1.StatementLineR\bpayments\x12+\n" +
 	"\x06ticker\x18\x15 \x01(\v2\x13.quayside.v1.TickerR\x06ticker\x12+\n" +
 	"\x06candle\x18\x16 \x01(\v2\x13.quayside.v1.CandleR\x06candle\x12\x18\n" +
-	"\apartial\x18\x17 \x01(\bR\apartial2n\n" +
+	"\apartial\x18\x17 \x01(\bR\apartial\x12\x1a\n" +
+	"\bbookmark\x18\x18 \x01(\tR\bbookmark\x12*\n" +
+	"\x06orders\x18\x19 \x03(\v2\x12.quayside.v1.OrderR\x06orders\x120\n" +
+	"\bbalances\x18\x1a \x03(\v2\x14.quayside.v1.BalanceR\bbalances\x12\x0e\n" +
+	"\x02id\x18\x1b \x01(\x04R\x02id\x120\n" +
+	"\breceipts\x18\x1c \x03(\v2\x14.quayside.v1.ReceiptR\breceipts\x12\x15\n" +
+	"\x06log_id\x18\x1d \x01(\x06R\x05logId2n\n" +
 	"\fRelayService\x12^\n" +
-	"\x0eGetRelayStatus\x12\".quayside.v1.GetRelayStatusRequest\x1a#.quayside.v1.GetRelayStatusResponse\"\x03\x90\x02\x012g\n" +
+	"\x0eGetRelayStatus\x12\".quayside.v1.GetRelayStatusRequest\x1a#.quayside.v1.GetRelayStatusResponse\"\x03\x90\x02\x012\xc3\x01\n" +
 	"\fLevelService\x12W\n" +
-	"\vWatchLevels\x12\x1f.quayside.v1.WatchLevelsRequest\x1a .quayside.v1.WatchLevelsResponse\"\x03\x90\x02\x010\x01B\x8c\x01\n" +
+	"\vWatchLevels\x12\x1f.quayside.v1.WatchLevelsRequest\x1a .quayside.v1.WatchLevelsResponse\"\x03\x90\x02\x010\x01\x12Z\n" +
+	"\rWatchAccounts\x12!.quayside.v1.WatchAccountsRequest\x1a\".quayside.v1.WatchAccountsResponse(\x010\x01B\x8c\x01\n" +
 	"\x0fcom.quayside.v1B\n" +
 	"RelayProtoP\x01Z github.com/tidewell/quayside/api\xa2\x02\x03QXX\xaa\x02\vQuayside.V1\xca\x02\vQuayside\\V1\xe2\x02\x17Quayside\\V1\\GPBMetadata\xea\x02\fQuayside::V1b\x06proto3"
 
@@ -653,38 +1112,59 @@ func file_quayside_v1_relay_proto_rawDescGZIP() []byte {
 	return file_quayside_v1_relay_proto_rawDescData
 }
 
-var file_quayside_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_quayside_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_quayside_v1_relay_proto_goTypes = []any{
 	(*GetRelayStatusRequest)(nil),  // 0: quayside.v1.GetRelayStatusRequest
 	(*GetRelayStatusResponse)(nil), // 1: quayside.v1.GetRelayStatusResponse
 	(*WatchLevelsRequest)(nil),     // 2: quayside.v1.WatchLevelsRequest
 	(*WatchLevelsResponse)(nil),    // 3: quayside.v1.WatchLevelsResponse
-	(*RelayRequest)(nil),           // 4: quayside.v1.RelayRequest
-	(*RelayMessage)(nil),           // 5: quayside.v1.RelayMessage
-	(*Level)(nil),                  // 6: quayside.v1.Level
-	(*Trade)(nil),                  // 7: quayside.v1.Trade
-	(*OrderEvent)(nil),             // 8: quayside.v1.OrderEvent
-	(*StatementLine)(nil),          // 9: quayside.v1.StatementLine
-	(*Ticker)(nil),                 // 10: quayside.v1.Ticker
-	(*Candle)(nil),                 // 11: quayside.v1.Candle
+	(*WatchAccountsRequest)(nil),   // 4: quayside.v1.WatchAccountsRequest
+	(*AccountWatch)(nil),           // 5: quayside.v1.AccountWatch
+	(*Bookmark)(nil),               // 6: quayside.v1.Bookmark
+	(*WatchAccountsResponse)(nil),  // 7: quayside.v1.WatchAccountsResponse
+	(*AccountNews)(nil),            // 8: quayside.v1.AccountNews
+	(*RelayRequest)(nil),           // 9: quayside.v1.RelayRequest
+	(*RelayMessage)(nil),           // 10: quayside.v1.RelayMessage
+	(*OrderEvent)(nil),             // 11: quayside.v1.OrderEvent
+	(*Balance)(nil),                // 12: quayside.v1.Balance
+	(*Order)(nil),                  // 13: quayside.v1.Order
+	(*Level)(nil),                  // 14: quayside.v1.Level
+	(*Trade)(nil),                  // 15: quayside.v1.Trade
+	(*StatementLine)(nil),          // 16: quayside.v1.StatementLine
+	(*Ticker)(nil),                 // 17: quayside.v1.Ticker
+	(*Candle)(nil),                 // 18: quayside.v1.Candle
+	(*Receipt)(nil),                // 19: quayside.v1.Receipt
 }
 var file_quayside_v1_relay_proto_depIdxs = []int32{
-	6,  // 0: quayside.v1.RelayMessage.bids:type_name -> quayside.v1.Level
-	6,  // 1: quayside.v1.RelayMessage.asks:type_name -> quayside.v1.Level
-	7,  // 2: quayside.v1.RelayMessage.trades:type_name -> quayside.v1.Trade
-	8,  // 3: quayside.v1.RelayMessage.events:type_name -> quayside.v1.OrderEvent
-	9,  // 4: quayside.v1.RelayMessage.payments:type_name -> quayside.v1.StatementLine
-	10, // 5: quayside.v1.RelayMessage.ticker:type_name -> quayside.v1.Ticker
-	11, // 6: quayside.v1.RelayMessage.candle:type_name -> quayside.v1.Candle
-	0,  // 7: quayside.v1.RelayService.GetRelayStatus:input_type -> quayside.v1.GetRelayStatusRequest
-	2,  // 8: quayside.v1.LevelService.WatchLevels:input_type -> quayside.v1.WatchLevelsRequest
-	1,  // 9: quayside.v1.RelayService.GetRelayStatus:output_type -> quayside.v1.GetRelayStatusResponse
-	3,  // 10: quayside.v1.LevelService.WatchLevels:output_type -> quayside.v1.WatchLevelsResponse
-	9,  // [9:11] is the sub-list for method output_type
-	7,  // [7:9] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	5,  // 0: quayside.v1.WatchAccountsRequest.watch:type_name -> quayside.v1.AccountWatch
+	6,  // 1: quayside.v1.AccountWatch.after:type_name -> quayside.v1.Bookmark
+	6,  // 2: quayside.v1.WatchAccountsResponse.bookmark:type_name -> quayside.v1.Bookmark
+	8,  // 3: quayside.v1.WatchAccountsResponse.changes:type_name -> quayside.v1.AccountNews
+	8,  // 4: quayside.v1.WatchAccountsResponse.snapshots:type_name -> quayside.v1.AccountNews
+	11, // 5: quayside.v1.AccountNews.events:type_name -> quayside.v1.OrderEvent
+	12, // 6: quayside.v1.AccountNews.balances:type_name -> quayside.v1.Balance
+	13, // 7: quayside.v1.AccountNews.orders:type_name -> quayside.v1.Order
+	14, // 8: quayside.v1.RelayMessage.bids:type_name -> quayside.v1.Level
+	14, // 9: quayside.v1.RelayMessage.asks:type_name -> quayside.v1.Level
+	15, // 10: quayside.v1.RelayMessage.trades:type_name -> quayside.v1.Trade
+	11, // 11: quayside.v1.RelayMessage.events:type_name -> quayside.v1.OrderEvent
+	16, // 12: quayside.v1.RelayMessage.payments:type_name -> quayside.v1.StatementLine
+	17, // 13: quayside.v1.RelayMessage.ticker:type_name -> quayside.v1.Ticker
+	18, // 14: quayside.v1.RelayMessage.candle:type_name -> quayside.v1.Candle
+	13, // 15: quayside.v1.RelayMessage.orders:type_name -> quayside.v1.Order
+	12, // 16: quayside.v1.RelayMessage.balances:type_name -> quayside.v1.Balance
+	19, // 17: quayside.v1.RelayMessage.receipts:type_name -> quayside.v1.Receipt
+	0,  // 18: quayside.v1.RelayService.GetRelayStatus:input_type -> quayside.v1.GetRelayStatusRequest
+	2,  // 19: quayside.v1.LevelService.WatchLevels:input_type -> quayside.v1.WatchLevelsRequest
+	4,  // 20: quayside.v1.LevelService.WatchAccounts:input_type -> quayside.v1.WatchAccountsRequest
+	1,  // 21: quayside.v1.RelayService.GetRelayStatus:output_type -> quayside.v1.GetRelayStatusResponse
+	3,  // 22: quayside.v1.LevelService.WatchLevels:output_type -> quayside.v1.WatchLevelsResponse
+	7,  // 23: quayside.v1.LevelService.WatchAccounts:output_type -> quayside.v1.WatchAccountsResponse
+	21, // [21:24] is the sub-list for method output_type
+	18, // [18:21] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_quayside_v1_relay_proto_init() }
@@ -692,15 +1172,16 @@ func file_quayside_v1_relay_proto_init() {
 	if File_quayside_v1_relay_proto != nil {
 		return
 	}
+	file_quayside_v1_sequencer_proto_init()
 	file_quayside_v1_verifier_proto_init()
-	file_quayside_v1_relay_proto_msgTypes[4].OneofWrappers = []any{}
+	file_quayside_v1_relay_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quayside_v1_relay_proto_rawDesc), len(file_quayside_v1_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -65,13 +65,17 @@ func (s *sender) start(ctx context.Context, node sequencer, request *api.SubmitR
 // Whatever the other node did not plainly refuse becomes doubtful.
 func (s *sender) hedged(ctx context.Context, node sequencer, request *api.SubmitRequest, batch []*flight, after time.Duration) attempt {
 	ring := &s.client.sequencers
-	turn, own := ring.turn.Load(), s.start(ctx, node, request)
+	turn := ring.turn.Load()
+	next := ring.nodes[ring.at(turn+1)]
+	if socket := s.socket.Load(); socket.takes(request) {
+		node = viaSocket{node, socket, s.shown()}
+	}
+	own := s.start(ctx, node, request)
 	select {
 	case answer := <-own:
 		return answer
 	case <-time.After(after):
 	}
-	next := ring.nodes[ring.at(turn+1)]
 	if next == node {
 		return <-own
 	}

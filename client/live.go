@@ -31,6 +31,8 @@ type LiveUpdate struct {
 	*api.RelayMessage
 	// Book is the channel's book after this message, if it has one. It is good until the next turn of the loop.
 	Book *Book
+	// Account is the channel's provisional account after this message, if it has one. It is good for as long.
+	Account *LiveAccount
 	// Cursor is where to resume this posted channel. With no channel it is that of the one which is furthest behind.
 	Cursor Cursor
 }
@@ -46,6 +48,7 @@ func (e *RelayError) Is(target error) bool { return e.Code == "restored" && targ
 // Live is many subscriptions on one connection to a relay. Its methods may be called while it is being read.
 type Live struct {
 	client *Client
+	signer *Signer // whose transactions it carries, if any
 	asked  clock.Signal
 	stalls int // relays that it has left in a row because they had stalled
 
@@ -64,17 +67,22 @@ func (c *Client) Live(channels ...string) *Live {
 }
 
 // Subscribe adds channels. Each starts after the block that its update of the type subscribed names.
-func (l *Live) Subscribe(channels ...string) { l.add(nil, channels) }
+func (l *Live) Subscribe(channels ...string) { l.add(liveChannel{}, channels) }
 
 // Resume adds channels that start after a cursor. One that the feed has already is left as it is.
-func (l *Live) Resume(after Cursor, channels ...string) { l.add(&after, channels) }
+func (l *Live) Resume(after Cursor, channels ...string) { l.add(liveChannel{after: &after}, channels) }
 
-func (l *Live) add(after *Cursor, names []string) {
+// ResumeAccount adds an account's provisional channel. Its snapshot has the events since the Bookmark of an earlier update.
+func (l *Live) ResumeAccount(account uint64, bookmark string) {
+	l.add(liveChannel{bookmark: bookmark}, []string{AccountChannel(account)})
+}
+
+func (l *Live) add(start liveChannel, names []string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, name := range names {
 		if l.channels[name] == nil {
-			l.channels[name] = &liveChannel{after: after}
+			l.channels[name] = new(start)
 			l.unsent = append(l.unsent, l.channels[name].request(name))
 		}
 	}
@@ -135,17 +143,19 @@ func (c *Client) FollowProvisionalBook(ctx context.Context, market uint16) iter.
 
 // liveChannel is what a feed has been told on one channel.
 type liveChannel struct {
-	after *Cursor // nil until it has a place
+	after    *Cursor // nil until it has a place
+	bookmark string  // the place of a provisional account
 
 	// These are of the present connection.
 	subscribed bool
 	partial    *api.RelayMessage // the parts of a block so far
 	book       *ladder.Book
 	sequence   uint64
+	account    *LiveAccount
 }
 
 func (c *liveChannel) request(name string) *api.RelayRequest {
-	request := &api.RelayRequest{Subscribe: []string{name}}
+	request := &api.RelayRequest{Subscribe: []string{name}, Bookmark: c.bookmark}
 	if c.after != nil {
 		request.After, request.SigningId = &c.after.Height, c.after.SigningID.String()
 	}
@@ -165,6 +175,7 @@ func (c *liveChannel) take(m *api.RelayMessage, history ChainID) (*LiveUpdate, e
 	}
 	if p := c.partial; p != nil {
 		m.Trades, m.Events, m.Payments = append(p.Trades, m.Trades...), append(p.Events, m.Events...), append(p.Payments, m.Payments...)
+		m.Orders, m.Balances = append(p.Orders, m.Orders...), append(p.Balances, m.Balances...)
 	}
 	c.partial = nil
 	if m.More {
@@ -177,6 +188,12 @@ func (c *liveChannel) take(m *api.RelayMessage, history ChainID) (*LiveUpdate, e
 			return nil, err
 		}
 		update.Book = &Book{Bids: c.book.Bids, Asks: c.book.Asks, Height: m.Height}
+	}
+	if m.Bookmark != "" {
+		if err := c.keepAccount(m); err != nil {
+			return nil, err
+		}
+		update.Account = c.account
 	}
 	c.subscribed = c.subscribed || m.Type == "subscribed" && !m.Provisional
 	if !m.Provisional {

@@ -87,9 +87,16 @@ func (l *Live) attend(ctx context.Context, address string, hasOthers bool, take 
 		return err
 	}
 	l.startOver()
-	asking.Go(func() { l.ask(ctx, ws) })
+	var trades <-chan *api.RelayRequest
+	read := func() (*api.RelayMessage, error) { return readRelay(ws) }
+	if l.signer != nil {
+		socket := l.carry(ctx)
+		asking.Go(func() { socket.receive(ws) })
+		read, trades = socket.next, socket.asks
+	}
+	asking.Go(func() { l.ask(ctx, ws, trades) })
 	for stalledSince := (time.Time{}); ; {
-		m, err := readRelay(ws)
+		m, err := read()
 		if err != nil {
 			return err
 		}
@@ -163,7 +170,7 @@ func (l *Live) startOver() {
 	l.unsent = nil
 	clear(l.leaving)
 	for name, c := range l.channels {
-		*c = liveChannel{after: c.after}
+		*c = liveChannel{after: c.after, bookmark: c.bookmark}
 		l.unsent = append(l.unsent, c.request(name))
 	}
 	slices.SortFunc(l.unsent, func(a, b *api.RelayRequest) int {
@@ -172,7 +179,7 @@ func (l *Live) startOver() {
 }
 
 // ask sends requests until ctx ends. If one cannot be written, reading will soon fail too, and says why.
-func (l *Live) ask(ctx context.Context, ws *websocket.Conn) {
+func (l *Live) ask(ctx context.Context, ws *websocket.Conn, trades <-chan *api.RelayRequest) {
 	for ctx.Err() == nil {
 		asked := l.asked.Next()
 		l.mu.Lock()
@@ -186,6 +193,10 @@ func (l *Live) ask(ctx context.Context, ws *websocket.Conn) {
 		}
 		select {
 		case <-asked:
+		case request := <-trades:
+			if ws.WriteJSON(request) != nil {
+				return
+			}
 		case <-ctx.Done():
 		}
 	}

@@ -60,6 +60,14 @@ func (o *OpenOrders) apply(e *api.OrderEvent) {
 	}
 }
 
+func byName(orders []*api.Order) map[OrderName]OpenOrder {
+	named := map[OrderName]OpenOrder{}
+	for _, o := range orders {
+		named[OrderName{uint16(o.Market), o.Id}] = OpenOrder{Side: sideOf(o.Side), Price: o.Price, Lots: o.Lots, Filled: o.Filled}
+	}
+	return named
+}
+
 func sideOf(side api.OrderSide) Side {
 	if side == api.OrderSide_ORDER_SIDE_SELL {
 		return Sell
@@ -88,10 +96,7 @@ func (c *Client) FollowOrders(ctx context.Context, account uint64) iter.Seq2[*Op
 			yield(nil, err)
 			return
 		}
-		open := &OpenOrders{Account: account, Orders: map[OrderName]OpenOrder{}, Height: first.Position.Height, Next: first.Position.Transactions}
-		for _, o := range first.Orders {
-			open.Orders[OrderName{uint16(o.Market), o.Id}] = OpenOrder{Side: sideOf(o.Side), Price: o.Price, Lots: o.Lots, Filled: o.Filled}
-		}
+		open := &OpenOrders{Account: account, Orders: byName(first.Orders), Height: first.Position.Height, Next: first.Position.Transactions}
 		var held []*api.OrderEvent // until the feed has said which orders have ended
 		for update, err := range c.SinceRead().watchOrders(ctx, first.Position, account) {
 			if err != nil {

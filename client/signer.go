@@ -42,6 +42,7 @@ type Signer struct {
 	room      *semaphore.Weighted // one unit for each transaction in flight
 	queued    chan struct{}
 
+	socket      atomic.Pointer[tradingSocket] // see [Signer.Live]
 	standing    atomic.Pointer[standing]
 	toldEdition uint32 // by a sequencer, which is enough for a cancel
 	onlyCancels bool

@@ -41,6 +41,9 @@ const (
 	// LevelServiceWatchLevelsProcedure is the fully-qualified name of the LevelService's WatchLevels
 	// RPC.
 	LevelServiceWatchLevelsProcedure = "/quayside.v1.LevelService/WatchLevels"
+	// LevelServiceWatchAccountsProcedure is the fully-qualified name of the LevelService's
+	// WatchAccounts RPC.
+	LevelServiceWatchAccountsProcedure = "/quayside.v1.LevelService/WatchAccounts"
 )
 
 // RelayServiceClient is a client for the quayside.v1.RelayService service.
@@ -126,6 +129,9 @@ type LevelServiceClient interface {
 	// Every market's provisional book, and then each change. It sends a message at least
 	// once a second. It fails with `unavailable` on a leader that has peers, and once it is not current.
 	WatchLevels(context.Context, *api.WatchLevelsRequest) (*connect.ServerStreamForClient[api.WatchLevelsResponse], error)
+	// Some accounts' provisional orders and balances, and then each change. It speaks and fails as
+	// WatchLevels does, and also fails when the node runs the unposted transactions again.
+	WatchAccounts(context.Context) (*connect.BidiStreamForClientSimple[api.WatchAccountsRequest, api.WatchAccountsResponse], error)
 }
 
 // NewLevelServiceClient constructs a client for the quayside.v1.LevelService service. By default,
@@ -146,12 +152,19 @@ func NewLevelServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		watchAccounts: connect.NewClient[api.WatchAccountsRequest, api.WatchAccountsResponse](
+			httpClient,
+			baseURL+LevelServiceWatchAccountsProcedure,
+			connect.WithSchema(levelServiceMethods.ByName("WatchAccounts")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // levelServiceClient implements LevelServiceClient.
 type levelServiceClient struct {
-	watchLevels *connect.Client[api.WatchLevelsRequest, api.WatchLevelsResponse]
+	watchLevels   *connect.Client[api.WatchLevelsRequest, api.WatchLevelsResponse]
+	watchAccounts *connect.Client[api.WatchAccountsRequest, api.WatchAccountsResponse]
 }
 
 // WatchLevels calls quayside.v1.LevelService.WatchLevels.
@@ -159,11 +172,19 @@ func (c *levelServiceClient) WatchLevels(ctx context.Context, req *api.WatchLeve
 	return c.watchLevels.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// WatchAccounts calls quayside.v1.LevelService.WatchAccounts.
+func (c *levelServiceClient) WatchAccounts(ctx context.Context) (*connect.BidiStreamForClientSimple[api.WatchAccountsRequest, api.WatchAccountsResponse], error) {
+	return c.watchAccounts.CallBidiStreamSimple(ctx)
+}
+
 // LevelServiceHandler is an implementation of the quayside.v1.LevelService service.
 type LevelServiceHandler interface {
 	// Every market's provisional book, and then each change. It sends a message at least
 	// once a second. It fails with `unavailable` on a leader that has peers, and once it is not current.
 	WatchLevels(context.Context, *api.WatchLevelsRequest, *connect.ServerStream[api.WatchLevelsResponse]) error
+	// Some accounts' provisional orders and balances, and then each change. It speaks and fails as
+	// WatchLevels does, and also fails when the node runs the unposted transactions again.
+	WatchAccounts(context.Context, *connect.BidiStream[api.WatchAccountsRequest, api.WatchAccountsResponse]) error
 }
 
 // NewLevelServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -180,10 +201,18 @@ func NewLevelServiceHandler(svc LevelServiceHandler, opts ...connect.HandlerOpti
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	levelServiceWatchAccountsHandler := connect.NewBidiStreamHandler(
+		LevelServiceWatchAccountsProcedure,
+		svc.WatchAccounts,
+		connect.WithSchema(levelServiceMethods.ByName("WatchAccounts")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/quayside.v1.LevelService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case LevelServiceWatchLevelsProcedure:
 			levelServiceWatchLevelsHandler.ServeHTTP(w, r)
+		case LevelServiceWatchAccountsProcedure:
+			levelServiceWatchAccountsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -195,4 +224,8 @@ type UnimplementedLevelServiceHandler struct{}
 
 func (UnimplementedLevelServiceHandler) WatchLevels(context.Context, *api.WatchLevelsRequest, *connect.ServerStream[api.WatchLevelsResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.LevelService.WatchLevels is not implemented"))
+}
+
+func (UnimplementedLevelServiceHandler) WatchAccounts(context.Context, *connect.BidiStream[api.WatchAccountsRequest, api.WatchAccountsResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("quayside.v1.LevelService.WatchAccounts is not implemented"))
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tidewell/quayside/internal/core/exchange"
 )
 
 type kind uint8
@@ -18,14 +20,16 @@ const (
 	book
 	ticker
 	candles
+	account
 )
 
 var kinds = map[string]kind{
 	"trades": trades, "orders": orders, "fills": fills, "payments": payments, "book": book, "best": book, "ticker": ticker, "candles": candles,
+	"account": account,
 }
 
 func (k kind) tellsEvents() bool { return k <= payments }
-func (k kind) ofAccount() bool   { return k.tellsEvents() && k != trades }
+func (k kind) ofAccount() bool   { return k.tellsEvents() && k != trades || k == account }
 
 // A channel has few variants, so that many readers share each message.
 var (
@@ -80,14 +84,18 @@ func parseChannel(name string) (c channel, err error) {
 	word := next()
 	var ok bool
 	c.kind, ok = kinds[word]
-	if !ok || provisional && c.kind != book {
-		return refuse("it must start with book, best, provisional/book, provisional/best, trades, ticker, candles, orders, fills or payments")
+	if !ok || c.kind != book && provisional != (c.kind == account) {
+		return refuse("it must start with book, best, provisional/book, provisional/best, provisional/account, trades, ticker, candles, orders, fills or payments")
 	}
 	c.number, ok = plainNumber(next())
 	if !ok {
 		return refuse("%s/ takes a market's or an account's number, in digits alone, such as %[1]s/3", word)
 	}
 	switch word {
+	case "account":
+		if c.pace = instant; c.number >= exchange.MaxAccountNumber {
+			return refuse("no account can have that number")
+		}
 	case "best":
 		c.depth = best
 	case "book":
@@ -102,7 +110,7 @@ func parseChannel(name string) (c channel, err error) {
 			return refuse("it must end with an interval: /1m, /5m, /15m, /30m, /1h, /4h or /1d")
 		}
 	}
-	if provisional {
+	if provisional && c.kind == book {
 		c.pace, ok = paces[next()]
 		if !ok {
 			return refuse("it must end with a pace: /instant or /100ms")

@@ -173,7 +173,7 @@ func (p *provisional) subscribe(r *reader, c channel, name string) {
 	if p.books.markets != nil {
 		r.send(p.books.greet(t))
 	} else {
-		r.send(p.stalled(t))
+		r.send(stalled(t, p.stall))
 	}
 	r.send(newDraft("subscribed", name).flag("provisional", true).done())
 }
@@ -191,13 +191,13 @@ func (p *provisional) forget(why string) {
 	clear(p.due)
 	var posts []post
 	for _, t := range p.topics {
-		posts = append(posts, t.post(p.stalled(t)))
+		posts = append(posts, t.post(stalled(t, p.stall)))
 	}
 	p.writers.deliver(ordinary, posts, time.Now())
 }
 
-func (p *provisional) stalled(t *topic) []byte {
-	return newDraft("stalled", t.name).flag("provisional", true).text("reason", cmp.Or(p.stall, unheard+"sequencer")).done()
+func stalled(t *topic, why string) []byte {
+	return newDraft("stalled", t.name).flag("provisional", true).text("reason", cmp.Or(why, unheard+"sequencer")).done()
 }
 
 func (p *provisional) takeWaiting() levelChanges {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gorilla/websocket"
+	"golang.org/x/time/rate"
 
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/net/budget"
@@ -24,17 +25,18 @@ const (
 
 // reader is a client's connection. Anyone may send to it, and never waits.
 type reader struct {
-	ws      *websocket.Conn
-	socket  *corked
-	client  string
-	life    context.Context // ends once it is dropped
-	end     context.CancelFunc
-	metrics *metrics
-	writers *writers
-	cohort  uint8
-	topics  map[channel]*topic // only for the goroutine that reads its requests
-	lined   [lanes]atomic.Bool
-	drained clock.Signal
+	ws        *websocket.Conn
+	socket    *corked
+	client    string
+	life      context.Context // ends once it is dropped
+	end       context.CancelFunc
+	metrics   *metrics
+	writers   *writers
+	cohort    uint8
+	topics    map[channel]*topic // only for the goroutine that serves its requests for channels
+	allowance *rate.Limiter      // for those
+	lined     [lanes]atomic.Bool
+	drained   clock.Signal
 
 	mu           sync.Mutex
 	queue        [][]byte
@@ -78,7 +80,9 @@ func (r *reader) addLocked(message []byte, now time.Time) {
 func (r *reader) wake() { r.writers.wake(ordinary, r) }
 
 // send is for a message that was made for this reader alone, and so is charged to its client.
-func (r *reader) send(message []byte) {
+func (r *reader) send(message []byte) { r.sendIn(ordinary, message) }
+
+func (r *reader) sendIn(in lane, message []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.addLocked(message, time.Now()); r.farewell != nil {
@@ -88,7 +92,7 @@ func (r *reader) send(message []byte) {
 	if r.charge() != nil {
 		r.dropLocked(errNoMemory)
 	}
-	r.wake()
+	r.writers.wake(in, r)
 }
 
 var errNoMemory = refusal(full, "this relay is short of memory for readers, and your address holds over its share; try another")

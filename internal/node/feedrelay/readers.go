@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/gorilla/websocket"
+	"golang.org/x/time/rate"
 
 	"github.com/tidewell/quayside/internal/sys/net/budget"
 )
@@ -41,7 +42,8 @@ func (n *node) admit(w http.ResponseWriter, request *http.Request) {
 
 func (n *node) upgrade(w http.ResponseWriter, request *http.Request) (r *reader, err error) {
 	r = &reader{socket: new(corked), client: budget.ClientAt(request.RemoteAddr), metrics: n.metrics, writers: &n.writers,
-		topics: map[channel]*topic{}, holding: new(budget.Holding)}
+		topics: map[channel]*topic{}, holding: new(budget.Holding),
+		allowance: rate.NewLimiter(channelsPerSecond, maxRequestBytes/3)} // the most that a request can name
 	r.life, r.end = context.WithCancel(context.WithoutCancel(request.Context()))
 	r.ws, err = upgrader.Upgrade(corking{w, r.socket}, request, w.Header())
 	return r, err

@@ -1,7 +1,7 @@
-// Package feedrelay is the node that serves feeds to many readers, over WebSocket.
+// Package feedrelay is the node that serves feeds to many readers, and passes on their transactions, over WebSocket.
 //
-// It reads two streams, however many readers it has: posted blocks from a verifier, and
-// provisional levels from a following sequencer. It has no key, and writes nothing to disk.
+// It reads the same few streams, however many readers it has: posted blocks from a verifier, and
+// provisional levels and accounts from a following sequencer. It has no key, and writes nothing to disk.
 //
 //	verifier ──blocks──▶ posted ──────┐ one message for        ┌─▶ reader
 //	                                  ├─ each topic, shared ───┼─▶ reader
@@ -18,6 +18,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -64,6 +65,8 @@ type node struct {
 	writers    writers
 	// Clients take turns at work that is for one reader alone.
 	working, backfilling *budget.Turns
+	traders              *budget.Seats
+	tradeTurn            atomic.Uint64 // which sequencer a trader's next line goes to
 
 	hub atomic.Pointer[hub]
 }
@@ -73,6 +76,7 @@ type hub struct {
 	*node
 	posted      posted
 	provisional provisional
+	accounts    accounts
 	readers     readers
 	health      health
 	tip         atomic.Uint64 // the ledger's last block, as far as the source has said
@@ -100,7 +104,8 @@ func Serve(ctx context.Context, chain frame.ChainID, cfg Config, log *slog.Logge
 	client := call.NewClient()
 	defer client.CloseIdleConnections()
 	n := &node{cfg: cfg, chain: chain, log: log, http: call.Pin(client, chain), writers: writers{most: busyCores()},
-		working: budget.NewTurns(parallel.Cores() / 2), backfilling: budget.NewTurns(backfills)}
+		working: budget.NewTurns(parallel.Cores() / 2), backfilling: budget.NewTurns(backfills), traders: budget.NewSeats(maxTraders, "traders")}
+	n.tradeTurn.Store(uint64(rand.Uint32()))
 	n.hub.Store(n.newHub())
 	server := serve.New(chain, n.ready)
 	room, _, _, err := server.Room(cfg.Config)
@@ -132,6 +137,8 @@ func (n *node) newHub() *hub {
 	h.posted.topics = map[channel]*topic{}
 	h.provisional.topics, h.provisional.due = map[channel]*topic{}, map[uint32]cohortSet{}
 	h.provisional.writers = &n.writers
+	h.accounts.topics, h.accounts.writers = map[channel]*topic{}, &n.writers
+	h.accounts.watches, h.accounts.byReader, h.accounts.ofClient = map[uint64]*watch{}, map[watcher]*watch{}, map[string]int{}
 	h.readers.ofClient = map[string]int{}
 	h.health.stalls = stalls{unheard + "verifier", unheard + "sequencer"}
 	return h
@@ -146,6 +153,9 @@ func (h *hub) run(ctx context.Context) {
 		if h.posted.await(running, 0) {
 			parts.Go(func() { h.pulse(running) })
 			parts.Go(func() { h.warm(running) })
+			for _, address := range h.cfg.Sequencers {
+				parts.Go(func() { h.followAccounts(running, address) })
+			}
 			h.followSequencers(running)
 		}
 	})

@@ -1,16 +1,17 @@
 package feedrelay
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/tidewell/quayside/api"
@@ -28,45 +29,78 @@ const (
 	behindPatience = 3 * time.Second
 )
 
-// answer serves a reader's requests, in their order, until its connection ends. Once it has been dropped they
+// request is one that has been checked.
+type request struct {
+	api.RelayRequest
+	bookmark *api.Bookmark
+}
+
+// answer serves a reader's requests, each kind in its order, until its connection ends. Once it has been dropped they
 // are passed over, but still read: closing a socket with unread bytes can destroy the farewell on its way.
 func (h *hub) answer(r *reader) {
-	allowance := rate.NewLimiter(channelsPerSecond, maxRequestBytes/3) // the most that a request can name
+	var trading *trader
+	trade := func() bool {
+		var why *refused
+		if trading == nil {
+			if trading, why = h.newTrader(r); why != nil {
+				r.drop(why)
+			}
+		}
+		return trading != nil
+	}
 	for {
 		_, message, err := r.ws.NextReader()
 		if err != nil {
-			return
+			break
 		}
 		text, err := io.ReadAll(io.LimitReader(message, maxRequestBytes+1))
+		if err == nil && len(text) > maxRequestBytes && r.life.Err() == nil && trade() { // the seats bound what long ones can hold
+			text, err = io.ReadAll(io.LimitReader(io.MultiReader(bytes.NewReader(text), message), maxTradeBytes+1))
+		}
 		if err != nil || r.life.Err() != nil {
 			continue
 		}
-		request, why := h.parse(text)
-		if why != nil {
+		switch asked, why := h.parse(text); {
+		case why != nil:
 			r.drop(why)
-			continue
+		case len(asked.Transactions) > 0:
+			if trade() {
+				trading.submit(asked)
+			}
+		case trading != nil:
+			trading.later <- asked
+		default:
+			h.serveRequest(r, asked)
 		}
-		if allowance.WaitN(r.life, len(request.Subscribe)+len(request.Unsubscribe)) == nil {
-			h.serveRequest(r, request)
-		}
+	}
+	if trading != nil {
+		trading.close()
 	}
 }
 
-func (h *hub) parse(text []byte) (*api.RelayRequest, *refused) {
-	request := new(api.RelayRequest)
-	if len(text) > maxRequestBytes {
-		return nil, refusal(badRequest, "a request has at most %d bytes; send several", maxRequestBytes)
+var errLongRequest = refusal(badRequest, "a request has at most %d bytes, or %d with at most %d transactions; send several", maxRequestBytes, maxTradeBytes, maxTradeTxs)
+
+func (h *hub) parse(text []byte) (asked *request, why *refused) {
+	asked = new(request)
+	if len(text) > maxTradeBytes {
+		return nil, errLongRequest
 	}
-	if err := protojson.Unmarshal(text, request); err != nil {
+	err := protojson.Unmarshal(text, &asked.RelayRequest)
+	channels, txs := len(asked.Subscribe)+len(asked.Unsubscribe), len(asked.Transactions)
+	switch {
+	case txs == 0 && len(text) > maxRequestBytes || txs > maxTradeTxs:
+		return nil, errLongRequest
+	case err != nil:
 		return nil, refusal(badRequest, `a request is JSON, such as {"subscribe": ["trades/0"]}: %.200v`, err)
+	case (channels == 0) == (txs == 0) || slices.Contains(asked.Subscribe, ""):
+		return nil, refusal(badRequest, "a request must have a channel under subscribe or unsubscribe, and no empty name; or else transactions, and no channel")
+	case len(asked.Pass) > maxPassBytes || strings.ContainsFunc(asked.Pass, func(c rune) bool { return c <= ' ' || c > '~' }):
+		return nil, refusal(badRequest, "a pass is %d characters of URL-safe base64", maxPassBytes)
 	}
-	if len(request.Subscribe)+len(request.Unsubscribe) == 0 || slices.Contains(request.Subscribe, "") {
-		return nil, refusal(badRequest, "a request must have a channel under subscribe or unsubscribe, and no empty name")
+	if asked.bookmark, why = parseBookmark(asked.Bookmark); why != nil || asked.After == nil && asked.SigningId == "" {
+		return asked, why
 	}
-	if request.After == nil && request.SigningId == "" {
-		return request, nil
-	}
-	return request, h.checkHistory(request.SigningId)
+	return asked, h.checkHistory(asked.SigningId)
 }
 
 func (h *hub) checkHistory(signingID string) *refused {
@@ -89,7 +123,10 @@ func (h *hub) checkHistory(signingID string) *refused {
 var errRestored = refusal(restored, "the ledger was restored and has lost its last blocks, so what you were told may be undone; "+
 	"read what still holds from a verifier, and subscribe anew")
 
-func (h *hub) serveRequest(r *reader, request *api.RelayRequest) {
+func (h *hub) serveRequest(r *reader, request *request) {
+	if r.allowance.WaitN(r.life, len(request.Subscribe)+len(request.Unsubscribe)) != nil {
+		return
+	}
 	for _, name := range request.Unsubscribe {
 		if c, err := r.channel(name); err == nil {
 			h.unsubscribe(r, c)
@@ -106,7 +143,7 @@ func (h *hub) serveRequest(r *reader, request *api.RelayRequest) {
 		if r.awaitRoom() != nil {
 			return
 		}
-		if why, ok := errors.AsType[*refused](h.subscribe(r, name, request.After, catchUp)); ok {
+		if why, ok := errors.AsType[*refused](h.subscribe(r, name, request, catchUp)); ok {
 			r.send(why.message(name))
 		}
 	}
@@ -126,10 +163,10 @@ func (h *hub) catchUp(ctx context.Context) (tip uint64) {
 	return tip
 }
 
-func (h *hub) subscribe(r *reader, name string, after *uint64, catchUp func() uint64) error {
+func (h *hub) subscribe(r *reader, name string, request *request, catchUp func() uint64) error {
 	c, err := r.channel(name)
 	if err == nil && !c.kind.ofAccount() {
-		err = h.checkMarket(c.number, after)
+		err = h.checkMarket(c.number, request.After)
 		if why, ok := errors.AsType[*refused](err); ok && why.code == noSuchChannel { // the block that lists it may be on its way
 			err = h.checkMarket(c.number, new(catchUp()))
 		}
@@ -144,7 +181,9 @@ func (h *hub) subscribe(r *reader, name string, after *uint64, catchUp func() ui
 	case len(r.topics) >= meanSubscriptions && h.metrics.subscriptions.Load() >= int64(max(maxSubscriptions, meanSubscriptions*h.maxReaders)):
 		return refusal(full, "this relay has so many subscriptions that a connection gets only %d; try another", meanSubscriptions)
 	case c.kind.tellsEvents():
-		return h.resume(r, c, name, after)
+		return h.resume(r, c, name, request.After)
+	case c.kind == account:
+		return h.accounts.subscribe(r, c, name, request.bookmark)
 	}
 	done, err := h.working.Take(r.life)
 	if err != nil {
@@ -155,12 +194,14 @@ func (h *hub) subscribe(r *reader, name string, after *uint64, catchUp func() ui
 		h.provisional.subscribe(r, c, name)
 		return nil
 	}
-	return h.posted.subscribeToState(r, c, name, after)
+	return h.posted.subscribeToState(r, c, name, request.After)
 }
 
 func (h *hub) unsubscribe(r *reader, c channel) {
 	switch t := r.topics[c]; {
 	case t == nil:
+	case c.kind == account:
+		h.accounts.unsubscribe(r, t)
 	case c.provisional():
 		h.provisional.leave(r, t)
 	default:

@@ -33,7 +33,10 @@ var (
 // source is a verifier and a sequencer whose streams the test writes. It has markets 0 and 1.
 type source struct {
 	apiconnect.UnimplementedVerifierServiceHandler
+	apiconnect.UnimplementedLevelServiceHandler
+	apiconnect.UnimplementedSequencerServiceHandler
 	address  string
+	stop     func()
 	patience time.Duration // that relays have with it
 	// clientMiB is the relays' memory for readers.
 	clientMiB uint32
@@ -78,7 +81,8 @@ func newSource(t *testing.T) *source {
 	server.Service(path, serve.NameSigningID(handler, signingID))
 	path, handler = apiconnect.NewLevelServiceHandler(s)
 	server.Service(path, serve.NameSigningID(handler, signingID))
-	s.address, _ = inBackground(t, func(ctx context.Context, listen string) error { return server.Run(ctx, serve.Config{Listen: listen}) })
+	server.Service(apiconnect.NewSequencerServiceHandler(s))
+	s.address, s.stop = inBackground(t, func(ctx context.Context, listen string) error { return server.Run(ctx, serve.Config{Listen: listen}) })
 	return s
 }
 

@@ -121,6 +121,7 @@ func (n *node) newMetrics(registry prometheus.Registerer) *metrics {
 	gauge("readers", "Open WebSocket connections.", func() int64 { return int64(n.hub.Load().readers.count()) })
 	gauge("max_readers", "The most that it takes.", func() int64 { return int64(n.maxReaders) })
 	gauge("subscriptions", "Of all readers.", m.subscriptions.Load)
+	gauge("traders", "Connections that have sent transactions.", func() int64 { return int64(n.traders.Taken()) })
 	gauge("height", "The last block passed on.", func() int64 { return int64(n.hub.Load().posted.head()) })
 	gauge("provisional_stalled", "1 while no sequencer gives it current books.", func() int64 {
 		return min(1, int64(len(n.hub.Load().health.get().provisional)))

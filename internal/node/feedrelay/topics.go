@@ -57,8 +57,9 @@ type topic struct {
 	channel
 	crowd
 	name    string
-	view    *view  // of a book
-	touched uint64 // the last block that had events for it
+	view    *view     // of a book
+	touched uint64    // the last block that had events for it
+	toldAt  time.Time // of an account
 }
 
 // board is the topics of one source. Its lock orders every message on them, and each subscription among those.

@@ -22,6 +22,19 @@ type Tx struct {
 // Side returns a side of a book as the API names it.
 func Side(s frame.Side) api.OrderSide { return api.OrderSide(s + 1) }
 
+// Order returns an open order as the API has it.
+func Order(o exchange.Order) *api.Order {
+	return &api.Order{
+		Id: o.ID, Market: uint32(o.Market), Side: Side(o.Side), Price: o.Price, Lots: o.Lots, Filled: o.PlacedLots - o.Lots,
+		LastBlock: o.LastBlock, FeeRate: uint32(o.FeeRate),
+	}
+}
+
+// Balance returns a balance as the API has it.
+func Balance(b exchange.Balance) *api.Balance {
+	return &api.Balance{Asset: uint32(b.Asset), Available: b.Available, Held: b.Held}
+}
+
 // AboutOrder reports whether [Tx.Describe] has a use for an event.
 func AboutOrder(e *exchange.Event) bool {
 	switch e.Kind {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -11,6 +12,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/node/sequencer/front"
 	"github.com/tidewell/quayside/internal/node/sequencer/posted"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 // booksPatience is how many heartbeats the books may be out of date before their feed ends.
@@ -18,6 +20,9 @@ const booksPatience = 2
 
 // maxBookFeeds is enough for the relays, and few since each holds a copy of a market while it begins.
 const maxBookFeeds = 32
+
+// maxAccountFeeds is more, since a relay keeps one open at every follower.
+const maxAccountFeeds = 2 * maxBookFeeds
 
 // booksPulse lets a relay tell a quiet market from a frozen node within a second.
 const booksPulse = 250 * time.Millisecond
@@ -37,38 +42,81 @@ func (s service) WatchLevels(ctx context.Context, _ *api.WatchLevelsRequest, str
 	defer leave()
 	books, unwatch := s.preview.OpenBooks()
 	defer unwatch()
+	return serveTap(ctx, s, stream, books, new(clock.Signal))
+}
+
+// WatchAccounts implements the relays' API.
+func (s service) WatchAccounts(ctx context.Context, stream *connect.BidiStream[api.WatchAccountsRequest, api.WatchAccountsResponse]) error {
+	if err := s.refusesBooks(); err != nil {
+		return err
+	}
+	leave, err := s.accountFeeds.Take(ctx)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	var telling sync.WaitGroup
+	defer telling.Wait()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	accounts, unwatch := s.preview.OpenAccounts(end)
+	telling.Go(func() {
+		why := serveTap(ctx, s, stream, accounts, &accounts.Asked)
+		unwatch()
+		_ = stream.Send(&api.WatchAccountsResponse{Ended: why.Error()}) // only its caller can end the wait for a request
+	})
+	for {
+		request, err := stream.Receive()
+		if err != nil {
+			return err
+		} else if err := accounts.Ask(request); err != nil {
+			return connect.NewError(connect.CodeInvalidArgument, err)
+		}
+	}
+}
+
+// tap is what one relay is told of the preview.
+type tap[M any] interface {
+	Next() *M
+	Whole() bool
+	Pulse() *M
+}
+
+// serveTap sends a tap's messages while this node is a follower that is current.
+func serveTap[M any](ctx context.Context, s service, stream front.Stream, from tap[M], asked *clock.Signal) (err error) {
 	stale, ran := 0, s.view.Ran()
 	for check, pulse := time.Tick(front.Heartbeat), time.Tick(booksPulse); err == nil && ctx.Err() == nil; {
-		moved, deposed := s.preview.Moved.Next(), s.roleChanged.Next()
+		moved, deposed, wanted := s.preview.Moved.Next(), s.roleChanged.Next(), asked.Next()
 		if err := s.refusesBooks(); err != nil {
 			return err
 		}
 		for told := true; told; {
-			told, err = front.Tell(ctx, s.FeedTime, stream, books.Next)
-			if err := cmp.Or(err, s.refusesBooks()); err != nil {
+			told, err = front.Tell(ctx, s.FeedTime, stream, from.Next)
+			if err := cmp.Or(context.Cause(ctx), err, s.refusesBooks()); err != nil {
 				return err
 			}
 		}
 		select {
 		case <-moved:
+		case <-wanted:
 		case <-deposed:
 		case <-s.stopping.Done():
 		case <-ctx.Done():
 		case <-check:
 			stale++
-			if books.Whole() && s.keepsUp(ran) {
+			if from.Whole() && s.keepsUp(ran) {
 				stale = 0
 			} else if stale >= booksPatience {
 				return connect.NewError(connect.CodeUnavailable, errFeedStale)
 			}
 			ran = s.view.Ran()
 		case <-pulse:
-			if books.Whole() && s.preview.Feed.Current() {
-				err = stream.Send(&api.WatchLevelsResponse{Ticket: books.Ticket()})
+			if from.Whole() && s.preview.Feed.Current() {
+				err = stream.Conn().Send(from.Pulse())
 			}
 		}
 	}
-	return cmp.Or(err, ctx.Err())
+	return cmp.Or(err, context.Cause(ctx))
 }
 
 // keepsUp is given the last block that had been run a heartbeat ago. A follower whose log lacks that has older books than a verifier.

@@ -81,7 +81,8 @@ type node struct {
 	seals   *vouch.Seals
 	notary  *vouch.Notary
 
-	bookFeeds *budget.Seats
+	bookFeeds    *budget.Seats
+	accountFeeds *budget.Seats
 
 	stopping    context.Context // ends when the node takes nothing new
 	roleChanged clock.Signal
@@ -196,7 +197,7 @@ func open(ctx context.Context, homeDir string, cfg Config, log *slog.Logger, sto
 	}
 	n := &node{cfg: cfg, genesis: g, chain: g.ID(), log: log,
 		replica: backlog.NewReplica(stop), router: forward.NewRouter(),
-		reach: newReach(&cfg), bookFeeds: budget.NewSeats(maxBookFeeds, "feeds of books")}
+		reach: newReach(&cfg), bookFeeds: budget.NewSeats(maxBookFeeds, "feeds of books"), accountFeeds: budget.NewSeats(maxAccountFeeds, "feeds of accounts")}
 	data := filepath.Join(homeDir, home.DataDir)
 	members := make([]peer.Member, len(cfg.Peers))
 	for i, p := range cfg.Peers {

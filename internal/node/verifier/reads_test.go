@@ -19,8 +19,8 @@ import (
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/merkle"
 	"github.com/tidewell/quayside/internal/core/state"
+	"github.com/tidewell/quayside/internal/node/orderevents"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
-	"github.com/tidewell/quayside/internal/node/verifier/reads"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
 )
 
@@ -255,7 +255,7 @@ func (d *day) proof(t *testing.T, p *peer) {
 	}
 	final := must(d.up.FinalRoot(t.Context()))
 	account, exists, err := exchange.VerifyAccount(final.Root, 7, cells)
-	if err != nil || !exists || got.Batch != final.Batch || !proto.Equal(reads.DescribeBalance(account.Balance(5)), got.Balance) {
+	if err != nil || !exists || got.Batch != final.Batch || !proto.Equal(orderevents.Balance(account.Balance(5)), got.Balance) {
 		t.Errorf("the proof of %v shows %v, %v", got.Balance, account, err)
 	}
 }

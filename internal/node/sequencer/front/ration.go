@@ -43,8 +43,13 @@ func newRation(share float64, patience time.Duration) *Ration {
 	return &Ration{cores: cores, patience: patience, turns: budget.NewTurns(int(math.Ceil(cores)))}
 }
 
+// Stream is a call that answers with many messages.
+type Stream interface {
+	Conn() connect.StreamingHandlerConn
+}
+
 // Tell makes a feed's next message in its turn, and sends it unless it is nil. A slow reader holds no turn.
-func Tell[M any](ctx context.Context, r *Ration, stream *connect.ServerStream[M], next func() *M) (told bool, err error) {
+func Tell[M any](ctx context.Context, r *Ration, stream Stream, next func() *M) (told bool, err error) {
 	var encoded serve.Encoded
 	refusal := r.spend(ctx, func() (writes bool) {
 		message := next()

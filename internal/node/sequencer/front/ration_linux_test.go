@@ -20,6 +20,7 @@ import (
 
 // costlyFeeds always have another message, which takes a millisecond to make.
 type costlyFeeds struct {
+	apiconnect.UnimplementedLevelServiceHandler
 	ration *Ration
 	spent  atomic.Int64
 }

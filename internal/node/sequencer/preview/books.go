@@ -38,8 +38,8 @@ func (p *Preview) OpenBooks() (b *Books, leave func()) {
 // Whole reports whether the messages so far give books that are of one moment, and are being kept up.
 func (b *Books) Whole() bool { return b.wasWhole && !b.copying && !b.p.Feed.needsReset() }
 
-// Ticket returns the last that the books include.
-func (b *Books) Ticket() uint64 { return b.ticket }
+// Pulse returns a message that tells of no change.
+func (b *Books) Pulse() *api.WatchLevelsResponse { return &api.WatchLevelsResponse{Ticket: b.ticket} }
 
 // Next returns the next message, or nil if there is none until the preview moves.
 func (b *Books) Next() *api.WatchLevelsResponse {

@@ -28,7 +28,7 @@ func TestBooksCopiedWhileTradingGoesOnEndUpAsTheStateHasThem(t *testing.T) {
 		p.Feed.publish(p.run.take([]backlog.Step{{Ticket: ticket, Frame: generator.Frame(txs)}}, new(posted.Head))[0])
 		ticket += txs
 	}
-	p.Feed.reset(ticket, 1, 0)
+	p.Feed.reset(ticket, 1, 0, 0)
 	for range 5 {
 		trade()
 	}
@@ -72,7 +72,7 @@ func TestBooksCopiedWhileTradingGoesOnEndUpAsTheStateHasThem(t *testing.T) {
 	check(false)
 
 	p.run.stale = true
-	p.Feed.reset(ticket, 1, 0)
+	p.Feed.reset(ticket, 1, 0, 0)
 	require.Nil(t, books.Next(), "a state that is known to be wrong is not copied")
 	require.False(t, books.Whole())
 	p.run.stale = false

@@ -43,6 +43,28 @@ type Record struct {
 	Forced []Tx   // the inbox's or the operator's own, which have no tickets
 	count  int
 	weight int // in plain transactions
+
+	end      uint64   // the position of the log's next step
+	touched  []uint32 // every account whose orders or balances changed, some more than once
+	recorded bool     // the feed had a reader, so that list is whole
+}
+
+// touch notes the accounts of some transactions' events.
+func (r *Record) touch(from *exchange.Recorder, txs []exchange.TxResult) *Record {
+	if r.recorded = !from.NoEvents; !r.recorded {
+		return r
+	}
+	r.touched = slices.Grow(r.touched, 2*len(txs))
+	for i := range txs {
+		first, events := len(r.touched), from.EventsOf(&txs[i])
+		r.touched = append(r.touched, uint32(txs[i].Account))
+		for j := range events {
+			if account := uint32(events[j].Account); account != r.touched[first] && account != r.touched[len(r.touched)-1] {
+				r.touched = append(r.touched, account)
+			}
+		}
+	}
+	return r
 }
 
 // Tx is the provisional result of one transaction. Its Events are only those about orders.
@@ -52,11 +74,13 @@ type Tx struct {
 }
 
 func newRecord(step backlog.Step, from *exchange.Recorder, txs []exchange.TxResult) *Record {
+	r, all := &Record{Ticket: step.Ticket, weight: frame.MaxSignatures}, results(frame.Sequenced, step.Frame, from, txs)
 	if frame.UserTxs(step.Frame) == 0 {
-		return &Record{Ticket: step.Ticket, weight: frame.MaxSignatures, Forced: results(frame.Sequenced, step.Frame, from, txs)}
+		r.Forced = all
+	} else {
+		r.Txs, r.count, r.weight = all, len(txs), max(1, len(txs), len(step.Frame)*frame.MaxSignatures/frame.MaxFrameSize)
 	}
-	weight := max(1, len(txs), len(step.Frame)*frame.MaxSignatures/frame.MaxFrameSize)
-	return &Record{Ticket: step.Ticket, count: len(txs), weight: weight, Txs: results(frame.Sequenced, step.Frame, from, txs)}
+	return r.touch(from, txs)
 }
 
 // results copies what is known of a frame's transactions out of a recorder.
@@ -101,6 +125,7 @@ type Feed struct {
 	build   uint64 // counts resets
 	built   uint64 // count at the last reset
 	first   uint64 // next at the last reset
+	start   uint64 // the log's position from which the ring has every record since the last reset
 	logID   uint64
 	height  uint64 // see [Reset]
 	readers int
@@ -141,6 +166,9 @@ func (f *Feed) publish(record *Record) {
 	f.halted = f.halted || record.Forced == nil && record.Ticket != f.next
 	if !f.halted {
 		for f.weight += record.weight; f.weight > keptTxs || f.count-f.dropped == keptRecords; f.dropped++ {
+			if f.dropped >= f.built {
+				f.start = f.ring[f.dropped%keptRecords].end
+			}
 			f.weight -= f.ring[f.dropped%keptRecords].weight
 			f.ring[f.dropped%keptRecords] = nil
 		}
@@ -180,9 +208,9 @@ func (f *Feed) needsReset() bool {
 	return f.halted
 }
 
-func (f *Feed) reset(ticket, logID, height uint64) {
+func (f *Feed) reset(ticket, logID, height, position uint64) {
 	f.mu.Lock()
-	f.height = height
+	f.height, f.start = height, position
 	f.build, f.built, f.first, f.next, f.logID = f.build+1, f.count, ticket, ticket, logID
 	f.unread, f.halted = 0, false // what was run and not published is run again
 	f.mu.Unlock()

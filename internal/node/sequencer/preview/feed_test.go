@@ -8,7 +8,7 @@ import (
 
 func TestADoubtedFeedShowsOnlyEarlierRecordsAndThoseThatArePosted(t *testing.T) {
 	var feed Feed
-	feed.reset(1, 1, 0)
+	feed.reset(1, 1, 0, 0)
 	cursor, leave := feed.Open()
 	defer leave()
 	feed.Read(cursor)

@@ -33,7 +33,7 @@ func TestTheFeedShowsNothingPastASkippedFrameUntilItIsRebuilt(t *testing.T) { //
 	cursor, leave := feed.Open()
 	defer leave()
 	shown := func(r *run, atOnce int) (tickets []uint64) {
-		feed.reset(1, 1, 0)
+		feed.reset(1, 1, 0, 0)
 		reset, _ := feed.Read(cursor)
 		require.NotNil(t, reset)
 		for i := 0; i < len(steps); i += atOnce {

@@ -189,7 +189,7 @@ func (p *Preview) rebuild() {
 		break // its first search may read every key, which the leader should not wait for
 	}
 	p.rebuilds.Add(1)
-	p.Feed.reset(ticket, log.ID, r.forkedAt)
+	p.Feed.reset(ticket, log.ID, r.forkedAt, position)
 	p.Feed.setChecked(r.height)
 	for range 3 { // each pass has only what committed during the one before
 		p.catchUp(r, log)

@@ -79,5 +79,5 @@ func (s Scribe) hold(step backlog.Step, record *Record, expect func(*run)) {
 	defer p.mu.Unlock()
 	expect(p.run)
 	p.ahead = append(p.ahead, held{p.run.position, step, record})
-	p.run.position++
+	p.run.pass(record)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/node/keyindex"
+	"github.com/tidewell/quayside/internal/node/orderevents"
 )
 
 const (
@@ -15,11 +16,6 @@ const (
 	// maxAccountsParts balances and keys end an answer, and with it the wait of replay for the state.
 	maxAccountsParts = 4096
 )
-
-// DescribeBalance returns a balance as the API has it.
-func DescribeBalance(b exchange.Balance) *api.Balance {
-	return &api.Balance{Asset: uint32(b.Asset), Available: b.Available, Held: b.Held}
-}
 
 // accountState is what is copied out of the state, to be described once that has been given back.
 type accountState struct {
@@ -43,9 +39,9 @@ func (s *Service) describeAccount(a *accountState, keyLimit int) *api.GetAccount
 		OpenOrders: uint64(a.OpenOrders) - a.endedOrders, MoreKeys: len(a.keys) > keyLimit}
 	for _, balance := range a.Balances {
 		if int(balance.Asset) < len(s.Genesis.Assets) {
-			out.Balances = append(out.Balances, DescribeBalance(balance))
+			out.Balances = append(out.Balances, orderevents.Balance(balance))
 		} else {
-			out.ListedBalances = append(out.ListedBalances, DescribeBalance(balance))
+			out.ListedBalances = append(out.ListedBalances, orderevents.Balance(balance))
 		}
 	}
 	for _, key := range a.keys[max(0, len(a.keys)-keyLimit):] {

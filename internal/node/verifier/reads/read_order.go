@@ -66,7 +66,7 @@ func (s *Service) GetOrder(ctx context.Context, r *api.GetOrderRequest) (out *ap
 		return nil, err
 	}
 	if rests && before == h.Transactions {
-		out.Order = describeOrder(resting.Order)
+		out.Order = orderevents.Order(resting.Order)
 		if resting.Why != exchange.NoReason {
 			out.Status, out.Reason, out.Order.Lots = "ended", resting.Why.String(), 0
 		}
@@ -77,11 +77,4 @@ func (s *Service) GetOrder(ctx context.Context, r *api.GetOrderRequest) (out *ap
 
 func (s *Service) notYetPosted(h *replica.Head, number uint64) error {
 	return refuse(connect.CodeUnavailable, "this node has %d transactions, short of %d; retry, or ask another verifier", h.Transactions, number)
-}
-
-func describeOrder(o exchange.Order) *api.Order {
-	return &api.Order{
-		Id: o.ID, Market: uint32(o.Market), Side: orderevents.Side(o.Side), Price: o.Price, Lots: o.Lots, Filled: o.PlacedLots - o.Lots,
-		LastBlock: o.LastBlock, FeeRate: uint32(o.FeeRate),
-	}
 }

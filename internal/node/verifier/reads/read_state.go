@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell/quayside/internal/follow"
 	"github.com/tidewell/quayside/internal/follow/replay"
 	"github.com/tidewell/quayside/internal/node/keyindex"
+	"github.com/tidewell/quayside/internal/node/orderevents"
 	"github.com/tidewell/quayside/internal/node/verifier/history"
 	"github.com/tidewell/quayside/internal/node/verifier/replica"
 	"github.com/tidewell/quayside/internal/sys/clock"
@@ -102,7 +103,7 @@ func (s *Service) ListOrders(ctx context.Context, r *api.ListOrdersRequest) (*ap
 			return s.noAccount(r.Account, h.Position)
 		}
 		for _, o := range orders[:min(limit, len(orders))] {
-			out.Orders = append(out.Orders, describeOrder(o))
+			out.Orders = append(out.Orders, orderevents.Order(o))
 		}
 		out.More = len(orders) > limit
 		out.Position, out.Freshness = s.stamp(h.Position)
@@ -180,7 +181,7 @@ func (s *Service) proveBalance(ctx context.Context, r *api.ProveBalanceRequest) 
 	h, err := s.atFinal(ctx, r.AtLeast, func(at replay.Checkpoint, v exchange.View) {
 		var account exchange.Account
 		account, exists = v.Account(r.Account)
-		out.Batch, out.Root, out.Balance = at.Batch, at.Root.String(), DescribeBalance(account.Balance(uint16(r.Asset)))
+		out.Batch, out.Root, out.Balance = at.Batch, at.Root.String(), orderevents.Balance(account.Balance(uint16(r.Asset)))
 		proof, listed = v.ProveAccount(r.Account), v.ProveListed(r.Account, uint16(r.Asset))
 	})
 	if err != nil {
