@@ -62,6 +62,8 @@ func readRequest(ws *websocket.Conn) string {
 		return ""
 	case request.Unsubscribe != nil:
 		return "end " + request.Unsubscribe[0]
+	case request.Bookmark != "":
+		return request.Subscribe[0] + " after " + request.Bookmark
 	case request.After != nil:
 		return fmt.Sprint(request.Subscribe[0], " after ", *request.After)
 	}
@@ -82,6 +84,16 @@ func describeUpdate(u *LiveUpdate, err error) string {
 	}
 	for _, trade := range u.Trades {
 		text += " " + trade.Id
+	}
+	if u.Account != nil {
+		var lots, owns uint64
+		for _, order := range u.Account.Orders {
+			lots += order.Lots
+		}
+		for _, balance := range u.Account.Balances {
+			owns += balance.Available + balance.Held
+		}
+		text += fmt.Sprintf(" %d events, lots %d, owns %d", len(u.Events), lots, owns)
 	}
 	if u.Book != nil {
 		for _, level := range slices.Concat(u.Book.Bids, u.Book.Asks) {

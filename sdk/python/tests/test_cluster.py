@@ -3,8 +3,10 @@
 import asyncio
 import signal
 from asyncio.subprocess import DEVNULL
+from contextlib import aclosing
 from datetime import UTC, datetime
 
+import aiohttp
 import pytest
 from devnet import balance, eventually, running
 from scripted import KEY
@@ -160,3 +162,31 @@ async def test_with_nodes_killed_and_paused_all_is_paid_once_and_no_feed_has_a_g
         await one.posted()
     assert relayed.result() == fed.result() == [one.id for one in [*sent, paid.result()]]
     assert await balance(client, payee.account) == len(sent) + 1
+
+
+async def test_a_signer_trades_on_its_feeds_socket_and_goes_past_a_relay_that_is_frozen(devnet, client, bank):
+    async def relay_in_use():
+        for name in (name for name in devnet.nodes if name.startswith("relay")):
+            async with aiohttp.request("GET", f"http://{devnet.addresses[name]}/metrics") as response:
+                if "quayside_relay_traders 1" in await response.text():
+                    return devnet.nodes[name]
+        return None
+
+    _, signer = await bank.open("1,000 USD")
+    placed = 0
+    async with aclosing(signer.live().updates()) as updates:
+        async for update in updates:
+            if not update.account or not update.account.balances or len(update.account.orders) != placed:
+                continue
+            assert update.account.balances[0].held == placed
+            if relay := await relay_in_use():
+                relay.send_signal(signal.SIGSTOP)
+                try:
+                    await signer.execute(q.cancel_all(1))
+                finally:
+                    relay.send_signal(signal.SIGCONT)
+                break
+            placed += 1
+            await (await signer.send(q.place_order(market=1, order_id=placed, side="buy", price=1, lots=1))).accepted()
+    assert placed > 0
+    assert not (await client.orders(signer.account)).orders

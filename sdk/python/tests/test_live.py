@@ -25,8 +25,8 @@ async def relay(stage, *connections):
                 continue
             request = await socket.receive_json()
             words = request.get("subscribe") or ["end", *request["unsubscribe"]]
-            if "after" in request:
-                words += ["after", request["after"]]
+            if after := request.get("after") or request.get("bookmark"):
+                words += ["after", after]
             if " ".join(words) != step["asked"]:
                 wrong.append(request)
 
@@ -35,6 +35,10 @@ async def relay(stage, *connections):
 
 def describe(update):
     message, book, cursor = update
+    if update.account:
+        orders, balances = update.account
+        lots, owns = sum(order.lots for order in orders), sum(b.available + b.held for b in balances.values())
+        return f"{message.type} {len(message.events)} events, lots {lots}, owns {owns}"
     levels = [f"{price}x{lots}" for side in book or () for price, lots in side]
     return " ".join([message.type, *([str(cursor.height)] if cursor else []), *(t.id for t in message.trades), *levels])
 

@@ -31,7 +31,7 @@ export * as relay from "./gen/quayside/v1/relay_pb.js";
 export * as sequencer from "./gen/quayside/v1/sequencer_pb.js";
 export * as verifier from "./gen/quayside/v1/verifier_pb.js";
 export { generatePem, importKey, type SigningKey } from "./keys.js";
-export type { Cursor, Live, LiveUpdate } from "./live.js";
+export { accountChannel, type Cursor, type Live, type LiveAccount, type LiveUpdate } from "./live.js";
 export * from "./operations.js";
 export { type OpenOrder, OpenOrders } from "./orders.js";
 export { Plan, type PlanTerms } from "./plan.js";

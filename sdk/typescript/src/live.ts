@@ -5,10 +5,12 @@ import { sleep, toError } from "./deadline.js";
 import { whole } from "./encoding.js";
 import { InputError, OtherChainError, RelayError, RestoredError } from "./errors.js";
 import { type RelayMessage, RelayMessageSchema } from "./gen/quayside/v1/relay_pb.js";
+import type { Balance } from "./gen/quayside/v1/verifier_pb.js";
 import { Ladder } from "./ladder.js";
 import { checkFeed } from "./names.js";
 import { backoffMs, shuffled, urlOf } from "./nodes.js";
 import type { Whole } from "./operations.js";
+import { OpenOrders } from "./orders.js";
 import { SigningPin } from "./signing.js";
 import { type OpenSocket, RelaySocket } from "./socket.js";
 
@@ -26,6 +28,25 @@ export interface Cursor {
   signingId: string;
 }
 
+const ACCOUNT_CHANNEL = "provisional/account/";
+
+/** Names the channel of an account's provisional order events, open orders and balances. */
+export function accountChannel(account: Whole): string {
+  return ACCOUNT_CHANNEL + whole("account", account).toString();
+}
+
+/**
+ * An account as the sequencers have it. It is the operator's word.
+ *
+ * Its updates tell each order event once, whichever nodes fail, unless a snapshot has the reason `reset`. Fills that
+ * were told may then have changed, and others may be missing. The orders and balances are right even so.
+ */
+export interface LiveAccount {
+  orders: OpenOrders;
+  /** By asset, with none that is zero. */
+  balances: Map<number, Balance>;
+}
+
 /**
  * A relay's message, of the type subscribed, snapshot, update, ended, stalled or heartbeat. An update has the whole
  * of its block. The type `disconnected`, with a `reason`, means that no channel is current until it is subscribed again.
@@ -33,6 +54,8 @@ export interface Cursor {
 export type LiveUpdate = RelayMessage & {
   /** The channel's book after this message, if it has one. It never changes. */
   book?: Levels;
+  /** The channel's provisional account after this message, if it has one. The next update changes it. */
+  account?: LiveAccount;
   /** Where to resume this posted channel. With no channel it is that of the one which is furthest behind. */
   cursor?: Cursor;
 };
@@ -55,8 +78,12 @@ class Channel {
   subscribed = false;
   readonly #ladder = new Ladder();
   #parts: RelayMessage[] = [];
+  #account: LiveAccount | undefined;
 
-  constructor(public after?: Cursor) {}
+  constructor(
+    public after?: Cursor,
+    public bookmark?: string,
+  ) {}
 
   reach(cursor: Cursor): void {
     if (!this.after || cursor.height > this.after.height) {
@@ -80,19 +107,44 @@ class Channel {
       this.subscribed ||= type === "subscribed";
       this.reach({ height, signingId });
     }
-    return {
+    const update = {
       ...message,
+      orders: parts.flatMap((part) => part.orders),
+      balances: parts.flatMap((part) => part.balances),
       trades: parts.flatMap((part) => part.trades),
       events: parts.flatMap((part) => part.events),
       payments: parts.flatMap((part) => part.payments),
       book,
       cursor: this.after,
     };
+    return message.bookmark ? { ...update, account: this.#accountAfter(update) } : update;
+  }
+
+  #accountAfter({ type, channel, orders, events, balances, bookmark }: RelayMessage): LiveAccount {
+    if (type === "snapshot") {
+      const number = BigInt(channel.slice(ACCOUNT_CHANNEL.length));
+      this.#account = { orders: new OpenOrders(number, orders), balances: new Map() };
+    } else if (this.#account) {
+      this.#account.orders.apply(events);
+    } else {
+      throw new Error(`it sent an update of ${channel} before any snapshot`);
+    }
+    for (const balance of balances) {
+      if (balance.available || balance.held) {
+        this.#account.balances.set(balance.asset, balance);
+      } else {
+        this.#account.balances.delete(balance.asset);
+      }
+    }
+    this.bookmark = bookmark;
+    return this.#account;
   }
 }
 
 /** Its channels may be changed while it is being read. */
 export class Live {
+  /** @internal Is given each connection, for a signer to send through. */
+  connected: ((socket: RelaySocket) => void) | undefined;
   readonly #parts: LiveParts;
   readonly #channels = new Map<string, Channel>();
   /** How often each channel has yet to be told `unsubscribed`. */
@@ -122,6 +174,11 @@ export class Live {
     return this.#add(channels, { height: whole("height", after.height), signingId: after.signingId });
   }
 
+  /** Adds an account's provisional channel. Its snapshot has the events since the `bookmark` of an earlier update. */
+  resumeAccount(account: Whole, bookmark: string): this {
+    return this.#add([accountChannel(account)], undefined, bookmark);
+  }
+
   unsubscribe(...channels: string[]): this {
     for (const name of channels) {
       if (this.#channels.delete(name) && this.#socket) {
@@ -142,18 +199,18 @@ export class Live {
     return this.#parts.until(options.signal, (signal) => this.#follow(signal));
   }
 
-  #add(channels: string[], after?: Cursor): this {
+  #add(channels: string[], after?: Cursor, bookmark?: string): this {
     for (const name of channels) {
       if (!this.#channels.has(name)) {
-        this.#start(name, after);
+        this.#start(name, after, bookmark);
       }
     }
     return this;
   }
 
-  #start(name: string, after?: Cursor): void {
-    this.#channels.set(name, new Channel(after));
-    this.#socket?.send({ subscribe: [name], after: after?.height.toString(), signingId: after?.signingId });
+  #start(name: string, after?: Cursor, bookmark?: string): void {
+    this.#channels.set(name, new Channel(after, bookmark));
+    this.#socket?.send({ subscribe: [name], after: after?.height.toString(), signingId: after?.signingId, bookmark });
   }
 
   async *#follow(signal: AbortSignal): AsyncGenerator<LiveUpdate, void> {
@@ -184,7 +241,10 @@ export class Live {
       this.#socket = socket;
       // A relay answers in order, so the channels that are furthest behind go last.
       const place = ([, { after }]: [string, Channel]) => Number(after?.height ?? Number.MAX_VALUE);
-      [...this.#channels].sort((a, b) => place(b) - place(a)).forEach(([name, { after }]) => this.#start(name, after));
+      [...this.#channels]
+        .sort((a, b) => place(b) - place(a))
+        .forEach(([name, { after, bookmark }]) => this.#start(name, after, bookmark));
+      this.connected?.(socket);
       for (let stalledSince = Infinity; ;) {
         const message = await socket.read(signal);
         const update = this.#hear(message, signingId);

@@ -15,9 +15,11 @@ import {
 import type { Reader } from "./reader.js";
 import { HEDGE_MS, type Hedged, hedged } from "./hedge.js";
 import { backoffMs } from "./nodes.js";
+import { PASS_HEADER } from "./pass.js";
 import { advisedWaitMs, type Attempt, ATTEMPT_MS, fromProxy, isFinal, otherChain, restored } from "./ring.js";
 import type { Tracker } from "./sent.js";
 import type { Sequencers } from "./sequencers.js";
+import type { RelaySocket } from "./socket.js";
 
 /** Limits of one request, within the sequencer's 4,096 transactions and 1 MiB. */
 const REQUEST_TRANSACTIONS = 4096;
@@ -69,6 +71,8 @@ interface Owner {
  * signed since the last, so batches grow with the load. It never signs the same operations again.
  */
 export class Outbox {
+  /** The connection of the signer's live feed, which is tried first. */
+  socket: RelaySocket | undefined;
   /** Not accepted, in sequence order. */
   #waiting: Flight[] = [];
   /** Not posted, in sequence order. */
@@ -294,13 +298,18 @@ export class Outbox {
     const began = performance.now();
     const submit = (to: typeof node, signal: AbortSignal) =>
       to.submit({ chainId: this.#signingId, transactions }, { signal, headers: this.owner.headers });
+    const socket = this.socket?.takes(transactions) ? this.socket : undefined;
+    const pass = this.owner.headers.get(PASS_HEADER) ?? "";
     const { answer, other } = await hedged(
       call.signal,
       // On a slow line, two copies of a large request would only hold each other up.
       HEDGE_MS + 2 * this.#last.ms * Math.max(1, size / Math.max(this.#last.size, LEAST_REQUEST_BYTES)),
       {
-        own: (signal) => submit(node, signal),
-        spare: (signal) => this.sequencers.ring.callNext(turn, (next) => submit(next, signal)),
+        own: (signal) => (socket ? socket.submit(transactions, pass, signal) : submit(node, signal)),
+        spare: (signal) =>
+          socket
+            ? { answer: submit(node, signal), stay: () => undefined }
+            : this.sequencers.ring.callNext(turn, (next) => submit(next, signal)),
       },
       ({ receipts }) =>
         receipts.length === batch.length

@@ -2,7 +2,7 @@
 import { concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { SigningKey } from "./keys.js";
 
-const PASS_HEADER = "Quayside-Pass";
+export const PASS_HEADER = "Quayside-Pass";
 
 /** Returns headers that gain the key's pass once it is signed. Requests work without one, so nothing waits for it. */
 export function passHeaders(key: SigningKey, signingId: string): Headers {

@@ -18,6 +18,7 @@ import {
 import { Refusal_Code } from "./gen/quayside/v1/sequencer_pb.js";
 import type { Key, Sale, Transaction } from "./gen/quayside/v1/verifier_pb.js";
 import type { SigningKey } from "./keys.js";
+import { accountChannel, type Live } from "./live.js";
 import { checkCall } from "./names.js";
 import { ALL_MARKETS, cancel, cancelAll, type Operation, type Whole, withdraw } from "./operations.js";
 import { Outbox } from "./outbox.js";
@@ -119,6 +120,17 @@ export class Signer {
     });
     this.#life.onEnd(clientLife.onEnd((cause) => this.#life.end(cause)));
     this.#life.onEnd((cause) => this.#line.forEach(({ leave }) => leave(cause)));
+  }
+
+  /**
+   * Returns a relay's feed of the signer's provisional account and any other channels. While it is being read, the
+   * signer's transactions go over its connection too, and the loop may wait for their receipts. Whenever that
+   * connection is down or is slow to answer, the signer sends what has no receipt straight to the sequencers.
+   */
+  live(...channels: string[]): Live {
+    const live = this.#parts.reader.live(accountChannel(this.account), ...channels);
+    live.connected = (socket) => (this.#outbox.socket = socket);
+    return live;
   }
 
   /**

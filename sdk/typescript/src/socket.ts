@@ -1,13 +1,32 @@
 /** One connection to a relay. */
-import { fromJsonString } from "@bufbuild/protobuf";
-import { onDeadline } from "./deadline.js";
+import { create, fromJsonString } from "@bufbuild/protobuf";
+import { base64Encode } from "@bufbuild/protobuf/wire";
+import { onDeadline, toError } from "./deadline.js";
 import { RelayError } from "./errors.js";
 import { type RelayMessage, RelayMessageSchema } from "./gen/quayside/v1/relay_pb.js";
+import {
+  type Receipt,
+  Receipt_Status,
+  Refusal_Code,
+  type SubmitResponse,
+  SubmitResponseSchema,
+} from "./gen/quayside/v1/sequencer_pb.js";
 
 /** Over twice the longest that a relay goes without a heartbeat. */
 const SILENCE_MS = 6000;
 /** A WebSocket cannot be paused. So past this much it is closed, and the feed resumes once that has been read. */
 const MAX_UNREAD_CHARACTERS = 16 << 20;
+/** A request that is larger than a relay takes goes straight to the sequencers. */
+const MAX_TRANSACTIONS = 256;
+const MAX_BYTES = 44 << 10;
+/** All do for this long, after one that the relay has failed. */
+const REST_MS = 2000;
+
+const parse = (text: string) => fromJsonString(RelayMessageSchema, text, { ignoreUnknownFields: true });
+
+/** Whether a sequencer that was asked directly might answer otherwise. */
+const blamesTheWay = ({ status, refusal }: Receipt) =>
+  status === Receipt_Status.UNKNOWN || (status === Receipt_Status.REFUSED && refusal?.code !== Refusal_Code.TOO_SOON);
 
 export type OpenSocket = (url: string) => WebSocket | Promise<WebSocket>;
 
@@ -17,6 +36,10 @@ export class RelaySocket {
   #characters = 0;
   #failure: Error | undefined;
   #wake: (() => void) | undefined;
+  #lastId = 0n;
+  /** Is set while that request awaits its receipts. */
+  #answer: ((receipts: RelayMessage | Error) => void) | undefined;
+  #restEnds = 0;
 
   constructor(socket: WebSocket) {
     this.#socket = socket;
@@ -24,6 +47,9 @@ export class RelaySocket {
     socket.onclose = () => this.close(new Error("the connection was closed"));
     socket.onmessage = ({ data }) => {
       const text = String(data);
+      if (this.#answer && text.includes('"receipts"')) {
+        this.#deliver(text);
+      }
       if (!this.#failure) {
         this.#unread.push(text);
         this.#characters += text.length;
@@ -39,6 +65,7 @@ export class RelaySocket {
     if (!this.#failure) {
       this.#failure = cause;
       this.#socket.close();
+      this.#answer?.(new Error(`the relay's connection ended: ${cause.message}`));
       this.#wake?.();
     }
   }
@@ -46,6 +73,43 @@ export class RelaySocket {
   send(request: object): void {
     if (!this.#failure) {
       this.#socket.send(JSON.stringify(request));
+    }
+  }
+
+  takes(transactions: Uint8Array[]): boolean {
+    const bytes = transactions.reduce((sum, { length }) => sum + length, 0);
+    const fits = transactions.length <= MAX_TRANSACTIONS && bytes <= MAX_BYTES;
+    return fits && !this.#failure && performance.now() >= this.#restEnds;
+  }
+
+  /** Stands in for a sequencer. The answer does not wait for the feed's loop, which may be waiting for it. */
+  async submit(transactions: Uint8Array[], pass: string, signal: AbortSignal): Promise<SubmitResponse> {
+    const id = ++this.#lastId;
+    const answered = new Promise<RelayMessage | Error>((answer) => (this.#answer = answer));
+    this.send({ id: id.toString(), transactions: transactions.map((bytes) => base64Encode(bytes)), pass });
+    const answer = await answered.finally(onDeadline(SILENCE_MS, signal, (cause) => this.#answer?.(cause)));
+    this.#answer = id === this.#lastId ? undefined : this.#answer;
+    if (
+      answer instanceof Error ||
+      answer.receipts.length !== transactions.length ||
+      answer.receipts.some(blamesTheWay)
+    ) {
+      this.#restEnds = performance.now() + REST_MS;
+    }
+    if (answer instanceof Error) {
+      throw answer;
+    }
+    return create(SubmitResponseSchema, { receipts: answer.receipts, logId: answer.logId });
+  }
+
+  #deliver(text: string): void {
+    try {
+      const message = parse(text);
+      if (message.type === "receipts" && message.id === this.#lastId) {
+        this.#answer?.(message);
+      }
+    } catch (error) {
+      this.close(toError(error));
     }
   }
 
@@ -61,7 +125,7 @@ export class RelaySocket {
       throw this.#failure ?? new Error("the connection has ended");
     }
     this.#characters -= text.length;
-    const message = fromJsonString(RelayMessageSchema, text, { ignoreUnknownFields: true });
+    const message = parse(text);
     if (message.type === "error" && !message.channel) {
       throw new RelayError(message);
     }

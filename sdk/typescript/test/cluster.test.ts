@@ -440,6 +440,26 @@ test("a live feed keeps a provisional book, and misses no payment while its rela
   await shipper.signer.execute(cancelAll(0));
 });
 
+test("a signer trades on its feed's socket, and goes past a relay that is frozen", async () => {
+  const { signer } = await trader("live", "1,000 USD");
+  const metrics = async () => (await fetch(`http://${devnet.addresses.relays[0] ?? ""}/metrics`)).text();
+  let placed = 0;
+  for await (const { account } of signer.live().updates()) {
+    if (!account?.balances.has(0) || account.orders.list().length !== placed) {
+      continue;
+    }
+    assert.equal(account.balances.get(0)?.held, BigInt(placed));
+    if (placed > 0 && (await metrics()).includes("quayside_relay_traders 1")) {
+      devnet.signal("relay", 0, "SIGSTOP");
+      await signer.execute(cancelAll(1)).finally(() => devnet.signal("relay", 0, "SIGCONT"));
+      break;
+    }
+    const sent = await signer.send(placeOrder({ market: 1, orderId: ++placed, side: "buy", price: 1, lots: 1 }));
+    await sent.accepted();
+  }
+  assert.deepEqual((await client.orders(signer.account)).orders, []);
+});
+
 test("in Chromium, from another origin, it signs the vectors, sells a withdrawal, pays and follows a feed through a dead leader", async (t) => {
   const entryPoints = [join(repository, "sdk/typescript/src/index.ts")];
   const bundle = await build({ entryPoints, bundle: true, globalName: "quayside", write: false });

@@ -30,8 +30,8 @@ function scriptedSocket(steps: Step[]): WebSocket {
     onclose: () => undefined,
     close: () => undefined,
     send(text: string) {
-      const { subscribe, unsubscribe, after } = JSON.parse(text) as Record<string, string | undefined>;
-      const asked = unsubscribe ? `end ${unsubscribe}` : [subscribe, after].filter(Boolean).join(" after ");
+      const { subscribe, unsubscribe, after, bookmark } = JSON.parse(text) as Record<string, string | undefined>;
+      const asked = unsubscribe ? `end ${unsubscribe}` : [subscribe, after ?? bookmark].filter(Boolean).join(" after ");
       assert.equal(asked, steps.shift()?.asked);
       setImmediate(play);
     },
@@ -54,7 +54,12 @@ function scripted(...connections: Step[][]): Live {
   });
 }
 
-function describe({ type, cursor, trades, book }: LiveUpdate): string {
+function describe({ type, cursor, trades, book, account, events }: LiveUpdate): string {
+  if (account) {
+    const lots = account.orders.list().reduce((sum, order) => sum + order.lots, 0n);
+    const owns = [...account.balances.values()].reduce((sum, { available, held }) => sum + available + held, 0n);
+    return `${type} ${events.length} events, lots ${lots}, owns ${owns}`;
+  }
   const levels = [...(book?.bids ?? []), ...(book?.asks ?? [])].map(({ price, lots }) => `${price}x${lots}`);
   return [type, cursor?.height, ...trades.map(({ id }) => id), ...levels].filter(Boolean).join(" ");
 }

@@ -14,7 +14,7 @@ from ._catalog import Amount, Catalog
 from ._client import Client
 from ._earmarks import earmark, release_earmark, return_earmark, split_earmark
 from ._keys import PrivateKey, SigningKey, create_key_file, read_key_file
-from ._live import Cursor, Live, LiveUpdate
+from ._live import Cursor, Live, LiveAccount, LiveUpdate, account_channel
 from ._network import Network
 from ._operations import (
     ALL_MARKETS,
@@ -91,6 +91,7 @@ __all__ = [
     "InputError",
     "Level",
     "Live",
+    "LiveAccount",
     "LiveUpdate",
     "Network",
     "NoAccountError",
@@ -121,6 +122,7 @@ __all__ = [
     "UnconfirmedError",
     "UnknownFateError",
     "UnsoldError",
+    "account_channel",
     "add_key",
     "add_paying_key",
     "aliases_of",

@@ -133,6 +133,7 @@ class Client(Reader):
             only_cancels=self._only_cancels,
             caps_fees=caps_fees,
             failed=self._failed,
+            live=self.live,
         )
         self._signers.add(signer)
         return signer

@@ -1,25 +1,32 @@
 """Many subscriptions on one connection to a relay. See docs/programmers/websocket.md for the channels."""
 
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Callable, Sequence
 from contextlib import aclosing, suppress
 from itertools import cycle
 from math import inf
 from time import monotonic
 from typing import NamedTuple
 
-from ._book import Book
+from ._book import Book, OpenOrders
 from ._feed import Feed
 from ._history import History
 from ._numbers import whole
 from ._ring import advised_wait, backoff, shuffled
-from ._socket import Socket
+from ._socket import Socket, TradingSocket
 from ._verifiers import Verifiers
 from .errors import ClosedError, InputError, NodeError, OtherChainError, RelayError
 from .v1.relay_pb2 import RelayMessage
+from .v1.verifier_pb2 import Balance
 
 _STALL_S = 2.0  # it doubles with each stalled relay in a row, since the chain itself may have halted
 _STEADY_S = 60.0  # a connection that has lasted this long wipes out the failures before it
 _LASTING = ("bad_request", "no_such_channel", "too_many", "too_old")  # every relay would answer these alike
+_ACCOUNT_CHANNEL = "provisional/account/"
+
+
+def account_channel(account: int) -> str:
+    """Names the channel of an account's provisional order events, open orders and balances."""
+    return f"{_ACCOUNT_CHANNEL}{whole('account', account)}"
 
 
 class Cursor(NamedTuple):
@@ -29,7 +36,19 @@ class Cursor(NamedTuple):
     signing_id: str
 
 
-class LiveUpdate(NamedTuple):
+class LiveAccount(NamedTuple):
+    """An account as the sequencers have it. It is the operator's word.
+
+    Its updates tell each order event once, whichever nodes fail, unless a snapshot has the reason `reset`. Fills that
+    were told may then have changed, and others may be missing. The orders and balances are right even so.
+    """
+
+    orders: OpenOrders
+    balances: dict[int, Balance]
+    """By asset, with none that is zero."""
+
+
+class _Update(NamedTuple):
     message: RelayMessage
     """An `update` has the whole of its block. After `disconnected`, no channel is current until it is `subscribed`."""
     book: Book | None
@@ -38,11 +57,20 @@ class LiveUpdate(NamedTuple):
     """Where to resume this posted channel. With no channel, it is that of the one which is furthest behind."""
 
 
+class LiveUpdate(_Update):
+    """It unpacks as `message, book, cursor`."""
+
+    account: LiveAccount | None = None
+    """The channel's provisional account after this message, if it has one. The next update changes it."""
+
+
 class _Channel:
     """What a feed has been told on one channel, through one connection."""
 
-    def __init__(self, after: Cursor | None) -> None:
+    def __init__(self, after: Cursor | None, bookmark: str) -> None:
         self.after = after
+        self.bookmark = bookmark
+        self._account: LiveAccount | None = None
         self.subscribed = False
         self._book: Book | None = None
         self._sequence = 0
@@ -67,7 +95,26 @@ class _Channel:
         if not message.provisional:
             self.subscribed = self.subscribed or message.type == "subscribed"
             self.reach(Cursor(message.height, signing_id))
-        return LiveUpdate(message, book, self.after)
+        if not message.bookmark:
+            return LiveUpdate(message, book, self.after)
+        update = LiveUpdate(message, None, None)
+        update.account, self.bookmark = self._account_after(message), message.bookmark
+        return update
+
+    def _account_after(self, message: RelayMessage) -> LiveAccount:
+        if message.type == "snapshot" and message.channel.startswith(_ACCOUNT_CHANNEL):
+            number = int(message.channel.removeprefix(_ACCOUNT_CHANNEL))
+            self._account = LiveAccount(OpenOrders(number, message.orders), {})
+        elif self._account:
+            self._account.orders.apply(message.events)
+        else:
+            raise NodeError(f"it sent an update of {message.channel} before any snapshot")
+        for balance in message.balances:
+            if balance.available or balance.held:
+                self._account.balances[balance.asset] = balance
+            else:
+                self._account.balances.pop(balance.asset, None)
+        return self._account
 
     def _book_after(self, message: RelayMessage) -> Book:
         if message.type == "snapshot":
@@ -96,6 +143,7 @@ class Live:
         self._readings = 0
         self._undelivered: LiveUpdate | RelayError | None = None  # it came after its wait was cancelled
         self._stalls = 0
+        self._connected: Callable[[TradingSocket], None] | None = None  # for a signer to send through
 
     def subscribe(self, *channels: str, after: Cursor | None = None) -> None:
         """Adds channels, from a cursor or from the present. One that the feed has already is left as it is."""
@@ -111,6 +159,11 @@ class Live:
         for name in channels:
             if name not in self._channels:
                 self._start(name, after)
+
+    def resume_account(self, account: int, bookmark: str) -> None:
+        """Adds an account's provisional channel. Its snapshot has the events since an earlier message's `bookmark`."""
+        if account_channel(account) not in self._channels:
+            self._start(account_channel(account), None, bookmark)
 
     def unsubscribe(self, *channels: str) -> None:
         for name in channels:
@@ -165,7 +218,7 @@ class Live:
                 await self._link.sleep(max(backoff(failures), advised_wait(error)))
 
     async def _attend(self, url: str, reading: int) -> AsyncGenerator[LiveUpdate, None]:
-        socket = await Socket.dial(self._link, url)
+        socket = await (TradingSocket if self._connected else Socket).dial(self._link, url)
         try:
             hello = await socket.read()
             self._check_wanted(reading)
@@ -173,7 +226,9 @@ class Live:
             self._socket = socket
             # A relay answers in order, so the channels that are furthest behind go last.
             for name, channel in sorted(self._channels.items(), key=lambda item: item[1].after or (inf,), reverse=True):
-                self._start(name, channel.after)
+                self._start(name, channel.after, channel.bookmark)
+            if self._connected and isinstance(socket, TradingSocket):
+                self._connected(socket)
             stalled_since = inf
             while True:
                 message = await socket.read()
@@ -193,10 +248,12 @@ class Live:
         if reading != self._readings:
             raise ClosedError("another loop has begun to read the feed")
 
-    def _start(self, name: str, after: Cursor | None) -> None:
-        self._channels[name] = _Channel(after)
+    def _start(self, name: str, after: Cursor | None, bookmark: str = "") -> None:
+        self._channels[name] = _Channel(after, bookmark)
         if self._socket and after:
             self._socket.send(subscribe=[name], after=str(after.height), signingId=after.signing_id)
+        elif self._socket and bookmark:
+            self._socket.send(subscribe=[name], bookmark=bookmark)
         elif self._socket:
             self._socket.send(subscribe=[name])
 

@@ -14,6 +14,7 @@ from ._ring import advised_wait, backoff, deadline_of, is_final, left
 from ._sent import Flight, Rank
 from ._sequencers import HEDGE_S, Answer, Sequencers
 from ._signing import SALT_BYTES, Pen
+from ._socket import TradingSocket
 from ._verifiers import Verifiers
 from .errors import DeadlineError, NodeError, NotTakenError, OtherChainError, RefusalError, RestoredError
 from .v1.sequencer_pb2 import Receipt, Refusal, SubmitRequest, SubmitResponse
@@ -44,6 +45,7 @@ class Outbox:
     ) -> None:
         self.last: Flight | None = None
         self.stopped: Exception | None = None
+        self._socket: TradingSocket | None = None
         self._verifiers = verifiers
         self._sequencers = sequencers
         self._pen = pen
@@ -68,6 +70,10 @@ class Outbox:
     @property
     def size(self) -> int:
         return len(self._waiting) + len(self._accepted)
+
+    def send_through(self, socket: TradingSocket) -> None:
+        """Has the connection of the signer's live feed tried first."""
+        self._socket = socket
 
     def add(self, operations: bytes, last_block: int, wanted_until: float, rank: Rank) -> Flight:
         """Numbers, signs and queues a transaction. Any thread may call it, and must then have it taken in.
@@ -248,7 +254,7 @@ class Outbox:
         # On a slow line, two copies of a large request would only hold each other up.
         late = HEDGE_S + 2 * self._last_seconds * max(1, size / self._last_bytes)
         began = monotonic()
-        answer, others = await self._sequencers.submit(turn, request, self._pass, late)
+        answer, others = await self._sequencers.submit(turn, request, self._pass, late, self._socket)
         self._fit_to_line(size, monotonic() - began, answer)
         for i, flight in enumerate(batch):
             if were_sure[i] and _took_nothing(answer, i) and all(_took_nothing(other, i) for other in others):

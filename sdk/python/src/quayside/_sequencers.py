@@ -7,6 +7,8 @@ from typing import NamedTuple
 
 from ._node import Node
 from ._ring import Ring
+from ._signing import PASS_HEADER
+from ._socket import TradingSocket
 from .errors import NodeError, NotFoundError, QuaysideError
 from .v1 import sequencer_pb2 as s
 
@@ -44,13 +46,22 @@ class Sequencers:
 
         return await self.ring.call(deadline, ask)
 
-    async def submit(self, turn: int, request: s.SubmitRequest, headers: Mapping[str, str], late: float) -> Answers:
-        """Sends a request to the node of a turn, and to the next too once it is late. Callers stay with the better."""
-        count = len(request.transactions)
+    async def submit(
+        self, turn: int, request: s.SubmitRequest, headers: Mapping[str, str], late: float, socket: TradingSocket | None
+    ) -> Answers:
+        """Sends a request to the node of a turn, and to the next too once it is late. Callers stay with the better.
 
-        async def send(node: Node) -> Answer:
+        A socket that takes the request stands in for the first.
+        """
+        count = len(request.transactions)
+        first = socket if socket and socket.takes(request.transactions) else self.ring.node(turn)
+
+        async def send(node: Node | TradingSocket) -> Answer:
             try:
-                told = await node.call("Submit", request, s.SubmitResponse, headers)
+                if isinstance(node, TradingSocket):
+                    told = await node.submit(request.transactions, headers[PASS_HEADER])
+                else:
+                    told = await node.call("Submit", request, s.SubmitResponse, headers)
             except QuaysideError as error:
                 return error
             if len(told.receipts) != count:
@@ -64,9 +75,9 @@ class Sequencers:
             told = answer(call)
             return 0 if isinstance(told, Exception) else sum(receipt.status in SPENT for receipt in told.receipts)
 
-        own = spare = asyncio.create_task(send(self.ring.node(turn)))
+        own = spare = asyncio.create_task(send(first))
         try:
-            await asyncio.wait([own], timeout=late if self.ring.size > 1 else None)
+            await asyncio.wait([own], timeout=late if self.ring.size > 1 or first is socket else None)
             if own.done():
                 return Answers(answer(own), [])
             spare = asyncio.create_task(send(self.ring.node(turn + 1)))

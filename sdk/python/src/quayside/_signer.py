@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import takewhile
 from math import inf
@@ -11,6 +11,7 @@ from typing import NamedTuple
 from ._addresses import parse_checksummed
 from ._catalog import Amount
 from ._expiry import Expiry, LastBlock, covers, is_urgent, leading_cancels, only_reduces
+from ._live import Live, account_channel
 from ._operations import ALL_MARKETS, Operation, block, cancel, cancel_after, cancel_all, withdraw
 from ._outbox import Outbox
 from ._plans import Plan, find_approver, may_approve, steps_done, terms_for
@@ -76,6 +77,7 @@ class Signer:
         only_cancels: bool,
         caps_fees: bool,
         failed: set["Signer"],
+        live: Callable[..., Live],
     ) -> None:
         self.account = account
         self.key = pen.index
@@ -92,11 +94,22 @@ class Signer:
             self._verifiers, sequencers, pen, sequence, nothing, self._move_line, self._keep_if_failed
         )
         self._failed = failed
+        self._live = live
         self._loop = asyncio.get_running_loop()
         self._line: OrderedDict[_Turn, _Draft] = OrderedDict()
         self._burst = 0
         self._asking: asyncio.Task[None] | None = None  # the line waits for news of the chain
         self._overdue = False  # that news is late, so cancels no longer wait
+
+    def live(self, *channels: str) -> Live:
+        """Returns a relay's feed of the signer's provisional account and any other channels.
+
+        While it is being read, the signer's transactions go over its connection too, and the loop may wait for their
+        receipts. Whenever that is down or slow, the signer sends what has no receipt straight to the sequencers.
+        """
+        live = self._live(account_channel(self.account), *channels)
+        live._connected = self._outbox.send_through
+        return live
 
     async def send(self, *operations: Operation, last_block: LastBlock = None, timeout: float | None = None) -> Sent:
         """Numbers 1 to 256 operations as one transaction, and queues it. After an error, it was not sent.

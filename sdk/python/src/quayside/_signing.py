@@ -11,6 +11,7 @@ from ._numbers import varint
 from ._operations import MAX_OPERATIONS, Operation
 from .errors import InputError
 
+PASS_HEADER = "Quayside-Pass"
 SALT_BYTES = 8
 # A frame's 16,384 bytes, less its header, one signature and the longest key, sequence number, last block and salt.
 _MAX_OPERATION_BYTES = 16_384 - 8 - 64 - 40
@@ -60,7 +61,7 @@ class Pen:
     def pass_header(self) -> dict[str, str]:
         """Shows sequencers whose a request is, so that a neighbour's floods do not count against it."""
         signature = self.key.sign(b"quayside pass 1\0" + self.signing_id + b"the sequencers")
-        return {"Quayside-Pass": urlsafe_b64encode(bytes.fromhex(self.key.public_key) + signature).decode()}
+        return {PASS_HEADER: urlsafe_b64encode(bytes.fromhex(self.key.public_key) + signature).decode()}
 
 
 def sign_transaction(

@@ -140,6 +140,15 @@ class Sent(_Wrapper[_sent.Sent]):
     outcome = _waits(_sent.Sent.outcome)
 
 
+class Live(_Wrapper[_live.Live]):
+    """The blocking form of `quayside.Live`."""
+
+    subscribe = _calls(_live.Live.subscribe)
+    resume_account = _calls(_live.Live.resume_account)
+    unsubscribe = _calls(_live.Live.unsubscribe)
+    updates = _yields(_live.Live.updates)
+
+
 class Signer(_Wrapper[_signer.Signer]):
     """The blocking form of `quayside.Signer`."""
 
@@ -156,6 +165,7 @@ class Signer(_Wrapper[_signer.Signer]):
             sent = signer._send_at_once(*operations, last_block=last_block, timeout=timeout)
         return Sent(sent or _run(signer.send(*operations, last_block=last_block, timeout=timeout)))
 
+    live = _gives(Live, _calls(_signer.Signer.live))
     execute = _waits(_signer.Signer.execute)
     cancel_everything = _waits(_signer.Signer.cancel_everything)
     propose = _waits(_signer.Signer.propose)
@@ -163,14 +173,6 @@ class Signer(_Wrapper[_signer.Signer]):
     submit = _waits(_signer.Signer.submit)
     withdraw_fast = _waits(_signer.Signer.withdraw_fast)
     close = _calls(_signer.Signer.close)
-
-
-class Live(_Wrapper[_live.Live]):
-    """The blocking form of `quayside.Live`."""
-
-    subscribe = _calls(_live.Live.subscribe)
-    unsubscribe = _calls(_live.Live.unsubscribe)
-    updates = _yields(_live.Live.updates)
 
 
 class Client(_Wrapper[_client.Client]):

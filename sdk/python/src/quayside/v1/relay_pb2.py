@@ -22,10 +22,11 @@ _runtime_version.ValidateProtobufRuntimeVersion(
 _sym_db = _symbol_database.Default()
 
 
+from quayside.v1 import sequencer_pb2 as quayside_dot_v1_dot_sequencer__pb2
 from quayside.v1 import verifier_pb2 as quayside_dot_v1_dot_verifier__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17quayside/v1/relay.proto\x12\x0bquayside.v1\x1a\x1aquayside/v1/verifier.proto\"\x17\n\x15GetRelayStatusRequest\"\x89\x01\n\x16GetRelayStatusResponse\x12\x10\n\x08\x63hain_id\x18\x01 \x01(\t\x12\r\n\x05ready\x18\x02 \x01(\x08\x12\x10\n\x08problems\x18\x03 \x03(\t\x12\x0e\n\x06height\x18\x04 \x01(\x04\x12\x13\n\x0b\x63onnections\x18\x05 \x01(\r\x12\x17\n\x0fmax_connections\x18\x06 \x01(\r\"\x14\n\x12WatchLevelsRequest\"t\n\x13WatchLevelsResponse\x12\x12\n\nstart_over\x18\x01 \x01(\x08\x12\x0c\n\x04more\x18\x02 \x01(\x08\x12\x0e\n\x06ticket\x18\x03 \x01(\x04\x12\r\n\x05sides\x18\x04 \x03(\r\x12\x0e\n\x06prices\x18\x05 \x03(\x04\x12\x0c\n\x04lots\x18\x06 \x03(\x04\"h\n\x0cRelayRequest\x12\x11\n\tsubscribe\x18\x01 \x03(\t\x12\x13\n\x0bunsubscribe\x18\x02 \x03(\t\x12\x12\n\x05\x61\x66ter\x18\x03 \x01(\x04H\x00\x88\x01\x01\x12\x12\n\nsigning_id\x18\x04 \x01(\tB\x08\n\x06_after\"\xbe\x04\n\x0cRelayMessage\x12\x0c\n\x04type\x18\x01 \x01(\t\x12\x0f\n\x07\x63hannel\x18\x02 \x01(\t\x12\x0e\n\x06height\x18\x03 \x01(\x04\x12\x0c\n\x04more\x18\x04 \x01(\x08\x12\x15\n\rrelay_time_us\x18\x05 \x01(\x03\x12\x10\n\x08\x63hain_id\x18\x06 \x01(\t\x12\x12\n\nsigning_id\x18\x07 \x01(\t\x12\x16\n\x0eposted_stalled\x18\x08 \x01(\t\x12\x1b\n\x13provisional_stalled\x18\t \x01(\t\x12\x0c\n\x04\x63ode\x18\n \x01(\t\x12\x0e\n\x06reason\x18\x0b \x01(\t\x12\x13\n\x0bprovisional\x18\x0c \x01(\x08\x12\x0e\n\x06ticket\x18\r \x01(\x04\x12\x10\n\x08sequence\x18\x0e \x01(\x04\x12 \n\x04\x62ids\x18\x0f \x03(\x0b\x32\x12.quayside.v1.Level\x12 \n\x04\x61sks\x18\x10 \x03(\x0b\x32\x12.quayside.v1.Level\x12\x10\n\x08\x63hecksum\x18\x11 \x01(\r\x12\"\n\x06trades\x18\x12 \x03(\x0b\x32\x12.quayside.v1.Trade\x12\'\n\x06\x65vents\x18\x13 \x03(\x0b\x32\x17.quayside.v1.OrderEvent\x12,\n\x08payments\x18\x14 \x03(\x0b\x32\x1a.quayside.v1.StatementLine\x12#\n\x06ticker\x18\x15 \x01(\x0b\x32\x13.quayside.v1.Ticker\x12#\n\x06\x63\x61ndle\x18\x16 \x01(\x0b\x32\x13.quayside.v1.Candle\x12\x0f\n\x07partial\x18\x17 \x01(\x08\x32n\n\x0cRelayService\x12^\n\x0eGetRelayStatus\x12\".quayside.v1.GetRelayStatusRequest\x1a#.quayside.v1.GetRelayStatusResponse\"\x03\x90\x02\x01\x32g\n\x0cLevelService\x12W\n\x0bWatchLevels\x12\x1f.quayside.v1.WatchLevelsRequest\x1a .quayside.v1.WatchLevelsResponse\"\x03\x90\x02\x01\x30\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17quayside/v1/relay.proto\x12\x0bquayside.v1\x1a\x1bquayside/v1/sequencer.proto\x1a\x1aquayside/v1/verifier.proto\"\x17\n\x15GetRelayStatusRequest\"\x89\x01\n\x16GetRelayStatusResponse\x12\x10\n\x08\x63hain_id\x18\x01 \x01(\t\x12\r\n\x05ready\x18\x02 \x01(\x08\x12\x10\n\x08problems\x18\x03 \x03(\t\x12\x0e\n\x06height\x18\x04 \x01(\x04\x12\x13\n\x0b\x63onnections\x18\x05 \x01(\r\x12\x17\n\x0fmax_connections\x18\x06 \x01(\r\"\x14\n\x12WatchLevelsRequest\"t\n\x13WatchLevelsResponse\x12\x12\n\nstart_over\x18\x01 \x01(\x08\x12\x0c\n\x04more\x18\x02 \x01(\x08\x12\x0e\n\x06ticket\x18\x03 \x01(\x04\x12\r\n\x05sides\x18\x04 \x03(\r\x12\x0e\n\x06prices\x18\x05 \x03(\x04\x12\x0c\n\x04lots\x18\x06 \x03(\x04\"N\n\x14WatchAccountsRequest\x12(\n\x05watch\x18\x01 \x03(\x0b\x32\x19.quayside.v1.AccountWatch\x12\x0c\n\x04\x64rop\x18\x02 \x03(\x04\"Q\n\x0c\x41\x63\x63ountWatch\x12\n\n\x02id\x18\x01 \x01(\x04\x12\x0f\n\x07\x61\x63\x63ount\x18\x02 \x01(\x04\x12$\n\x05\x61\x66ter\x18\x03 \x01(\x0b\x32\x15.quayside.v1.Bookmark\"7\n\x08\x42ookmark\x12\x0e\n\x06log_id\x18\x01 \x01(\x06\x12\x0c\n\x04step\x18\x02 \x01(\x04\x12\r\n\x05\x61s_of\x18\x03 \x01(\x04\"\xa8\x01\n\x15WatchAccountsResponse\x12\'\n\x08\x62ookmark\x18\x01 \x01(\x0b\x32\x15.quayside.v1.Bookmark\x12\x0e\n\x06ticket\x18\x02 \x01(\x04\x12)\n\x07\x63hanges\x18\x03 \x03(\x0b\x32\x18.quayside.v1.AccountNews\x12+\n\tsnapshots\x18\x04 \x03(\x0b\x32\x18.quayside.v1.AccountNews\"\xaf\x01\n\x0b\x41\x63\x63ountNews\x12\x0f\n\x07\x61\x63\x63ount\x18\x01 \x01(\x04\x12\'\n\x06\x65vents\x18\x02 \x03(\x0b\x32\x17.quayside.v1.OrderEvent\x12&\n\x08\x62\x61lances\x18\x03 \x03(\x0b\x32\x14.quayside.v1.Balance\x12\n\n\x02id\x18\x04 \x01(\x04\x12\x0e\n\x06reason\x18\x05 \x01(\t\x12\"\n\x06orders\x18\x06 \x03(\x0b\x32\x12.quayside.v1.Order\"\xaa\x01\n\x0cRelayRequest\x12\x11\n\tsubscribe\x18\x01 \x03(\t\x12\x13\n\x0bunsubscribe\x18\x02 \x03(\t\x12\x12\n\x05\x61\x66ter\x18\x03 \x01(\x04H\x00\x88\x01\x01\x12\x12\n\nsigning_id\x18\x04 \x01(\t\x12\x10\n\x08\x62ookmark\x18\x05 \x01(\t\x12\x14\n\x0ctransactions\x18\x06 \x03(\x0c\x12\n\n\x02id\x18\x07 \x01(\x04\x12\x0c\n\x04pass\x18\x08 \x01(\tB\x08\n\x06_after\"\xe0\x05\n\x0cRelayMessage\x12\x0c\n\x04type\x18\x01 \x01(\t\x12\x0f\n\x07\x63hannel\x18\x02 \x01(\t\x12\x0e\n\x06height\x18\x03 \x01(\x04\x12\x0c\n\x04more\x18\x04 \x01(\x08\x12\x15\n\rrelay_time_us\x18\x05 \x01(\x03\x12\x10\n\x08\x63hain_id\x18\x06 \x01(\t\x12\x12\n\nsigning_id\x18\x07 \x01(\t\x12\x16\n\x0eposted_stalled\x18\x08 \x01(\t\x12\x1b\n\x13provisional_stalled\x18\t \x01(\t\x12\x0c\n\x04\x63ode\x18\n \x01(\t\x12\x0e\n\x06reason\x18\x0b \x01(\t\x12\x13\n\x0bprovisional\x18\x0c \x01(\x08\x12\x0e\n\x06ticket\x18\r \x01(\x04\x12\x10\n\x08sequence\x18\x0e \x01(\x04\x12 \n\x04\x62ids\x18\x0f \x03(\x0b\x32\x12.quayside.v1.Level\x12 \n\x04\x61sks\x18\x10 \x03(\x0b\x32\x12.quayside.v1.Level\x12\x10\n\x08\x63hecksum\x18\x11 \x01(\r\x12\"\n\x06trades\x18\x12 \x03(\x0b\x32\x12.quayside.v1.Trade\x12\'\n\x06\x65vents\x18\x13 \x03(\x0b\x32\x17.quayside.v1.OrderEvent\x12,\n\x08payments\x18\x14 \x03(\x0b\x32\x1a.quayside.v1.StatementLine\x12#\n\x06ticker\x18\x15 \x01(\x0b\x32\x13.quayside.v1.Ticker\x12#\n\x06\x63\x61ndle\x18\x16 \x01(\x0b\x32\x13.quayside.v1.Candle\x12\x0f\n\x07partial\x18\x17 \x01(\x08\x12\x10\n\x08\x62ookmark\x18\x18 \x01(\t\x12\"\n\x06orders\x18\x19 \x03(\x0b\x32\x12.quayside.v1.Order\x12&\n\x08\x62\x61lances\x18\x1a \x03(\x0b\x32\x14.quayside.v1.Balance\x12\n\n\x02id\x18\x1b \x01(\x04\x12&\n\x08receipts\x18\x1c \x03(\x0b\x32\x14.quayside.v1.Receipt\x12\x0e\n\x06log_id\x18\x1d \x01(\x06\x32n\n\x0cRelayService\x12^\n\x0eGetRelayStatus\x12\".quayside.v1.GetRelayStatusRequest\x1a#.quayside.v1.GetRelayStatusResponse\"\x03\x90\x02\x01\x32\xc3\x01\n\x0cLevelService\x12W\n\x0bWatchLevels\x12\x1f.quayside.v1.WatchLevelsRequest\x1a .quayside.v1.WatchLevelsResponse\"\x03\x90\x02\x01\x30\x01\x12Z\n\rWatchAccounts\x12!.quayside.v1.WatchAccountsRequest\x1a\".quayside.v1.WatchAccountsResponse(\x01\x30\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -36,20 +37,30 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_RELAYSERVICE'].methods_by_name['GetRelayStatus']._serialized_options = b'\220\002\001'
   _globals['_LEVELSERVICE'].methods_by_name['WatchLevels']._loaded_options = None
   _globals['_LEVELSERVICE'].methods_by_name['WatchLevels']._serialized_options = b'\220\002\001'
-  _globals['_GETRELAYSTATUSREQUEST']._serialized_start=68
-  _globals['_GETRELAYSTATUSREQUEST']._serialized_end=91
-  _globals['_GETRELAYSTATUSRESPONSE']._serialized_start=94
-  _globals['_GETRELAYSTATUSRESPONSE']._serialized_end=231
-  _globals['_WATCHLEVELSREQUEST']._serialized_start=233
-  _globals['_WATCHLEVELSREQUEST']._serialized_end=253
-  _globals['_WATCHLEVELSRESPONSE']._serialized_start=255
-  _globals['_WATCHLEVELSRESPONSE']._serialized_end=371
-  _globals['_RELAYREQUEST']._serialized_start=373
-  _globals['_RELAYREQUEST']._serialized_end=477
-  _globals['_RELAYMESSAGE']._serialized_start=480
-  _globals['_RELAYMESSAGE']._serialized_end=1054
-  _globals['_RELAYSERVICE']._serialized_start=1056
-  _globals['_RELAYSERVICE']._serialized_end=1166
-  _globals['_LEVELSERVICE']._serialized_start=1168
-  _globals['_LEVELSERVICE']._serialized_end=1271
+  _globals['_GETRELAYSTATUSREQUEST']._serialized_start=97
+  _globals['_GETRELAYSTATUSREQUEST']._serialized_end=120
+  _globals['_GETRELAYSTATUSRESPONSE']._serialized_start=123
+  _globals['_GETRELAYSTATUSRESPONSE']._serialized_end=260
+  _globals['_WATCHLEVELSREQUEST']._serialized_start=262
+  _globals['_WATCHLEVELSREQUEST']._serialized_end=282
+  _globals['_WATCHLEVELSRESPONSE']._serialized_start=284
+  _globals['_WATCHLEVELSRESPONSE']._serialized_end=400
+  _globals['_WATCHACCOUNTSREQUEST']._serialized_start=402
+  _globals['_WATCHACCOUNTSREQUEST']._serialized_end=480
+  _globals['_ACCOUNTWATCH']._serialized_start=482
+  _globals['_ACCOUNTWATCH']._serialized_end=563
+  _globals['_BOOKMARK']._serialized_start=565
+  _globals['_BOOKMARK']._serialized_end=620
+  _globals['_WATCHACCOUNTSRESPONSE']._serialized_start=623
+  _globals['_WATCHACCOUNTSRESPONSE']._serialized_end=791
+  _globals['_ACCOUNTNEWS']._serialized_start=794
+  _globals['_ACCOUNTNEWS']._serialized_end=969
+  _globals['_RELAYREQUEST']._serialized_start=972
+  _globals['_RELAYREQUEST']._serialized_end=1142
+  _globals['_RELAYMESSAGE']._serialized_start=1145
+  _globals['_RELAYMESSAGE']._serialized_end=1881
+  _globals['_RELAYSERVICE']._serialized_start=1883
+  _globals['_RELAYSERVICE']._serialized_end=1993
+  _globals['_LEVELSERVICE']._serialized_start=1996
+  _globals['_LEVELSERVICE']._serialized_end=2191
 # @@protoc_insertion_point(module_scope)

@@ -4,7 +4,9 @@
 
 import type { GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Candle, Level, OrderEvent, StatementLine, Ticker, Trade } from "./verifier_pb.js";
+import type { Receipt } from "./sequencer_pb.js";
+import { file_quayside_v1_sequencer } from "./sequencer_pb.js";
+import type { Balance, Candle, Level, Order, OrderEvent, StatementLine, Ticker, Trade } from "./verifier_pb.js";
 import { file_quayside_v1_verifier } from "./verifier_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -12,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file quayside/v1/relay.proto.
  */
 export const file_quayside_v1_relay: GenFile = /*@__PURE__*/
-  fileDesc("ChdxdWF5c2lkZS92MS9yZWxheS5wcm90bxILcXVheXNpZGUudjEiFwoVR2V0UmVsYXlTdGF0dXNSZXF1ZXN0IokBChZHZXRSZWxheVN0YXR1c1Jlc3BvbnNlEhAKCGNoYWluX2lkGAEgASgJEg0KBXJlYWR5GAIgASgIEhAKCHByb2JsZW1zGAMgAygJEg4KBmhlaWdodBgEIAEoBBITCgtjb25uZWN0aW9ucxgFIAEoDRIXCg9tYXhfY29ubmVjdGlvbnMYBiABKA0iFAoSV2F0Y2hMZXZlbHNSZXF1ZXN0InQKE1dhdGNoTGV2ZWxzUmVzcG9uc2USEgoKc3RhcnRfb3ZlchgBIAEoCBIMCgRtb3JlGAIgASgIEg4KBnRpY2tldBgDIAEoBBINCgVzaWRlcxgEIAMoDRIOCgZwcmljZXMYBSADKAQSDAoEbG90cxgGIAMoBCJoCgxSZWxheVJlcXVlc3QSEQoJc3Vic2NyaWJlGAEgAygJEhMKC3Vuc3Vic2NyaWJlGAIgAygJEhIKBWFmdGVyGAMgASgESACIAQESEgoKc2lnbmluZ19pZBgEIAEoCUIICgZfYWZ0ZXIivgQKDFJlbGF5TWVzc2FnZRIMCgR0eXBlGAEgASgJEg8KB2NoYW5uZWwYAiABKAkSDgoGaGVpZ2h0GAMgASgEEgwKBG1vcmUYBCABKAgSFQoNcmVsYXlfdGltZV91cxgFIAEoAxIQCghjaGFpbl9pZBgGIAEoCRISCgpzaWduaW5nX2lkGAcgASgJEhYKDnBvc3RlZF9zdGFsbGVkGAggASgJEhsKE3Byb3Zpc2lvbmFsX3N0YWxsZWQYCSABKAkSDAoEY29kZRgKIAEoCRIOCgZyZWFzb24YCyABKAkSEwoLcHJvdmlzaW9uYWwYDCABKAgSDgoGdGlja2V0GA0gASgEEhAKCHNlcXVlbmNlGA4gASgEEiAKBGJpZHMYDyADKAsyEi5xdWF5c2lkZS52MS5MZXZlbBIgCgRhc2tzGBAgAygLMhIucXVheXNpZGUudjEuTGV2ZWwSEAoIY2hlY2tzdW0YESABKA0SIgoGdHJhZGVzGBIgAygLMhIucXVheXNpZGUudjEuVHJhZGUSJwoGZXZlbnRzGBMgAygLMhcucXVheXNpZGUudjEuT3JkZXJFdmVudBIsCghwYXltZW50cxgUIAMoCzIaLnF1YXlzaWRlLnYxLlN0YXRlbWVudExpbmUSIwoGdGlja2VyGBUgASgLMhMucXVheXNpZGUudjEuVGlja2VyEiMKBmNhbmRsZRgWIAEoCzITLnF1YXlzaWRlLnYxLkNhbmRsZRIPCgdwYXJ0aWFsGBcgASgIMm4KDFJlbGF5U2VydmljZRJeCg5HZXRSZWxheVN0YXR1cxIiLnF1YXlzaWRlLnYxLkdldFJlbGF5U3RhdHVzUmVxdWVzdBojLnF1YXlzaWRlLnYxLkdldFJlbGF5U3RhdHVzUmVzcG9uc2UiA5ACATJnCgxMZXZlbFNlcnZpY2USVwoLV2F0Y2hMZXZlbHMSHy5xdWF5c2lkZS52MS5XYXRjaExldmVsc1JlcXVlc3QaIC5xdWF5c2lkZS52MS5XYXRjaExldmVsc1Jlc3BvbnNlIgOQAgEwAWIGcHJvdG8z", [file_quayside_v1_verifier]);
+  fileDesc("ChdxdWF5c2lkZS92MS9yZWxheS5wcm90bxILcXVheXNpZGUudjEiFwoVR2V0UmVsYXlTdGF0dXNSZXF1ZXN0IokBChZHZXRSZWxheVN0YXR1c1Jlc3BvbnNlEhAKCGNoYWluX2lkGAEgASgJEg0KBXJlYWR5GAIgASgIEhAKCHByb2JsZW1zGAMgAygJEg4KBmhlaWdodBgEIAEoBBITCgtjb25uZWN0aW9ucxgFIAEoDRIXCg9tYXhfY29ubmVjdGlvbnMYBiABKA0iFAoSV2F0Y2hMZXZlbHNSZXF1ZXN0InQKE1dhdGNoTGV2ZWxzUmVzcG9uc2USEgoKc3RhcnRfb3ZlchgBIAEoCBIMCgRtb3JlGAIgASgIEg4KBnRpY2tldBgDIAEoBBINCgVzaWRlcxgEIAMoDRIOCgZwcmljZXMYBSADKAQSDAoEbG90cxgGIAMoBCJOChRXYXRjaEFjY291bnRzUmVxdWVzdBIoCgV3YXRjaBgBIAMoCzIZLnF1YXlzaWRlLnYxLkFjY291bnRXYXRjaBIMCgRkcm9wGAIgAygEIlEKDEFjY291bnRXYXRjaBIKCgJpZBgBIAEoBBIPCgdhY2NvdW50GAIgASgEEiQKBWFmdGVyGAMgASgLMhUucXVheXNpZGUudjEuQm9va21hcmsiNwoIQm9va21hcmsSDgoGbG9nX2lkGAEgASgGEgwKBHN0ZXAYAiABKAQSDQoFYXNfb2YYAyABKAQiqAEKFVdhdGNoQWNjb3VudHNSZXNwb25zZRInCghib29rbWFyaxgBIAEoCzIVLnF1YXlzaWRlLnYxLkJvb2ttYXJrEg4KBnRpY2tldBgCIAEoBBIpCgdjaGFuZ2VzGAMgAygLMhgucXVheXNpZGUudjEuQWNjb3VudE5ld3MSKwoJc25hcHNob3RzGAQgAygLMhgucXVheXNpZGUudjEuQWNjb3VudE5ld3MirwEKC0FjY291bnROZXdzEg8KB2FjY291bnQYASABKAQSJwoGZXZlbnRzGAIgAygLMhcucXVheXNpZGUudjEuT3JkZXJFdmVudBImCghiYWxhbmNlcxgDIAMoCzIULnF1YXlzaWRlLnYxLkJhbGFuY2USCgoCaWQYBCABKAQSDgoGcmVhc29uGAUgASgJEiIKBm9yZGVycxgGIAMoCzISLnF1YXlzaWRlLnYxLk9yZGVyIqoBCgxSZWxheVJlcXVlc3QSEQoJc3Vic2NyaWJlGAEgAygJEhMKC3Vuc3Vic2NyaWJlGAIgAygJEhIKBWFmdGVyGAMgASgESACIAQESEgoKc2lnbmluZ19pZBgEIAEoCRIQCghib29rbWFyaxgFIAEoCRIUCgx0cmFuc2FjdGlvbnMYBiADKAwSCgoCaWQYByABKAQSDAoEcGFzcxgIIAEoCUIICgZfYWZ0ZXIi4AUKDFJlbGF5TWVzc2FnZRIMCgR0eXBlGAEgASgJEg8KB2NoYW5uZWwYAiABKAkSDgoGaGVpZ2h0GAMgASgEEgwKBG1vcmUYBCABKAgSFQoNcmVsYXlfdGltZV91cxgFIAEoAxIQCghjaGFpbl9pZBgGIAEoCRISCgpzaWduaW5nX2lkGAcgASgJEhYKDnBvc3RlZF9zdGFsbGVkGAggASgJEhsKE3Byb3Zpc2lvbmFsX3N0YWxsZWQYCSABKAkSDAoEY29kZRgKIAEoCRIOCgZyZWFzb24YCyABKAkSEwoLcHJvdmlzaW9uYWwYDCABKAgSDgoGdGlja2V0GA0gASgEEhAKCHNlcXVlbmNlGA4gASgEEiAKBGJpZHMYDyADKAsyEi5xdWF5c2lkZS52MS5MZXZlbBIgCgRhc2tzGBAgAygLMhIucXVheXNpZGUudjEuTGV2ZWwSEAoIY2hlY2tzdW0YESABKA0SIgoGdHJhZGVzGBIgAygLMhIucXVheXNpZGUudjEuVHJhZGUSJwoGZXZlbnRzGBMgAygLMhcucXVheXNpZGUudjEuT3JkZXJFdmVudBIsCghwYXltZW50cxgUIAMoCzIaLnF1YXlzaWRlLnYxLlN0YXRlbWVudExpbmUSIwoGdGlja2VyGBUgASgLMhMucXVheXNpZGUudjEuVGlja2VyEiMKBmNhbmRsZRgWIAEoCzITLnF1YXlzaWRlLnYxLkNhbmRsZRIPCgdwYXJ0aWFsGBcgASgIEhAKCGJvb2ttYXJrGBggASgJEiIKBm9yZGVycxgZIAMoCzISLnF1YXlzaWRlLnYxLk9yZGVyEiYKCGJhbGFuY2VzGBogAygLMhQucXVheXNpZGUudjEuQmFsYW5jZRIKCgJpZBgbIAEoBBImCghyZWNlaXB0cxgcIAMoCzIULnF1YXlzaWRlLnYxLlJlY2VpcHQSDgoGbG9nX2lkGB0gASgGMm4KDFJlbGF5U2VydmljZRJeCg5HZXRSZWxheVN0YXR1cxIiLnF1YXlzaWRlLnYxLkdldFJlbGF5U3RhdHVzUmVxdWVzdBojLnF1YXlzaWRlLnYxLkdldFJlbGF5U3RhdHVzUmVzcG9uc2UiA5ACATLDAQoMTGV2ZWxTZXJ2aWNlElcKC1dhdGNoTGV2ZWxzEh8ucXVheXNpZGUudjEuV2F0Y2hMZXZlbHNSZXF1ZXN0GiAucXVheXNpZGUudjEuV2F0Y2hMZXZlbHNSZXNwb25zZSIDkAIBMAESWgoNV2F0Y2hBY2NvdW50cxIhLnF1YXlzaWRlLnYxLldhdGNoQWNjb3VudHNSZXF1ZXN0GiIucXVheXNpZGUudjEuV2F0Y2hBY2NvdW50c1Jlc3BvbnNlKAEwAWIGcHJvdG8z", [file_quayside_v1_sequencer, file_quayside_v1_verifier]);
 
 /**
  * @generated from message quayside.v1.GetRelayStatusRequest
@@ -141,6 +143,178 @@ export const WatchLevelsResponseSchema: GenMessage<WatchLevelsResponse> = /*@__P
   messageDesc(file_quayside_v1_relay, 3);
 
 /**
+ * @generated from message quayside.v1.WatchAccountsRequest
+ */
+export type WatchAccountsRequest = Message<"quayside.v1.WatchAccountsRequest"> & {
+  /**
+   * At most 8,192 may be open. Each is answered with a snapshot.
+   *
+   * @generated from field: repeated quayside.v1.AccountWatch watch = 1;
+   */
+  watch: AccountWatch[];
+
+  /**
+   * The ids of watches to end, before those begin.
+   *
+   * @generated from field: repeated uint64 drop = 2;
+   */
+  drop: bigint[];
+};
+
+/**
+ * Describes the message quayside.v1.WatchAccountsRequest.
+ * Use `create(WatchAccountsRequestSchema)` to create a new message.
+ */
+export const WatchAccountsRequestSchema: GenMessage<WatchAccountsRequest> = /*@__PURE__*/
+  messageDesc(file_quayside_v1_relay, 4);
+
+/**
+ * @generated from message quayside.v1.AccountWatch
+ */
+export type AccountWatch = Message<"quayside.v1.AccountWatch"> & {
+  /**
+   * @generated from field: uint64 id = 1;
+   */
+  id: bigint;
+
+  /**
+   * @generated from field: uint64 account = 2;
+   */
+  account: bigint;
+
+  /**
+   * The snapshot is to have the events since this.
+   *
+   * @generated from field: quayside.v1.Bookmark after = 3;
+   */
+  after?: Bookmark | undefined;
+};
+
+/**
+ * Describes the message quayside.v1.AccountWatch.
+ * Use `create(AccountWatchSchema)` to create a new message.
+ */
+export const AccountWatchSchema: GenMessage<AccountWatch> = /*@__PURE__*/
+  messageDesc(file_quayside_v1_relay, 5);
+
+/**
+ * A place in the accepted order, which means the same on every sequencer.
+ *
+ * @generated from message quayside.v1.Bookmark
+ */
+export type Bookmark = Message<"quayside.v1.Bookmark"> & {
+  /**
+   * @generated from field: fixed64 log_id = 1;
+   */
+  logId: bigint;
+
+  /**
+   * How many steps of that log lie before it.
+   *
+   * @generated from field: uint64 step = 2;
+   */
+  step: bigint;
+
+  /**
+   * The last block with which their outcomes had been compared.
+   *
+   * @generated from field: uint64 as_of = 3;
+   */
+  asOf: bigint;
+};
+
+/**
+ * Describes the message quayside.v1.Bookmark.
+ * Use `create(BookmarkSchema)` to create a new message.
+ */
+export const BookmarkSchema: GenMessage<Bookmark> = /*@__PURE__*/
+  messageDesc(file_quayside_v1_relay, 6);
+
+/**
+ * @generated from message quayside.v1.WatchAccountsResponse
+ */
+export type WatchAccountsResponse = Message<"quayside.v1.WatchAccountsResponse"> & {
+  /**
+   * The moment of all that follows, and the last accepted transaction before it.
+   *
+   * @generated from field: quayside.v1.Bookmark bookmark = 1;
+   */
+  bookmark?: Bookmark | undefined;
+
+  /**
+   * @generated from field: uint64 ticket = 2;
+   */
+  ticket: bigint;
+
+  /**
+   * For watches that had their snapshot in an earlier message; one for each account.
+   *
+   * @generated from field: repeated quayside.v1.AccountNews changes = 3;
+   */
+  changes: AccountNews[];
+
+  /**
+   * @generated from field: repeated quayside.v1.AccountNews snapshots = 4;
+   */
+  snapshots: AccountNews[];
+};
+
+/**
+ * Describes the message quayside.v1.WatchAccountsResponse.
+ * Use `create(WatchAccountsResponseSchema)` to create a new message.
+ */
+export const WatchAccountsResponseSchema: GenMessage<WatchAccountsResponse> = /*@__PURE__*/
+  messageDesc(file_quayside_v1_relay, 7);
+
+/**
+ * @generated from message quayside.v1.AccountNews
+ */
+export type AccountNews = Message<"quayside.v1.AccountNews"> & {
+  /**
+   * @generated from field: uint64 account = 1;
+   */
+  account: bigint;
+
+  /**
+   * @generated from field: repeated quayside.v1.OrderEvent events = 2;
+   */
+  events: OrderEvent[];
+
+  /**
+   * In a snapshot, all that are not zero. Otherwise those that changed.
+   *
+   * @generated from field: repeated quayside.v1.Balance balances = 3;
+   */
+  balances: Balance[];
+
+  /**
+   * Of a snapshot: its watch, its reason as in RelayMessage, and all open orders.
+   *
+   * @generated from field: uint64 id = 4;
+   */
+  id: bigint;
+
+  /**
+   * @generated from field: string reason = 5;
+   */
+  reason: string;
+
+  /**
+   * @generated from field: repeated quayside.v1.Order orders = 6;
+   */
+  orders: Order[];
+};
+
+/**
+ * Describes the message quayside.v1.AccountNews.
+ * Use `create(AccountNewsSchema)` to create a new message.
+ */
+export const AccountNewsSchema: GenMessage<AccountNews> = /*@__PURE__*/
+  messageDesc(file_quayside_v1_relay, 8);
+
+/**
+ * It has either channels or transactions.
+ *
  * @generated from message quayside.v1.RelayRequest
  */
 export type RelayRequest = Message<"quayside.v1.RelayRequest"> & {
@@ -170,6 +344,34 @@ export type RelayRequest = Message<"quayside.v1.RelayRequest"> & {
    * @generated from field: string signing_id = 4;
    */
   signingId: string;
+
+  /**
+   * The last that a provisional account's channel gave. Its snapshot then has the events since.
+   *
+   * @generated from field: string bookmark = 5;
+   */
+  bookmark: string;
+
+  /**
+   * 1 to 256 signed transactions, as in SubmitRequest. They are answered with `receipts`.
+   *
+   * @generated from field: repeated bytes transactions = 6;
+   */
+  transactions: Uint8Array[];
+
+  /**
+   * Any number, which the answer repeats.
+   *
+   * @generated from field: uint64 id = 7;
+   */
+  id: bigint;
+
+  /**
+   * The first transaction's key's pass for the sequencers, so that the relay's other users cannot hold it up.
+   *
+   * @generated from field: string pass = 8;
+   */
+  pass: string;
 };
 
 /**
@@ -177,14 +379,14 @@ export type RelayRequest = Message<"quayside.v1.RelayRequest"> & {
  * Use `create(RelayRequestSchema)` to create a new message.
  */
 export const RelayRequestSchema: GenMessage<RelayRequest> = /*@__PURE__*/
-  messageDesc(file_quayside_v1_relay, 4);
+  messageDesc(file_quayside_v1_relay, 9);
 
 /**
  * @generated from message quayside.v1.RelayMessage
  */
 export type RelayMessage = Message<"quayside.v1.RelayMessage"> & {
   /**
-   * hello, heartbeat, subscribed, unsubscribed, snapshot, update, ended, stalled or error. Pass over any other.
+   * hello, heartbeat, subscribed, unsubscribed, snapshot, update, ended, stalled, receipts or error. Pass over any other.
    *
    * @generated from field: string type = 1;
    */
@@ -206,7 +408,7 @@ export type RelayMessage = Message<"quayside.v1.RelayMessage"> & {
   height: bigint;
 
   /**
-   * The channel's next message continues this block.
+   * The channel's next message continues this block, or this moment.
    *
    * @generated from field: bool more = 4;
    */
@@ -252,6 +454,8 @@ export type RelayMessage = Message<"quayside.v1.RelayMessage"> & {
 
   /**
    * Of `error` and `stalled`: the cause, in words. Of a book's snapshot: subscribed, rebuilt or new_source.
+   * Of an account's: subscribed; resumed, with all events since the last message or the bookmark;
+   * or reset, if those cannot be told, or what was told may have changed.
    *
    * @generated from field: string reason = 11;
    */
@@ -265,7 +469,7 @@ export type RelayMessage = Message<"quayside.v1.RelayMessage"> & {
   provisional: boolean;
 
   /**
-   * The last accepted transaction that a provisional book includes.
+   * The last accepted transaction that a provisional book or account includes.
    *
    * @generated from field: uint64 ticket = 13;
    */
@@ -330,6 +534,44 @@ export type RelayMessage = Message<"quayside.v1.RelayMessage"> & {
    * @generated from field: bool partial = 23;
    */
   partial: boolean;
+
+  /**
+   * Of a provisional account: where to resume after this message.
+   *
+   * @generated from field: string bookmark = 24;
+   */
+  bookmark: string;
+
+  /**
+   * In a snapshot, all of its open orders, with `events` applied already.
+   *
+   * @generated from field: repeated quayside.v1.Order orders = 25;
+   */
+  orders: Order[];
+
+  /**
+   * In a snapshot, all that are not zero. In an update, those that changed.
+   *
+   * @generated from field: repeated quayside.v1.Balance balances = 26;
+   */
+  balances: Balance[];
+
+  /**
+   * Of `receipts`: the request's id, and the rest as in SubmitResponse.
+   *
+   * @generated from field: uint64 id = 27;
+   */
+  id: bigint;
+
+  /**
+   * @generated from field: repeated quayside.v1.Receipt receipts = 28;
+   */
+  receipts: Receipt[];
+
+  /**
+   * @generated from field: fixed64 log_id = 29;
+   */
+  logId: bigint;
 };
 
 /**
@@ -337,11 +579,11 @@ export type RelayMessage = Message<"quayside.v1.RelayMessage"> & {
  * Use `create(RelayMessageSchema)` to create a new message.
  */
 export const RelayMessageSchema: GenMessage<RelayMessage> = /*@__PURE__*/
-  messageDesc(file_quayside_v1_relay, 5);
+  messageDesc(file_quayside_v1_relay, 10);
 
 /**
- * A relay serves feeds over WebSocket, at the path /ws. Each text message from a
- * client is a RelayRequest in JSON, and each from the relay is a RelayMessage.
+ * A relay serves feeds and takes transactions over WebSocket, at the path /ws. Each text message
+ * from a client is a RelayRequest in JSON, and each from the relay is a RelayMessage.
  * See docs/programmers/websocket.md for the channels, and for how to resume.
  *
  * @generated from service quayside.v1.RelayService
@@ -376,6 +618,17 @@ export const LevelService: GenService<{
     methodKind: "server_streaming";
     input: typeof WatchLevelsRequestSchema;
     output: typeof WatchLevelsResponseSchema;
+  },
+  /**
+   * Some accounts' provisional orders and balances, and then each change. It speaks and fails as
+   * WatchLevels does, and also fails when the node runs the unposted transactions again.
+   *
+   * @generated from rpc quayside.v1.LevelService.WatchAccounts
+   */
+  watchAccounts: {
+    methodKind: "bidi_streaming";
+    input: typeof WatchAccountsRequestSchema;
+    output: typeof WatchAccountsResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_quayside_v1_relay, 1);
