@@ -454,8 +454,10 @@ type WatchAccountsResponse struct {
 	Bookmark *Bookmark `protobuf:"bytes,1,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
 	Ticket   uint64    `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// For watches that had their snapshot in an earlier message; one for each account.
-	Changes       []*AccountNews `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
-	Snapshots     []*AccountNews `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Changes   []*AccountNews `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	Snapshots []*AccountNews `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// Why the feed has ended. This is its last message, so hang up.
+	Ended         string `protobuf:"bytes,5,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +518,13 @@ func (x *WatchAccountsResponse) GetSnapshots() []*AccountNews {
 		return x.Snapshots
 	}
 	return nil
+}
+
+func (x *WatchAccountsResponse) GetEnded() string {
+	if x != nil {
+		return x.Ended
+	}
+	return ""
 }
 
 type AccountNews struct {
@@ -1036,12 +1045,13 @@ const file_quayside_v1_relay_proto_rawDesc = "" +
 	"\bBookmark\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x13\n" +
-	"\x05as_of\x18\x03 \x01(\x04R\x04asOf\"\xce\x01\n" +
+	"\x05as_of\x18\x03 \x01(\x04R\x04asOf\"\xe4\x01\n" +
 	"\x15WatchAccountsResponse\x121\n" +
 	"\bbookmark\x18\x01 \x01(\v2\x15.quayside.v1.BookmarkR\bbookmark\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x122\n" +
 	"\achanges\x18\x03 \x03(\v2\x18.quayside.v1.AccountNewsR\achanges\x126\n" +
-	"\tsnapshots\x18\x04 \x03(\v2\x18.quayside.v1.AccountNewsR\tsnapshots\"\xde\x01\n" +
+	"\tsnapshots\x18\x04 \x03(\v2\x18.quayside.v1.AccountNewsR\tsnapshots\x12\x14\n" +
+	"\x05ended\x18\x05 \x01(\tR\x05ended\"\xde\x01\n" +
 	"\vAccountNews\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12/\n" +
 	"\x06events\x18\x02 \x03(\v2\x17.quayside.v1.OrderEventR\x06events\x120\n" +

@@ -129,8 +129,8 @@ type LevelServiceClient interface {
 	// Every market's provisional book, and then each change. It sends a message at least
 	// once a second. It fails with `unavailable` on a leader that has peers, and once it is not current.
 	WatchLevels(context.Context, *api.WatchLevelsRequest) (*connect.ServerStreamForClient[api.WatchLevelsResponse], error)
-	// Some accounts' provisional orders and balances, and then each change. It speaks and fails as
-	// WatchLevels does, and also fails when the node runs the unposted transactions again.
+	// Some accounts' provisional orders and balances, and then each change. It speaks and ends as
+	// WatchLevels does, and also ends when the node runs the unposted transactions again.
 	WatchAccounts(context.Context) (*connect.BidiStreamForClientSimple[api.WatchAccountsRequest, api.WatchAccountsResponse], error)
 }
 
@@ -182,8 +182,8 @@ type LevelServiceHandler interface {
 	// Every market's provisional book, and then each change. It sends a message at least
 	// once a second. It fails with `unavailable` on a leader that has peers, and once it is not current.
 	WatchLevels(context.Context, *api.WatchLevelsRequest, *connect.ServerStream[api.WatchLevelsResponse]) error
-	// Some accounts' provisional orders and balances, and then each change. It speaks and fails as
-	// WatchLevels does, and also fails when the node runs the unposted transactions again.
+	// Some accounts' provisional orders and balances, and then each change. It speaks and ends as
+	// WatchLevels does, and also ends when the node runs the unposted transactions again.
 	WatchAccounts(context.Context, *connect.BidiStream[api.WatchAccountsRequest, api.WatchAccountsResponse]) error
 }
 

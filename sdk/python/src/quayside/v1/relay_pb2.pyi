@@ -77,16 +77,18 @@ class Bookmark(_message.Message):
     def __init__(self, log_id: _Optional[int] = ..., step: _Optional[int] = ..., as_of: _Optional[int] = ...) -> None: ...
 
 class WatchAccountsResponse(_message.Message):
-    __slots__ = ("bookmark", "ticket", "changes", "snapshots")
+    __slots__ = ("bookmark", "ticket", "changes", "snapshots", "ended")
     BOOKMARK_FIELD_NUMBER: _ClassVar[int]
     TICKET_FIELD_NUMBER: _ClassVar[int]
     CHANGES_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOTS_FIELD_NUMBER: _ClassVar[int]
+    ENDED_FIELD_NUMBER: _ClassVar[int]
     bookmark: Bookmark
     ticket: int
     changes: _containers.RepeatedCompositeFieldContainer[AccountNews]
     snapshots: _containers.RepeatedCompositeFieldContainer[AccountNews]
-    def __init__(self, bookmark: _Optional[_Union[Bookmark, _Mapping]] = ..., ticket: _Optional[int] = ..., changes: _Optional[_Iterable[_Union[AccountNews, _Mapping]]] = ..., snapshots: _Optional[_Iterable[_Union[AccountNews, _Mapping]]] = ...) -> None: ...
+    ended: str
+    def __init__(self, bookmark: _Optional[_Union[Bookmark, _Mapping]] = ..., ticket: _Optional[int] = ..., changes: _Optional[_Iterable[_Union[AccountNews, _Mapping]]] = ..., snapshots: _Optional[_Iterable[_Union[AccountNews, _Mapping]]] = ..., ended: _Optional[str] = ...) -> None: ...
 
 class AccountNews(_message.Message):
     __slots__ = ("account", "events", "balances", "id", "reason", "orders")
