@@ -35,6 +35,10 @@ transaction, even a cancel, and fixed the route in advance.
 **Still open.** If the second owner was added in the lost blocks too, the act has no public key for it, and the account is as it was at the
 backup. An approver who is a thief can approve a later step while the sender's are on their way, and so skip some. `submit` reports those.
 
+**A second reading** found no way round the rules. It followed each operation's rights, the clock, which never goes back and so cannot turn a day over twice, and what a restore repeats and voids.
+It found two holes in the commands, [RU950](bugs/RU950-a-plans-summary-hid-its-powers.md) and [RU951](bugs/RU951-an-approval-outlasted-its-forced-revocation.md).
+If the lost blocks replaced two owners, a restore revokes only one of them, so the other is needed to spend.
+
 ## What other accounts pay
 
 The paper put a bit in the keyring. The flag is in the owner's own key cell, which sign-in has already. A paying key is stored as a trading

@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"bufio"
 	"encoding/csv"
 	"fmt"
 	"os"
@@ -225,6 +226,58 @@ func (w *world) stolenOwner(t *testing.T) {
 	w.approve(t, "--key ann.key end.plan")
 	w.run(t, 0, "submit --key dee.key end.plan")
 	w.run(t, 0, "transfer --key bob.key --account 3 --to 2 1 USD")
+}
+
+func TestAnApproverIsToldOfWhatHidesAmongPayments(t *testing.T) { // RU950
+	t.Parallel()
+	w, _ := treasury(t)
+	ops := slices.Repeat([]client.Op{client.Transfer(2, usd, 1)}, 200)
+	ops[70], ops[140] = client.Unguard(), client.AddPayingKey(client.AddressOf(keyOf(taker)), client.Allowance{Amount: riches}, 0)
+	entry := must(w.KeyIn(w.ctx, client.AddressOf(keyOf(house)), house))(t)
+	w.write(t, "may.plan", string(must(w.Propose(w.ctx, keyOf(house), entry, nil, ops...))(t).Bytes()))
+	w.run(t, 0, "approve --key bob.key may.plan", "200 operations, which pay 1.98 USD in all. Some of them end the guard and add a paying key. Nothing")
+}
+
+func TestAForcedRevocationOutlastsAnApprovalOnItsWay(t *testing.T) { // RU951
+	t.Parallel()
+	w, _ := treasury(t)
+	w.run(t, 0, "send --key .quayside/faucet.key 100 USD --to "+w.public(t, "bob"))
+	w.run(t, 0, "transfer --key ann.key --to 2 1 USD --propose a.plan")
+	w.shell(t, 0, "cp bob.key copy.key") // a command locks its key file
+	code := planCode.FindString(w.run(t, 0, "approve --key bob.key a.plan"))
+	holdUp := func(meanwhile func(release func())) {
+		link, network := w.detour(t)
+		held := w.command("approve --key copy.key a.plan " + code + network)
+		check(t, held.Start())
+		select {
+		case <-link.held:
+		case <-w.ctx.Done():
+		}
+		meanwhile(func() {
+			close(link.open)
+			_ = held.Wait() // the submission tells
+		})
+		w.sync(t)
+		if w.run(t, 2, "submit --key ann.key a.plan", "needs the approval of a second key"); t.Failed() {
+			t.FailNow()
+		}
+	}
+	holdUp(func(release func()) {
+		w.run(t, 0, "approve --key bob.key --revoke --force a.plan")
+		release()
+	})
+	holdUp(func(release func()) { // it lands during the watch
+		revoke := w.command("approve --key bob.key --revoke --force --account 3")
+		said := bufio.NewScanner(must(revoke.StderrPipe())(t))
+		check(t, revoke.Start())
+		for said.Scan() {
+			if strings.Contains(said.Text(), "This waits until") {
+				break
+			}
+		}
+		release()
+		check(t, revoke.Wait())
+	})
 }
 
 func TestAGuardedAccountLeavesWithOnlyTheLedger(t *testing.T) {

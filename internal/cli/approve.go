@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"strings"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/ops/leave"
@@ -16,7 +17,7 @@ import (
 
 // planFlags are for the commands that take up a plan.
 type planFlags struct {
-	signerFlags
+	watchFlags
 	Dir string `type:"path" help:"If the operator is gone: replay the chain in this folder, as 'leave' does, and use --force."`
 }
 
@@ -95,7 +96,7 @@ func (a approveCmd) Run(ctx context.Context, out *Output) error {
 		if err := plan.CheckApprover(key.entry); err != nil {
 			return err
 		} else if a.Revoke {
-			return a.revoke(ctx, out, c, plan)
+			return a.revoke(ctx, out, c, plan, key.entry.Index)
 		}
 		text, err := describePlan(ctx, c, plan, at.Done)
 		if err != nil {
@@ -125,7 +126,7 @@ func (a approveCmd) show(out *Output, c *client.Client, plan *client.Plan, at cl
 	}
 	result := map[string]any{
 		"code": plan.Code(), "account": plan.Account, "sender": plan.Sender, "last_block": plan.LastBlock,
-		"steps": len(plan.Steps), "steps_done": at.Done, "operations": text.lines, "totals": text.totals,
+		"steps": len(plan.Steps), "steps_done": at.Done, "operations": text.lines, "totals": text.totals, "powers": text.powers,
 	}
 	all := ""
 	if len(text.lines) > 1 {
@@ -135,8 +136,8 @@ func (a approveCmd) show(out *Output, c *client.Client, plan *client.Plan, at cl
 		plan.PublicKey.Checksummed(), client.FormatAccount(plan.Account), plan.LastBlock, blocksTime(c, plan.LastBlock-at.Height), ran, strings.Join(text.lines, "\n  "), all, plan.Code())
 }
 
-func (a approveCmd) revoke(ctx context.Context, out *Output, c *client.Client, plan *client.Plan) error {
-	tx, err := a.do(ctx, out, c, client.RevokeApproval(plan.Sender))
+func (a approveCmd) revoke(ctx context.Context, out *Output, c *client.Client, plan *client.Plan, key uint64) error {
+	tx, err := a.takeBack(ctx, out, c, key, &plan.Sender)
 	if err != nil {
 		return err
 	}
@@ -162,18 +163,39 @@ func (a approveCmd) revokeAny(ctx context.Context, out *Output, c *client.Client
 	}
 	key.release()
 	unsettled := payrun.AwaitPending(ctx, c, key.entry.Account, func(op client.Op) bool { return op.Kind == frame.Approve })
-	own, err := c.Key(ctx, key.entry.Index)
-	switch {
+	switch tx, err := a.takeBack(ctx, out, c, key.entry.Index, nil); {
 	case err != nil:
 		return err
-	case own.Approval == nil && unsettled != nil: // one may be on its way
+	case tx != nil:
+		return out.Result(tx, "From block %d you approve nothing. `quayside statement` shows what has run.", tx.Height)
+	case unsettled != nil && (!a.Force || !errors.Is(unsettled, payrun.ErrHeld)): // one may be on its way
 		return unsettled
-	case own.Approval == nil:
-		return out.Result(own, "You approve nothing, so nothing was signed.")
 	}
-	tx, err := a.do(ctx, out, c, client.RevokeApproval(own.Approval.Sender))
+	own, err := c.Key(ctx, key.entry.Index)
 	if err != nil {
 		return err
 	}
-	return out.Result(tx, "From block %d you approve nothing. `quayside statement` shows what has run.", tx.Height)
+	return out.Result(own, "You approve nothing, so nothing was signed.")
+}
+
+// takeBack revokes for a sender unless that is nil, and then any approval that the key is seen to have. With --force that
+// includes one which silent sequencers hold. It returns the last revocation, if there was any.
+func (a approveCmd) takeBack(ctx context.Context, out *Output, c *client.Client, key uint64, sender *uint64) (tx *api.Transaction, err error) {
+	for outlast := outlastRights(ctx, out, c, a.Force); ; {
+		if sender != nil {
+			if tx, err = a.do(ctx, out, c, client.RevokeApproval(*sender)); err != nil {
+				return nil, err
+			}
+		}
+		approves, err := outlast(func() (bool, error) {
+			own, err := c.Key(ctx, key)
+			sender = new(own.GetApproval().GetSender())
+			return own.GetApproval() != nil, err
+		})
+		if err != nil {
+			return nil, fmt.Errorf("%w: an approval may still stand or land: %s; give the same command again", client.ErrUnknown, err.Error())
+		} else if !approves {
+			return tx, nil
+		}
+	}
 }

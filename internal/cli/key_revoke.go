@@ -193,7 +193,7 @@ func outlastRights(ctx context.Context, out *Output, c *client.Client, forced bo
 		return func(undone func() (bool, error)) (bool, error) { return undone() }
 	}
 	end := c.RightsEnd(ctx)
-	out.Progress("This waits until block %d, by which any earlier addition of the key, or grant to it, has expired.", end)
+	out.Progress("This waits until block %d, by which any earlier addition, grant or approval has expired.", end)
 	return func(undone func() (bool, error)) (bool, error) { return c.Outlast(ctx, end, undone) }
 }
 

@@ -20,15 +20,27 @@ type planText struct {
 	lines  []string          // one for each operation
 	sums   map[uint16]uint64 // of the transfers and withdrawals, by asset
 	totals []string
+	powers []string // the sorts of operation that do more than pay or take a right away, each once
+}
+
+// powers are what a summary must name, since one line is easily hidden among thousands.
+var powers = map[frame.OpKind]string{
+	frame.Withdraw: "withdraw", frame.AddKey: "add a key", frame.AddPayingKey: "add a paying key", frame.Grant: "let a key trade",
+	frame.Guard: "set the owners", frame.Unguard: "end the guard",
 }
 
 func (t planText) summary() string {
 	if len(t.lines) == 1 {
 		return "one operation: " + t.lines[0]
-	} else if len(t.totals) == 0 {
-		return amount.Count(len(t.lines)) + " operations"
 	}
-	return fmt.Sprintf("%s operations, which pay %s in all", amount.Count(len(t.lines)), strings.Join(t.totals, " and "))
+	text, joint := amount.Count(len(t.lines))+" operations", ", which "
+	if len(t.totals) > 0 {
+		text, joint = fmt.Sprintf("%s, which pay %s in all", text, strings.Join(t.totals, " and ")), ". Some of them "
+	}
+	if len(t.powers) > 0 {
+		text += joint + strings.Join(t.powers, " and ")
+	}
+	return text
 }
 
 // describePlan fails for an operation that it cannot show whole.
@@ -54,6 +66,9 @@ func describePlan(ctx context.Context, c *client.Client, plan *client.Plan, from
 					return t, usage(fmt.Errorf("the plan pays more of asset %d than can exist", op.Asset))
 				}
 				t.sums[op.Asset] += op.Amount
+			}
+			if power := powers[op.Kind]; power != "" && !slices.Contains(t.powers, power) {
+				t.powers = append(t.powers, power)
 			}
 			if t.lines = append(t.lines, line); line == "" {
 				return t, usage(fmt.Errorf("operation %d of the plan, a %s, is of a kind that no command proposes, or names what does not exist", len(t.lines), op.Kind))
@@ -103,7 +118,8 @@ func (w planWords) describe(op client.Op) string {
 		return "end the limits and orders of " + w.key(op.Key)
 	case op.Kind == frame.Grant:
 		m, _ := w.MarketInfo(op.Market)
-		return fmt.Sprintf("let %s lose %s in %s against a price of %s, with a position of up to %s, and pay %s in crowd fees", w.key(op.Key),
+		return fmt.Sprintf("let %s lose %s in %s against a price of %s, with a position of up to %s, and pay %s in crowd fees; "+
+			"on that position it can also lose all that the price is wrong by", w.key(op.Key),
 			w.FormatAmount(m.Quote, op.Amount), m.Name, w.FormatPrice(op.Market, op.Price), w.FormatLots(op.Market, op.Lots), w.FormatAmount(genesis.BondAsset, op.MaxFee))
 	}
 	return ""

@@ -642,6 +642,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [CL720](CL720-an-unconfirmed-cancel-passed-for-done.md) | TypeScript and Python called an unconfirmed cancel done | fixed |
 | [EX720](EX720-a-lost-transaction-was-said-to-be-coming.md) | the explorer said that a lost transaction would appear | fixed |
 | [CL721](CL721-an-earlier-client-called-a-lost-withdrawal-paid.md) | a client of 0.3.0 called a lost withdrawal paid | fixed |
+| [RU950](RU950-a-plans-summary-hid-its-powers.md) | a plan's summary told only of its payments | fixed |
+| [RU951](RU951-an-approval-outlasted-its-forced-revocation.md) | an approval on its way outlasted its forced revocation | fixed |
 | [RU720](RU720-a-revocation-by-number-missed-a-held-addition.md) | a revocation by number missed an addition that was on its way | fixed |
 | [PA720](PA720-a-groups-total-was-paid-in-other-layouts.md) | a group's total was paid in other layouts | fixed |
 | [PA790](PA790-a-long-number-counted-as-no-reference.md) | a long number counted as no reference beside a total | fixed |
