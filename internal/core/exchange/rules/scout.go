@@ -57,7 +57,8 @@ const (
 	toFronts   // the same, and its best prices
 	toFront    // a side's best queue: its first orders, if they are within the limit
 	toMaker    // an order: all that its fill writes, and the next if lots are left
-	toWallet   // the table of an account's other balances: those of the two assets in the key
+	toSweep    // a maker's: if any of its orders may have ended, all that says whether the key's have
+	toWallet   // the table of an account's other balances: that of the asset in the key
 	toOwner    // an account: the orders that a cancel-all removes
 	toPresence // its other bits of presence: the same
 	toAnnex    // an account's: the root of its index of references
@@ -209,8 +210,9 @@ func (h *Host) advance(g goal) {
 			h.advanceAtFront(s, as[queueCell](c))
 		case toMaker:
 			h.advanceAtMaker(s, as[restingCell](c))
+		case toSweep:
+			h.advanceAtSweep(s, as[sweepCell](c))
 		case toWallet:
-			h.fetch(as[table](c)[s.key>>16/4%16].in(walletRegion))
 			h.fetch(as[table](c)[s.key/4%16].in(walletRegion))
 		case toOwner:
 			h.advanceAtOwner(s, as[accountCell](c))

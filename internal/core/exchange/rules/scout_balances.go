@@ -48,9 +48,12 @@ type purseSearch struct {
 
 func (h *Host) stepPurses() {
 	for _, p := range h.scout.purses {
-		if owner := as[accountCell](h.Peek(accountRegion | uint64(p.account))); owner.keepsInWallet(p.one) || owner.keepsInWallet(p.other) {
-			h.search(toWallet, owner.wallet.in(walletRegion), 0).key = uint64(p.one)<<16 | uint64(p.other)
-			h.pace()
+		owner := as[accountCell](h.Peek(accountRegion | uint64(p.account)))
+		for _, asset := range [...]uint16{p.one, p.other} {
+			if owner.keepsInWallet(asset) {
+				h.search(toWallet, owner.wallet.in(walletRegion), 0).key = uint64(asset)
+				h.pace()
+			}
 		}
 	}
 	h.scout.purses = h.scout.purses[:0]

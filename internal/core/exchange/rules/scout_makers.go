@@ -74,8 +74,18 @@ func (h *Host) advanceAtMaker(s *search, order *restingCell) {
 	}
 	h.scoutOrder(toLeaf, s.market, order.account(), order.id)
 	h.scoutStakes(s.market, order.account())
-	h.fetch(sweepIndex(order.account()))
+	to := h.search(toSweep, sweepIndex(order.account()), 0)
+	to.account, to.key = order.account(), uint64(order.by.key-1)%MaxKeys
 	h.fetchGrant(part, order)
+}
+
+func (h *Host) advanceAtSweep(s *search, sweeps *sweepCell) {
+	if sweeps[s.account%sweepsPerCell].flags != 0 {
+		h.fetch(cancelIndex(s.account))
+		h.fetch(keyRegion | s.key)
+		h.fetch(keyringIndex(s.account))
+		h.fetch(keyNoteIndex(s.key))
+	}
 }
 
 // prefetchMakers is called before each fill. While a side's fills keep coming, it fetches twice as many makers each time.

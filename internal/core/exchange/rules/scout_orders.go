@@ -18,6 +18,7 @@ func (h *Host) scoutPlacement(account uint32, op *decoded.Brief) {
 	h.walk(name, &at, ordersOf(account), at.orderKey(account, op.ID))
 	if op.Kind == frame.Replace || op.TimeInForce().Rests() {
 		h.fetch(sweepIndex(account))
+		h.fetch(cancelIndex(account))
 		h.walk(toQueue, &at, at.pricesOf(side), uint64(rank(side, uint32(op.Target))))
 	}
 	if op.TimeInForce() == frame.PostOnly {
