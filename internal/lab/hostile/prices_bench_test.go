@@ -35,7 +35,7 @@ var fits = []struct {
 	{"removal", []Attack{Queues}},
 	{"far", []Attack{Singles}},
 	{"replace", []Attack{Replaces}},
-	{"", []Attack{Misses, Duds, Reaps, Alms}}, // which the rows above must cover
+	{"", []Attack{Misses, Duds, Reaps, Alms, References, Earmarks, Releases}}, // which the rows above must cover
 }
 
 // spending is what some blocks took, and their steps by row.
@@ -165,7 +165,7 @@ func spend(b *testing.B, cfg Config) spending {
 		return whole
 	}
 	dealers, _ := o.combShape()
-	for len(o.combs.built) > 0 && o.combs.built[0] < dealers*(cfg.Attack.teeth()-1) || cfg.Attack == Replaces && o.books.phase == filling {
+	for len(o.combs.built) > 0 && o.combs.built[0] < dealers*(cfg.Attack.teeth()-1) || o.Unfinished() || cfg.Attack == Replaces && o.books.phase == filling {
 		block(&whole)
 	}
 	return fastest(b, block)
