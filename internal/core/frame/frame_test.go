@@ -106,6 +106,7 @@ func TestMalformedTransactionsNameTheirFlaw(t *testing.T) {
 		"070209":                       "unknown kind",
 		"07021a000001010100":           "has no reference",
 		"07023a0501016101":             "undefined flags",
+		"070299003a0101016101":         "only a transfer with a reference",
 		"07024a":                       "unknown kind",
 		"07020e":                       "middle of a field",
 		"07022b00010101":               "undefined flags",

@@ -172,9 +172,11 @@ func appendTransfer(dst []byte, op *Op) []byte {
 }
 
 func appendOp(dst []byte, op *Op, more bool) []byte {
-	if op.Capped && op.Hint != 0 {
+	switch {
+	case !op.Capped || op.Kind == ReleaseEarmark || op.Kind == ReturnEarmark: // whose reference costs nothing
+	case op.Hint != 0:
 		dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(append(dst, tagHinted), op.Hint), op.MaxFee)
-	} else if op.Capped {
+	default:
 		dst = binary.AppendUvarint(append(dst, tagCapped), op.MaxFee)
 	}
 	dst = append(appendWide(dst, op), op.tag(more))

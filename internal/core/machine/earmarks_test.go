@@ -43,15 +43,15 @@ func runEarmarks(t *testing.T, seed uint64, frames int, seen map[string]bool) {
 	}
 	_, did := x.replay(t)
 	m := requireModelAgrees(t, setup, x)
-	var kept []model.Earmark
+	kept := []*model.Earmark{}
 	for number := c.OldestReference(); number < c.NextReference(); number++ {
 		if e := c.EarmarkNumbered(number); e != nil {
-			kept = append(kept, model.Earmark{
+			kept = append(kept, &model.Earmark{
 				Payer: e.Payer, Payee: e.Payee, Arbiter: uint64(uint32(e.Arbiter + 1)), Asset: e.Asset, Remaining: e.Remaining, Released: e.Released, LastBlock: e.LastBlock,
 			})
 		}
 	}
-	require.Equal(t, m.Earmarks(), kept)
+	require.Equal(t, append(kept[:0:0], m.Earmarks()...), kept)
 	for _, w := range did.Withdrawals {
 		totals[w.Asset] -= w.Amount
 	}

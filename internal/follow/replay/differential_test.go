@@ -266,6 +266,7 @@ func (c *hostileChain) judgeStatement(v history.View, account uint64) {
 	for asset := range uint16(c.setup.Assets) {
 		now.Amounts[asset], running[asset] = c.Balance(account, asset).Total(), exchange.NewView(c.opening).Balance(account, asset).Total()
 	}
+	earmarks := map[string]*api.Earmark{} // as their last lines left them
 	for from, more := uint64(0), true; more; {
 		page := must(v.Statement(now, from, 100+c.rng.IntN(2000)))
 		require.Equal(c.t, running, spread(page.Opening), "account %d", account)
@@ -273,9 +274,17 @@ func (c *hostileChain) judgeStatement(v history.View, account uint64) {
 			if running[line.Asset] += line.Credit - line.Debit; running[line.Asset] != line.Balance {
 				c.t.Fatalf("account %d: line %v does not follow", account, line)
 			}
+			if e := line.Earmark; e != nil {
+				earmarks[fmt.Sprint(e.Payer, " ", e.Reference)] = e
+			}
 		}
 		require.Equal(c.t, running, spread(page.Closing), "account %d", account)
 		from, more = page.Next, page.More
 	}
 	require.Equal(c.t, now.Amounts, running, "account %d", account)
+	for _, e := range c.Earmarks(account, 0) {
+		if e != nil {
+			require.Equal(c.t, history.DescribeEarmark(e, false).String(), earmarks[fmt.Sprint(e.Payer, " ", e.Reference)].String(), "account %d", account)
+		}
+	}
 }

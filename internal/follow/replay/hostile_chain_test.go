@@ -310,7 +310,7 @@ func (c *hostileChain) orders() map[exchange.Order]bool {
 	return all
 }
 
-// audit checks that money adds up, and that holds and books match the open orders.
+// audit checks that money adds up, and that holds and books match the open orders and earmarks.
 func (c *hostileChain) audit() {
 	type level struct{ market, side, price uint64 }
 	owned, ordered, listed := make([]uint64, c.setup.Assets), map[level]uint64{}, map[level]uint64{}
@@ -323,6 +323,11 @@ func (c *hostileChain) audit() {
 				held[m.Quote] += o.Lots * o.Price * m.Tick
 			} else {
 				held[m.Base] += o.Lots * m.Lot
+			}
+		}
+		for _, e := range c.Earmarks(number, 0) {
+			if e != nil && e.Payer == number {
+				held[e.Asset] += e.Remaining
 			}
 		}
 		for _, b := range account.Balances {

@@ -138,6 +138,9 @@ func (g *hostile) public() (key [32]byte) {
 }
 
 func (g *hostile) op(account uint64, modern bool) frame.Op {
+	if g.Edition() >= frame.EarmarksEdition && !g.deep && g.oneIn(4) {
+		return workload.Dealing{Random: g.rng, View: g.View, Height: g.height}.Earmarking(account)
+	}
 	if g.Edition() >= 2 && !g.deep && g.oneIn(4) {
 		op := workload.Dealing{Random: g.rng, View: g.View, PublicKey: g.public()}.Op(account)
 		if g.oneIn(10) {
@@ -226,7 +229,7 @@ func (g *hostile) shareDesk(ops []frame.Op) {
 	market, asset := uint16(g.rng.IntN(len(g.setup.Markets))), uint16(g.rng.IntN(g.setup.Assets))
 	for i := range ops {
 		op := &ops[i]
-		op.Market, op.Asset, op.Reference, op.Aliases = market, asset, frame.Reference{}, frame.Aliases{}
+		op.Market, op.Asset, op.Reference, op.Aliases, op.Capped = market, asset, frame.Reference{}, frame.Aliases{}, false
 		if ops[0].Kind == frame.Transfer {
 			op.Kind = frame.Transfer
 		} else if !slices.Contains([]frame.OpKind{frame.PlaceOrder, frame.Replace, frame.CancelAll, frame.RemoveEnded}, op.Kind) {

@@ -25,9 +25,15 @@ func TestAWitnessHasJustTheCellsThatTheGuestUses(t *testing.T) { // GM800
 	population := workload.NewPopulation(1, 6000)
 	for _, attack := range attacks.Attacks() {
 		for _, tricks := range []attacks.Tricks{{ForgedEvery: 2, Decoys: true}, {ForgedEvery: 2, Turns: 512}} {
+			if attack.NeedsEdition4() && tricks.Turns > 0 {
+				continue
+			}
 			t.Run(fmt.Sprint(attack, tricks.Turns), func(t *testing.T) {
 				t.Parallel()
 				setup, store := workload.Setup(), state.New()
+				if attack.NeedsEdition4() {
+					setup.Edition = max(setup.Edition, frame.EarmarksEdition)
+				}
 				setup.Room, setup.ReferenceRoom = exchange.Room{NewKeys: 1 << 12, Orders: 1 << 12, CrowdFee: 100, Outbox: 1 << 12}, 1<<12
 				if tricks.Turns > 0 {
 					setup.Width = 4

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/api/apiconnect"
+	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/sys/clock"
 	"github.com/tidewell/quayside/internal/sys/net/serve"
 )
@@ -138,6 +139,12 @@ func (o *observer) read(ctx context.Context, random *rand.Rand, address string) 
 		answer, _ = Ask(ctx, o.Recorder, c, v.GetTransaction, &api.GetTransactionRequest{By: &api.GetTransactionRequest_KeySequence{KeySequence: by}, AtLeast: atLeast})
 	case 7:
 		_, _ = Ask(ctx, o.Recorder, c, v.ListBatches, &api.ListBatchesRequest{Limit: 24, AtLeast: atLeast})
+	case 8:
+		if g.Setup().Edition >= frame.EarmarksEdition { // so no node is of a release that lacks the call
+			answer, _ = Ask(ctx, o.Recorder, c, v.ListEarmarks, &api.ListEarmarksRequest{Account: account, Limit: 20, AtLeast: atLeast})
+			break
+		}
+		fallthrough
 	default:
 		answer, _ = Ask(ctx, o.Recorder, c, v.GetAccount, &api.GetAccountRequest{Account: account, AtLeast: atLeast})
 	}

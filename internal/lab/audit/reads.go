@@ -44,6 +44,8 @@ func (j *judge) fault(c Call) string {
 		return cmp.Or(j.faultInLevels(market, false, got.GetBids(), got), j.faultInLevels(market, true, got.GetAsks(), got))
 	case *api.GetStatementResponse:
 		return j.faultInStatement(as[*api.GetStatementRequest](c.Request).GetAccount(), got)
+	case *api.ListEarmarksResponse:
+		return j.faultInEarmarks(as[*api.ListEarmarksRequest](c.Request).GetAccount(), got)
 	case *api.FindKeysResponse:
 		return j.faultInFoundKeys(as[*api.FindKeysRequest](c.Request), got)
 	case *api.ListTradesResponse:
@@ -182,6 +184,26 @@ func (j *judge) faultInStatement(account uint64, got *api.GetStatementResponse) 
 		want = append(want, &api.AssetAmount{Asset: b.Asset, Amount: b.Available + b.Held})
 	}
 	return differ(got.GetClosing(), want)
+}
+
+// faultInEarmarks takes a first page, with no filter.
+func (j *judge) faultInEarmarks(account uint64, got *api.ListEarmarksResponse) string {
+	var shown, want []*api.Earmark
+	for _, e := range got.GetEarmarks() {
+		shown = append(shown, &api.Earmark{
+			Payer: e.Payer, Payee: e.Payee, Arbiter: e.Arbiter, Asset: e.Asset, Remaining: e.Remaining, Released: e.Released, LastBlock: e.LastBlock,
+		})
+	}
+	for _, e := range slices.Backward(j.exchange.Earmarks()) {
+		if got.GetNext() != 0 && len(want) == len(shown) || e.Payer != account && e.Payee != account && e.Arbiter != account+1 {
+			continue
+		}
+		want = append(want, &api.Earmark{Payer: e.Payer, Payee: e.Payee, Asset: uint32(e.Asset), Remaining: e.Remaining, Released: e.Released, LastBlock: e.LastBlock})
+		if e.Arbiter != 0 {
+			want[len(want)-1].Arbiter = new(e.Arbiter - 1)
+		}
+	}
+	return differ(shown, want)
 }
 
 func (j *judge) faultInEscrow(got *api.GetEscrowResponse) string {

@@ -42,6 +42,7 @@ type signer struct {
 	key     uint64
 	next    uint64
 	height  uint64 // a recent block, or 0 before edition 2
+	edition uint32 // in force at that block
 	waiting [][]byte
 	former  []uint64 // its earlier keys
 	revoked bool     // a sequencer has said so of key
@@ -206,8 +207,22 @@ func (s *signer) oddOp() frame.Op {
 		frame.Transfer, frame.Transfer, frame.CancelAll, frame.Withdraw, frame.OpenAccount, frame.AddKey, frame.RevokeKey,
 	}
 	op.Kind = kinds[n(uint64(len(kinds)))]
+	if s.edition >= frame.EarmarksEdition && n(6) == 0 {
+		return s.onEarmark(op)
+	}
 	if op.Kind == frame.PlaceOrder && s.height > 0 {
 		return s.withOptions(op)
+	}
+	return op
+}
+
+// onEarmark makes, releases or returns one. Their references and amounts are few, so that guesses find them, and many run out.
+func (s *signer) onEarmark(op frame.Op) frame.Op {
+	n := s.random.Uint64N
+	op.Kind = [...]frame.OpKind{frame.Earmark, frame.ReleaseEarmark, frame.ReleaseEarmark, frame.ReturnEarmark}[n(4)]
+	op.Reference, op.Amount, op.Lots = frame.NewReference(fmt.Sprint("load ", s.height/8-n(2))), s.edge(1), 1+n(2)
+	if op.Kind == frame.Earmark {
+		op.Amount, op.Lots, op.LastBlock = s.edge(2), s.edge(n(users+1)), s.height+n(30)
 	}
 	return op
 }
@@ -231,7 +246,7 @@ func (s *signer) learnHeight(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, userPace)
 	defer cancel()
 	if found, _ := s.client.References(ctx, 0, nil); found.GetRulesEdition() >= frame.OperatorEdition {
-		s.height = found.Position.Height
+		s.height, s.edition = found.Position.Height, found.RulesEdition
 	}
 }
 

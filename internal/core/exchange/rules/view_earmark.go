@@ -7,6 +7,7 @@ import (
 
 	. "github.com/tidewell/quayside/internal/core/exchange/events"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/state"
 )
 
 // Earmark is money that was set aside. Its Amount is Remaining, Released and Returned together.
@@ -50,6 +51,25 @@ func (v View) EarmarkNumbered(number uint64) *Earmark {
 		return nil
 	}
 	return v.earmarkAt(t.referenceAt(number))
+}
+
+// RunOut is [View.EarmarkNumbered] for one that holds money, and that anybody may return at a height. It is quick for any other.
+func (v View) RunOut(number, height uint64) *Earmark {
+	t := read[terms](v, termsIndex)
+	at := t.referenceAt(number)
+	c := read[referenceCell](v, at.in(referenceRegion))
+	if c.use != forEarmark || !t.hasRunOut(c.lastBlock, height) || read[earmarkCell](v, t.after(at).in(referenceRegion)).remaining() == 0 {
+		return nil
+	}
+	return v.EarmarkNumbered(number)
+}
+
+// HasHadEarmarks reports whether any account has ever made one.
+func (v View) HasHadEarmarks() bool {
+	for range v.store.Written(state.Extent{First: state.Index(headsRegion), End: state.Index(headsRegion + EarmarkHeadCells)}) {
+		return true
+	}
+	return false
 }
 
 // OldestReference returns the number of the first that is remembered.

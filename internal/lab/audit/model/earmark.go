@@ -23,14 +23,7 @@ type Earmark struct {
 }
 
 // Earmarks returns those that are remembered, oldest first.
-func (x *Exchange) Earmarks() (all []Earmark) {
-	for _, used := range x.remembered {
-		if e := x.earmarks[used.referenceName]; e != nil {
-			all = append(all, *e)
-		}
-	}
-	return all
-}
+func (x *Exchange) Earmarks() []*Earmark { return x.earmarked }
 
 // earmark leaves in the flags those that a transfer with the same reference would have.
 func (r *reader) earmark(o *op) {
@@ -73,6 +66,7 @@ func (x *Exchange) earmark(payer uint64, o *op) string {
 
 func (x *Exchange) keepEarmark(name referenceName, o *op) {
 	x.earmarks[name] = &Earmark{Payer: name.account, Payee: o.target, Arbiter: o.owner, Asset: o.asset, Remaining: o.amount, LastBlock: o.until}
+	x.earmarked = append(x.earmarked, x.earmarks[name])
 	x.hold(x.earmarks[name], o.amount)
 	x.remembered = append(x.remembered, usedReference{}) // its second place
 	x.aliases.payments++

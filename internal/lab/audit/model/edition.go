@@ -180,7 +180,7 @@ func (x *Exchange) forgetReferences(today uint64) (freed uint64) {
 		if e := x.earmarks[name]; e != nil && e.Remaining > 0 {
 			break
 		} else if e != nil {
-			x.remembered, freed = x.remembered[1:], freed+1
+			x.remembered, x.earmarked, freed = x.remembered[1:], x.earmarked[1:], freed+1
 		}
 		delete(x.references, name)
 		delete(x.earmarks, name)

@@ -123,6 +123,7 @@ type Exchange struct {
 	height, tradesFrom uint64
 	references         map[referenceName]payment
 	earmarks           map[referenceName]*Earmark
+	earmarked          []*Earmark      // oldest first
 	remembered         []usedReference // oldest first
 	aliases            aliasBook
 	recent             map[recentRow][]recentPayment // oldest first

@@ -17,18 +17,19 @@ import (
 // runner is the one goroutine that runs the rules, and so what limits a leader. It does only what needs the state:
 // it runs drafts that others have decoded, the inbox's items and the operator's own transactions.
 type runner struct {
-	timer   *stage.Timer
-	view    *posted.View
-	replica *backlog.Replica
-	pen     *preview.Pen
-	log     *slog.Logger
-	head    *posted.Head
-	seen    *posted.Head // the last that it has acted on
-	inbox   uint64       // the last marker
-	stamper stamper
-	outage  outage
-	sweeper sweeper
-	writes  []func(*builder) // of the batch in progress
+	timer    *stage.Timer
+	view     *posted.View
+	replica  *backlog.Replica
+	pen      *preview.Pen
+	log      *slog.Logger
+	head     *posted.Head
+	seen     *posted.Head // the last that it has acted on
+	inbox    uint64       // the last marker
+	stamper  stamper
+	outage   outage
+	sweeper  sweeper
+	returner returner
+	writes   []func(*builder) // of the batch in progress
 }
 
 func newRunner(o *Options, pen *preview.Pen) *runner {
@@ -71,6 +72,7 @@ func (r *runner) runBatch(next *batch) {
 	if r.head != r.seen {
 		r.seen = r.head
 		r.sweeper.newBlock(r.head.Room.Block.Work)
+		r.returner.newBlock(r.head.Room.Block.Work)
 		r.mark(now)
 	}
 	tends := next.open && r.pen.TakesOwn()
@@ -84,6 +86,9 @@ func (r *runner) runBatch(next *batch) {
 		if tends {
 			r.sweep()
 		}
+	}
+	if tends {
+		r.returnEarmarks() // behind any release of this batch
 	}
 	next.writes, r.writes = r.writes, nil
 }

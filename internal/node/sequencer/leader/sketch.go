@@ -60,7 +60,7 @@ func worstWork(tx *frame.Tx) uint32 {
 		switch {
 		case op.Places() && op.TimeInForce == frame.PostOnly:
 			work += exchange.FillWork
-		case op.Kind != frame.Transfer && op.Kind != frame.Cancel && op.Kind != frame.Withdraw && op.Kind != frame.OpenAccount:
+		case op.Kind != frame.Transfer && op.Kind != frame.Cancel && op.Kind != frame.Withdraw && op.Kind != frame.OpenAccount && !op.Kind.IsOnEarmark():
 			return frame.TxWork
 		}
 	}
