@@ -77,6 +77,9 @@ func (x *Exchange) hold(e *Earmark, amount uint64) {
 	b := x.balance(e.Payer, e.Asset)
 	b.Available, b.Held = b.Available-amount, b.Held+amount
 	x.changed(e.Payer)
+	if x.changed(e.Payee); e.Arbiter != 0 {
+		x.changed(e.Arbiter - 1)
+	}
 }
 
 func (x *Exchange) releaseEarmark(signer uint64, o *op) string {

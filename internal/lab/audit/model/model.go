@@ -103,7 +103,7 @@ type Exchange struct {
 	Lost bool
 	// Crowded counts how often each limit of room had an effect.
 	Crowded Crowded
-	// Changed is called with each account whose money changes. It may be nil.
+	// Changed is called with each account whose money or earmarks change. It may be nil.
 	Changed func(account uint64)
 
 	terms                      Terms
