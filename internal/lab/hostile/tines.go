@@ -192,7 +192,7 @@ func (o *Operator) pick(taker uint64, number, lots int) tx {
 	return tx{taker, []frame.Op{op}, counted{fills: lots}}
 }
 
-// reapTx has every maker offer, and then buys it all. Three takers fill a frame.
+// reapTx has every maker offer, and then buys it all. Three takers fill a frame of edition 4.
 func (o *Operator) reapTx() tx {
 	const most = (frame.SafeFrameWork/3 - exchange.OrderWork) / exchange.FillPrice
 	for {

@@ -8,7 +8,7 @@ import "github.com/tidewell/quayside/internal/core/frame"
 // which only pays with no reference, and places and removes orders, all in founding assets and the first founding markets.
 //
 // Say Ann's transaction has one order, which meets one other. It uses 12 units of its allowance, as ever. Its frame keeps 4 for it and
-// 3 as its extra, and declares that less the order's rebate, so 5. No price passes the work that it stands for. So a frame that declares
+// 4 as its extra, and declares that less the order's rebate, so 6. No price passes the work that it stands for. So a frame that declares
 // its work in full, as a forced one does and one from before the upgrade, can pay for all that it could before.
 //
 // A signer's cold key and account have no price here. The block's cap on signatures bounds those.
@@ -25,8 +25,8 @@ const (
 	ReplacePrice = 104
 
 	// These are counted as it runs, and are in whole units. They count towards [frame.SafeFrameWork], so each must also cover its instructions.
-	FillPrice    = 3 // for meeting an order, or looking at one
-	RemovalPrice = 2 // for each order of a cancel-all
+	FillPrice    = 4 // for meeting an order, or looking at one
+	RemovalPrice = 3 // for each order of a cancel-all
 	FarPrice     = 2 // for resting at a price that is new, or not near the best
 	// An order that rests pays these for its removal too, since a cancel's price cannot depend on the state. They use no work.
 	DeepPrice    = 1 // if more than ShallowForks are on the way to its name

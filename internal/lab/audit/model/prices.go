@@ -13,8 +13,8 @@ const (
 	sixteenths    = 16
 	mostRebate    = 1024 * sixteenths
 
-	meetingPrice = 3
-	removalPrice = 2
+	meetingPrice = 4
+	removalPrice = 3
 	farPrice     = 2
 	deepPrice    = 1
 	grantedPrice = 1
