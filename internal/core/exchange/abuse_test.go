@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/state"
 )
 
 // Nobody can be charged for a first balance of an asset, since a fill or a deposit makes one too. So the bound on the state allows for all.
@@ -61,12 +62,30 @@ func TestAStolenTradingKeyCannotEmptyItsAccount(t *testing.T) {
 	}
 }
 
+const controlCells = state.Index(5<<state.RegionBits + 3<<32)
+
+// So they grow with added keys, and not with accounts.
+func TestAnAccountWithOneKeyGetsNoCellOfSpendingControls(t *testing.T) {
+	x := open(t)
+	for key := range uint64(4) {
+		for _, kind := range []frame.OpKind{frame.Approve, frame.UseApproval, frame.Guard, frame.Unguard} {
+			require.Len(t, x.do(1, frame.Op{Kind: kind, Key: key, Amount: 1, LastBlock: 100, PublicKey: goodKey()}), 1)
+		}
+	}
+	for key := range state.Index(x.KeyCount()) {
+		require.Zero(t, *x.host.State.Get(controlCells + key))
+	}
+	require.NotZero(t, *openGuarded(t).host.State.Get(controlCells + 1))
+}
+
 func TestTheWorstStateAllowsForEveryRegionThatGrowsWithAccounts(t *testing.T) {
 	cells := func(accounts int) (reachable, worst uint64) {
 		x := openWith(t, testSetup, slices.Repeat([][]exchange.Holding{{{Amount: funds}}}, accounts)...)
 		x.lanes(1)
 		for _, extent := range x.Extents() {
-			reachable += uint64(extent.End - extent.First)
+			if extent.First != controlCells {
+				reachable += uint64(extent.End - extent.First)
+			}
 		}
 		g := genesis.Genesis{ReferenceRoom: 1, Opening: genesis.Opening{Accounts: uint64(accounts)}} // with no assets, so that balances hide nothing
 		return reachable, g.WorstCells(exchange.Room{})
