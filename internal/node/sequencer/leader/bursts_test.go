@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -24,9 +25,10 @@ func TestBurstsThroughSeveralGatesLeaveRoomForAModestUser(t *testing.T) {
 		return frame.Sign(population.PrivateKey(key), g.ID(), frame.DomainSequenced, key, sequence, ops)
 	}
 	block, cancels := r.leader.view.Room().Block, slices.Repeat([]frame.Op{{Kind: frame.Cancel}}, frame.MaxOps)
+	const cancelPrice = 2
 	var burst [][]byte
 	for key := range uint64(3) {
-		for sequence := range 2 * block.Work / (frame.MaxOps * exchange.CancelWork) {
+		for sequence := range 2 * block.Work / (frame.MaxOps * cancelPrice) {
 			burst = append(burst, sign(key, sequence, cancels...))
 		}
 	}
@@ -89,59 +91,54 @@ func asks(firstID, count uint32) (ops []frame.Op) {
 	return ops
 }
 
-func TestAStrangersOrderThatExpiresStarvesNoCancelAll(t *testing.T) { // SQ113
+// whileOneExpires has a maker's orders rest, posted or not. It gives send a last block that passes unforeseen, before what it
+// sends is posted. With the clock that takes a stall. None of the orders may be left.
+func whileOneExpires(t *testing.T, send func(t *testing.T, r *rig, sign signFunc, lastBlock uint64)) {
 	t.Parallel()
-	cancelBehindASweepThatExpires(t, true)
-}
-
-func TestAStrangersOrderThatExpiresStarvesNoCancelAllOfOrdersThatAreNotPostedYet(t *testing.T) {
-	t.Parallel()
-	cancelBehindASweepThatExpires(t, false)
-}
-
-func cancelBehindASweepThatExpires(t *testing.T, quotesPosted bool) {
-	const maker, stranger = 1, 2
-	r, sign := doubtRig(t, exchange.Edition, 1024)
-	quotes := sign(maker, 0, 0, asks(0, 200)...)
-	if quotesPosted {
-		r.post(t, quotes)
+	for edition, life := range map[int]int{lastWithoutClock: 2, exchange.Edition: 10} {
+		for _, posted := range []bool{true, false} {
+			t.Run(fmt.Sprint("edition ", edition, ", orders posted: ", posted), func(t *testing.T) {
+				t.Parallel()
+				r, sign := doubtRig(t, edition, 1024)
+				quotes := sign(quoter, 0, 0, asks(0, 200)...)
+				if posted {
+					r.post(t, quotes)
+				}
+				r.inOneBlock(t, life, func(height uint64) {
+					r.accept(t, quotes)
+					send(t, r, sign, height+uint64(life))
+				})
+				r.leader.view.Read(func(posted exchange.View) {
+					account, _ := posted.Account(quoter)
+					require.Zero(t, account.OpenOrders, "the cancel-all has left orders")
+				})
+			})
+		}
 	}
-	r.inOneBlock(t, 2, func(height uint64) {
-		r.accept(t, quotes, sign(stranger, 0, height+2, frame.Op{Kind: frame.PlaceOrder, TimeInForce: frame.ImmediateOrCancel, Price: 100, Lots: 200}))
-		require.Eventually(t, func() bool { return len(r.leader.replica.Log().Chunks) > 0 }, time.Minute, time.Millisecond) // or they would share its work
-		r.order(t, sign(maker, 1, 0, frame.Op{Kind: frame.CancelAll}))
-	})
-	r.leader.view.Read(func(posted exchange.View) {
-		account, _ := posted.Account(maker)
-		require.Zero(t, account.OpenOrders, "the cancel-all has left orders")
+}
+
+// awaitAllCut keeps what follows from sharing the work of what is accepted.
+func (r *rig) awaitAllCut(t *testing.T) {
+	require.Eventually(t, func() bool {
+		log := r.leader.replica.Log()
+		return len(log.Chunks) > 0 && log.PostedThrough(log.Chunks[len(log.Chunks)-1].Link) == log.Tickets
+	}, time.Minute, time.Millisecond)
+}
+
+func TestAStrangersOrderThatExpiresStarvesNoCancelAll(t *testing.T) { // SQ113
+	whileOneExpires(t, func(t *testing.T, r *rig, sign signFunc, lastBlock uint64) {
+		r.accept(t, sign(stranger, 0, lastBlock, frame.Op{Kind: frame.PlaceOrder, TimeInForce: frame.ImmediateOrCancel, Price: 100, Lots: 200}))
+		r.awaitAllCut(t)
+		r.order(t, sign(quoter, 1, 0, frame.Op{Kind: frame.CancelAll}))
 	})
 }
 
 func TestACancelAllThatExpiresStarvesNoLaterOne(t *testing.T) { // SQ522
-	t.Parallel()
-	const maker = 1
-	for name, quotesPosted := range map[string]bool{"posted orders": true, "unposted orders": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r, sign := doubtRig(t, exchange.Edition, 1024)
-			quotes := sign(maker, 0, 0, asks(0, 200)...)
-			if quotesPosted {
-				r.post(t, quotes)
-			}
-			r.inOneBlock(t, 2, func(height uint64) {
-				r.accept(t, quotes, sign(maker, 1, height+2, frame.Op{Kind: frame.CancelAll}))
-				require.Eventually(t, func() bool { // or they would share its work
-					log := r.leader.replica.Log()
-					return len(log.Chunks) > 0 && log.PostedThrough(log.Chunks[len(log.Chunks)-1].Link) == log.Tickets
-				}, time.Minute, time.Millisecond)
-				r.order(t, sign(maker, 2, height+30, frame.Op{Kind: frame.CancelAll}))
-			})
-			r.leader.view.Read(func(posted exchange.View) {
-				account, _ := posted.Account(maker)
-				require.Zero(t, account.OpenOrders, "the cancel-all has left orders")
-			})
-		})
-	}
+	whileOneExpires(t, func(t *testing.T, r *rig, sign signFunc, lastBlock uint64) {
+		r.accept(t, sign(quoter, 1, lastBlock, frame.Op{Kind: frame.CancelAll}))
+		r.awaitAllCut(t)
+		r.order(t, sign(quoter, 2, lastBlock+28, frame.Op{Kind: frame.CancelAll}))
+	})
 }
 
 func TestRepeatedCancelAllsDeclareWorkForEachOrderOnce(t *testing.T) { // SQ113

@@ -11,7 +11,7 @@ type sketch struct {
 	answer    *job.Answer
 	hash      uint64 // see [tickets.hash]
 	lastBlock uint64
-	// The work that its bytes show, and the most that it can take.
+	// The price that its bytes show, and the most work that it can take.
 	fixed, worst       uint16
 	places             bool // it has an order or a replacement
 	trades, cancelsAll bool
@@ -29,14 +29,14 @@ type sketched struct {
 	sketches []sketch
 }
 
-func sketchAll(j *job.Job, tickets *tickets) sketched {
+func sketchAll(j *job.Job, tickets *tickets, prices exchange.Prices) sketched {
 	sketches := make([]sketch, len(j.Txs))
 	for i := range j.Txs {
 		if tx := &j.Txs[i]; len(tx.Bytes) > 0 {
 			parsed := parse(tx)
 			sketches[i] = sketch{
 				answer: &j.Answers[i], hash: tickets.hash(tx.Posted()), lastBlock: parsed.LastBlock,
-				fixed: uint16(exchange.FixedWork(&parsed.Entry)), worst: uint16(worstWork(&parsed)),
+				fixed: uint16(exchange.FixedWork(&parsed.Entry) - prices.Rebate(&parsed.Entry)/exchange.Parts), worst: uint16(worstWork(&parsed)),
 				places: parsed.Orders+parsed.Replacements > 0, trades: trades(&parsed.Entry), ends: parsed.Revocations+parsed.Grants > 0,
 				cancelsAll: parsed.CancelAlls > 0, dated: parsed.Expiring > 0 || parsed.Desk == frame.NoDesk, cancels: job.OnlyCancels(&parsed.Entry),
 			}

@@ -90,7 +90,8 @@ func (pen *Pen) Ready(t *Trial) {
 // Try runs the next of a trial's frames, and returns its size but for what the builder adds.
 func (pen *Pen) Try(t *Trial, stamp backlog.Stamp) backlog.Size {
 	f, first, tags := &t.Decoded[len(t.Stamps)], len(t.Record.Txs), tagsOf(stamp)
-	if head := pen.p.view.Head(); !stamp.IsSet() {
+	head := pen.p.view.Head()
+	if !stamp.IsSet() {
 		tags = posted.Tags{Height: head.Height + 1, Paid: head.Paid, First: first == 0}
 	}
 	txs := t.Txs[first:][:len(f.Entries)]
@@ -99,7 +100,9 @@ func (pen *Pen) Try(t *Trial, stamp backlog.Stamp) backlog.Size {
 	t.Stamps = append(t.Stamps, stamp)
 	size := backlog.Size{Frames: 1, Signatures: len(txs)}
 	for i := 0; stamp.IsSet() && i < len(txs); i++ {
-		size.Bytes, size.Work = size.Bytes+len(txs[i].Body)+frame.PointSize, size.Work+uint64(t.Record.Txs[first+i].Work)
+		work := t.Record.Txs[first+i].Work
+		work -= min(work, head.Prices.Rebate(&txs[i].Entry)/exchange.Parts)
+		size.Bytes, size.Work = size.Bytes+len(txs[i].Body)+frame.PointSize, size.Work+uint64(work)
 	}
 	return size
 }
