@@ -44,8 +44,8 @@ func setEdition(g *genesis.Genesis, edition uint64) error {
 	if !g.Devnet {
 		return errors.New("only a devnet can choose its edition of the rules")
 	}
-	if edition != exchange.Edition && edition != exchange.Draft {
-		return fmt.Errorf("a new devnet has edition %d of the rules, or the draft of edition %d, and not %d", exchange.Edition, exchange.Draft, edition)
+	if edition < exchange.Edition-1 || edition > exchange.Draft { // the one before is for rehearsing an upgrade
+		return fmt.Errorf("a new devnet has edition %d or %d of the rules, or the draft of edition %d, and not %d", exchange.Edition-1, exchange.Edition, exchange.Draft, edition)
 	}
 	g.Image = machine.OfEdition(uint32(edition)).Hash()
 	return nil
