@@ -19,22 +19,22 @@ import (
 )
 
 // Trade goes on through the upgrade's hold, in which chunks have no stamps, and past its end.
-func TestADevnetIsUpgradedToTheDraftAndGetsItsClock(t *testing.T) {
+func TestAChainOfEdition3IsUpgradedAndGetsItsClock(t *testing.T) {
 	t.Parallel()
-	w := smallChain(t, exchange.Edition)
-	w.run(t, 0, "decree upgrade upgrade.json --draft")
+	w := smallChain(t, 3)
+	w.run(t, 0, "decree upgrade upgrade.json")
 	w.run(t, 0, "decree vote upgrade.json --home "+w.cluster.Of(deploy.Ledger)[0].Home)
 	w.run(t, 0, "decree send upgrade.json")
 
 	up := must(ledgerclient.New(w.Genesis(), w.cluster.Ledger))(t)
-	payer, draft := w.signer(t, maker), machine.Draft().Hash()
+	payer, image := w.signer(t, maker), machine.OfEdition(4).Hash()
 	// Only a clock that is ahead of the ledger expires a payment by its last block.
 	for ahead := false; !ahead; time.Sleep(devnettest.BlockTime) {
 		cursors := must(up.Cursors(w.ctx))(t)
 		lastBlock := cursors.Height + 2
 		tx, err := must(payer.SendBy(w.ctx, lastBlock, client.Transfer(carrier, usd, 1)))(t).Outcome(w.ctx)
 		if err == nil && tx.Operations[0].Outcome == "expired" && tx.Height <= lastBlock {
-			require.Equal(t, draft[:], cursors.Image)
+			require.Equal(t, image[:], cursors.Image)
 			ahead = true
 		}
 	}
@@ -47,7 +47,7 @@ func TestADevnetIsUpgradedToTheDraftAndGetsItsClock(t *testing.T) {
 // Blocks are long, since a leader whose last one is two block times old gives no outcomes.
 func TestAReceiptHasItsOutcomesAndFillsThroughAGateway(t *testing.T) {
 	t.Parallel()
-	w := chainWith(t, exchange.Draft, 10, func(o *devnet.Options) { o.Gateways, o.Genesis.BlockMillis = 1, 1000 })
+	w := chainWith(t, exchange.Edition, 10, func(o *devnet.Options) { o.Gateways, o.Genesis.BlockMillis = 1, 1000 })
 	for told := false; !told; {
 		told = strings.Contains(w.run(t, 0, "transfer --key 3.key --to 5 1 USD"), "The sequencers say: ok, with 0 fills.")
 	}

@@ -20,7 +20,6 @@ import (
 	"github.com/tidewell/quayside/client"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
@@ -29,12 +28,11 @@ import (
 
 var planCode = regexp.MustCompile(`--code ([0-9a-f]{32})`)
 
-// treasury is a chain of the draft, on which account 3 has followed docs/users/spending-controls.md. It returns what that printed.
+// treasury is a chain on which account 3 has followed docs/users/spending-controls.md. It returns what that printed.
 func treasury(t *testing.T) (w *world, transcript string) {
-	w = chainWith(t, exchange.Draft, 1000, func(o *devnet.Options) {
+	w = chainWith(t, exchange.Edition, 1000, func(o *devnet.Options) {
 		if *full {
 			o.Genesis = devnet.Sample(2 * time.Second)
-			o.Genesis.Image = machine.Draft().Hash()
 		}
 	})
 	check(t, keyfile.Write(filepath.Join(w.dir, "ann.key"), keyOf(house)))
@@ -325,7 +323,7 @@ func TestOneApprovalCoversAFileOfAnySize(t *testing.T) {
 func TestBeforeEdition4SpendingControlsAreRefusedByName(t *testing.T) {
 	t.Parallel()
 	withGateway := func(o *devnet.Options) { o.Gateways = 1 }
-	w, other := chainWith(t, frame.ControlsEdition-1, 10, withGateway), chainWith(t, exchange.Draft, 10, withGateway)
+	w, other := chainWith(t, frame.ControlsEdition-1, 10, withGateway), chainWith(t, exchange.Edition, 10, withGateway)
 	const refusal = "paying keys, approvals and guards need edition 4, and it has edition 3"
 	require.Contains(t, w.shell(t, 3, "quayside key add --key 3.key --pay '5 USD' "+w.public(t, "1")), refusal)
 	w.run(t, 3, "transfer --key 3.key --to 2 1 USD --propose a.plan", refusal)

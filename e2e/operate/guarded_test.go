@@ -19,7 +19,7 @@ func (s *site) approve(key, plan string) {
 // One company is guarded only in the lost blocks. The other was guarded before, has an open approval, and replaces a stolen owner in them.
 func TestARestoreIsNoWayRoundAGuard(t *testing.T) {
 	devnettest.Parallel(t)
-	s := foundSplit(t, nil, 1, "edition=4")
+	s := foundSplit(t, nil, 1)
 	late, early := fmt.Sprint(s.newAccount("ann.key", "1000")), fmt.Sprint(s.newAccount("eve.key", "1000"))
 	bob, cy, fay := s.addKey("ann.key", "bob.key"), s.addKey("ann.key", "cy.key"), s.addKey("eve.key", "fay.key")
 	guard := func(sender, approverFile, approver, third string) {

@@ -15,7 +15,6 @@ import (
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/client"
-	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet/devnettest"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
@@ -52,7 +51,7 @@ func TestAChainOfEdition2OpensWholeAndKeepsItsListingsGrantsAndSales(t *testing.
 	c.check(err)
 	require.Equal(t, []any{true, addressOf("provider").String()}, []any{sold.Paid, sold.GetSale().GetBuyer()})
 
-	c.until("the new rules are in force", func(context.Context) bool { return c.references(0, "any").RulesEdition == exchange.Edition })
+	c.until("the new rules are in force", func(context.Context) bool { return c.references(0, "any").RulesEdition == 3 })
 	c.wantPaidOnce(binary)
 	c.wantOldOrdersTrade()
 	c.wantTheDesksTerms(2)

@@ -14,7 +14,7 @@ import (
 
 func TestAReplicaLetsAKeySignAfterAFirstFrameInItsOwnBlock(t *testing.T) {
 	population, cells, setup := workload.NewPopulation(1, 2), state.New(), workload.Setup()
-	setup.Edition = exchange.Draft
+	setup.Edition = exchange.Edition
 	_, err := exchange.Open(cells, setup, population.Opening())
 	require.NoError(t, err)
 	r := &Replica{Cores: 1}

@@ -13,9 +13,10 @@ import (
 	"github.com/tidewell/quayside/internal/lab/workload"
 )
 
-func openPopulation(tb testing.TB, p *workload.Population) *exchange.Host {
-	store := state.New()
-	_, err := exchange.Open(store, workload.Setup(), p.Opening())
+func openPopulation(tb testing.TB, p *workload.Population, edition uint32) *exchange.Host {
+	store, setup := state.New(), workload.Setup()
+	setup.Edition = edition
+	_, err := exchange.Open(store, setup, p.Opening())
 	require.NoError(tb, err)
 	return exchange.NewHost(store)
 }
@@ -46,6 +47,7 @@ func emulate(t *testing.T, h *exchange.Host, placed frame.Placed) (steps, work i
 	return int(end.Steps), work
 }
 
+// Later editions skip the fullest of these frames, and package machine holds them to their own ceilings.
 func TestWorkBoundsInstructions(t *testing.T) { // faults X3 and V7
 	// Checking and decoding a frame is not work, and is bounded by its size.
 	const byteInstructions, stepLimit = 220, 1 << 24
@@ -55,7 +57,7 @@ func TestWorkBoundsInstructions(t *testing.T) { // faults X3 and V7
 	for _, heavy := range p.HeavyFrames(frame.ChainID{}) {
 		t.Run(heavy.Name, func(t *testing.T) {
 			t.Parallel()
-			h := openPopulation(t, p)
+			h := openPopulation(t, p, lastUnpriced)
 			for _, placed := range heavy.Prepare {
 				h.Apply(placed, true)
 			}
@@ -77,7 +79,7 @@ func BenchmarkHeavyFrames(b *testing.B) {
 	p := workload.NewPopulation(1, 2)
 	for _, heavy := range p.HeavyFrames(frame.ChainID{}) {
 		b.Run(heavy.Name, func(b *testing.B) {
-			prepared := openPopulation(b, p)
+			prepared := openPopulation(b, p, lastUnpriced)
 			for _, placed := range heavy.Prepare {
 				prepared.Apply(placed, true)
 			}

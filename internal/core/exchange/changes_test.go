@@ -136,9 +136,11 @@ func TestEditionsComeOneAtATime(t *testing.T) {
 	refuses(upgradeTo(2, 0, frame.Changes{}))
 	x.upgrade(0)
 	refuses(upgradeTo(1, 0, frame.Changes{NextNumber: 1000}))
-	refuses(upgradeTo(3, 0, frame.Changes{}))
-	x.apply(upgradeTo(2, 0, frame.Changes{}))
-	require.EqualValues(t, 2, x.Edition())
-	x.change(frame.Changes{})
-	require.EqualValues(t, 3, x.Edition())
+	for edition := 2; edition <= exchange.Edition; edition++ {
+		if edition < exchange.Edition {
+			refuses(upgradeTo(edition+1, 0, frame.Changes{}))
+		}
+		x.apply(upgradeTo(edition, 0, frame.Changes{}))
+		require.EqualValues(t, edition, x.Edition())
+	}
 }

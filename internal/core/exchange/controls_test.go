@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/core/state"
 )
 
@@ -29,7 +30,7 @@ var unguard = frame.Op{Kind: frame.Unguard}
 
 func openCompany(t *testing.T) *company {
 	setup, rich := testSetup, []exchange.Holding{{Asset: usd, Amount: funds}, {Asset: credit, Amount: funds}}
-	setup.Edition, setup.ReferenceRoom = frame.ControlsEdition, 32
+	setup.Edition, setup.ReferenceRoom = exchange.Edition, 32
 	c := &company{venue: openWith(t, setup, rich, rich, rich), ann: 1}
 	c.height = 10
 	c.bob, c.cy = c.addKeys(bobs, 1), c.addKeys(cys, 1)
@@ -70,7 +71,7 @@ func (c *company) jointly(want exchange.Outcome, op frame.Op) {
 }
 
 func (c *company) change(changes frame.Changes) {
-	item := frame.UpgradeItem{Image: [32]byte{1}, DayBlocks: 1, ReferenceRoom: 1, Changes: changes} // an image that is not retired is the draft
+	item := frame.UpgradeItem{Image: machine.ImageHash(), DayBlocks: 1, ReferenceRoom: 1, Changes: changes}
 	c.apply(frame.Placed{Kind: frame.Upgrade, First: true, Bytes: item.Append(nil)})
 }
 

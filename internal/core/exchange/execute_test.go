@@ -47,14 +47,16 @@ func TestAForcedTransactionCannotVoidAnAcceptedOne(t *testing.T) {
 }
 
 func TestAFrameGetsNoMoreWorkThanItDeclares(t *testing.T) {
-	x := open(t)
-	x.expect(exchange.OK, 1, sell(1, 5, 1), sell(2, 5, 1))
-	outcomes := x.apply(sequenced(exchange.OrderWork+3*exchange.TransferWork,
-		x.next(2, buy(1, 5, 2), pay(0, usd, 1)), x.next(3, pay(0, usd, 1)), x.next(0, pay(1, usd, 1))))
-	require.Equal(t, []exchange.Outcome{exchange.CutShort, exchange.OK, exchange.OK, exchange.OK}, outcomes)
-	require.Empty(t, x.events(exchange.Filled))
-	key, _ := x.Key(0)
-	require.EqualValues(t, 1, key.NextSequence)
+	atEachPrices(t, func(t *testing.T, p prices) {
+		x := openOn(t, p.edition)
+		x.expect(exchange.OK, 1, sell(1, 5, 1), sell(2, 5, 1))
+		outcomes := x.apply(sequenced(p.order+3*p.transfer,
+			x.next(2, buy(1, 5, 2), pay(0, usd, 1)), x.next(3, pay(0, usd, 1)), x.next(0, pay(1, usd, 1))))
+		require.Equal(t, []exchange.Outcome{exchange.CutShort, exchange.OK, exchange.OK, exchange.OK}, outcomes)
+		require.Empty(t, x.events(exchange.Filled))
+		key, _ := x.Key(0)
+		require.EqualValues(t, 1, key.NextSequence)
+	})
 }
 
 func TestABadFrameIsSkippedWhole(t *testing.T) { // fault V4
@@ -108,7 +110,7 @@ func TestExecutionAllocatesNothing(t *testing.T) {
 	p := workload.NewPopulation(1, 100)
 	g, err := p.NewGenerator(workload.Config{Mix: workload.Exchange})
 	require.NoError(t, err)
-	h := openPopulation(t, p)
+	h := openPopulation(t, p, exchange.Edition)
 	const runs = 50
 	var frames [][]byte
 	for range runs + 1 {

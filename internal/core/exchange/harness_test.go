@@ -2,6 +2,7 @@ package exchange_test
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -56,9 +57,28 @@ func openWith(t require.TestingT, setup exchange.Setup, holdings ...[]exchange.H
 }
 
 // open returns an exchange of four accounts with funds of each asset.
-func open(tb testing.TB) *venue {
+func open(tb testing.TB) *venue { return openOn(tb, exchange.Edition) }
+
+func openOn(tb testing.TB, edition uint32) *venue {
+	setup := testSetup
+	setup.Edition = edition
 	rich := []exchange.Holding{{Asset: usd, Amount: funds}, {Asset: credit, Amount: funds}, {Asset: 2, Amount: funds}}
-	return openWith(tb, testSetup, rich, rich, rich, rich)
+	return openWith(tb, setup, rich, rich, rich, rich)
+}
+
+// lastUnpriced is the last edition whose frames declare their gas, and may have turns.
+const lastUnpriced = 3
+
+// prices are what a frame declares for each step of a plain transaction.
+type prices struct{ edition, transfer, order, fill, far uint32 }
+
+func atEachPrices(t *testing.T, test func(*testing.T, prices)) {
+	for _, p := range []prices{
+		{lastUnpriced, exchange.TransferWork, exchange.OrderWork, exchange.FillWork, exchange.FillWork},
+		{edition: exchange.Edition, transfer: 1, order: 2, fill: 3, far: 2},
+	} {
+		t.Run(fmt.Sprint("edition ", p.edition), func(t *testing.T) { test(t, p) })
+	}
 }
 
 func unsigned(key, sequence uint64, ops ...frame.Op) []byte {

@@ -104,7 +104,7 @@ func TestRevokedGrantsAllowNothingThoughTheyAreFromEdition2(t *testing.T) {
 	x.expect(exchange.OK, 1, limit, limit, in(1, limit), in(1, limit))
 	x.expect(exchange.OK, bot, buy(1, 100, 1), in(1, buy(1, 100, 1)))
 	require.Empty(t, x.do(1, frame.Op{Kind: frame.RevokeGrants, Key: bot}), "edition 2 cannot read it")
-	x.change(frame.Changes{})
+	x.apply(upgradeTo(3, 0, frame.Changes{}))
 	for _, market := range []uint16{0, 1, 0} {
 		x.expect(exchange.OK, 1, frame.Op{Kind: frame.RevokeGrants, Key: bot}, in(market, limit))
 		require.Empty(t, x.Orders(1, frame.AllMarkets))

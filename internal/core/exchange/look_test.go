@@ -30,16 +30,19 @@ func TestFillOrKillCountsOnlyWhatItCanTradeWith(t *testing.T) {
 }
 
 func TestFillOrKillNeverTradesAPartForWantOfWork(t *testing.T) {
-	const orders, needed = 100, exchange.OrderWork + 100*2*exchange.FillWork
-	x := open(t)
-	x.expect(exchange.OK, 1, many(orders, func(i uint32) frame.Op { return sell(i, 100+uint64(i/3), 1) })...)
-	for work := uint32(exchange.OrderWork); work < needed; work++ {
-		require.Equal(t, []exchange.Outcome{exchange.CutShort}, x.apply(sequenced(work, x.next(2, fok(buy(1, 200, orders))))))
-		require.Empty(t, x.log.Events)
-	}
-	require.Equal(t, []exchange.Outcome{exchange.OK}, x.apply(sequenced(needed, x.next(2, fok(buy(1, 200, orders))))))
-	require.Len(t, x.events(exchange.Filled), orders)
-	x.audit()
+	atEachPrices(t, func(t *testing.T, p prices) {
+		const orders = 100
+		needed := p.order + orders*2*p.fill
+		x := openOn(t, p.edition)
+		x.expect(exchange.OK, 1, many(orders, func(i uint32) frame.Op { return sell(i, 100+uint64(i/3), 1) })...)
+		for work := p.order; work < needed; work++ {
+			require.Equal(t, []exchange.Outcome{exchange.CutShort}, x.apply(sequenced(work, x.next(2, fok(buy(1, 200, orders))))))
+			require.Empty(t, x.log.Events)
+		}
+		require.Equal(t, []exchange.Outcome{exchange.OK}, x.apply(sequenced(needed, x.next(2, fok(buy(1, 200, orders))))))
+		require.Len(t, x.events(exchange.Filled), orders)
+		x.audit()
+	})
 }
 
 func TestAMarketOrderStaysWithinItsSlippageAndItsPrice(t *testing.T) {

@@ -29,7 +29,7 @@ func TestAnOpeningFileGivesTheSameState(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, written, read)
 		require.EqualValues(t, accounts, read.Accounts)
-		require.Equal(t, openPopulation(t, p).State.Root(), store.Root())
+		require.Equal(t, openPopulation(t, p, exchange.Edition).State.Root(), store.Root())
 		require.Equal(t, read.Totals, exchange.NewView(store).Totals())
 		require.Equal(t, workload.Setup(), exchange.NewView(store).Setup())
 		require.EqualValues(t, exchange.DefaultRoom().CrowdFee, exchange.NewView(store).CrowdFee())

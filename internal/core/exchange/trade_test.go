@@ -11,24 +11,26 @@ import (
 )
 
 func TestBestPriceThenOldestTradesAtTheRestingPrice(t *testing.T) {
-	x := open(t)
-	x.expect(exchange.OK, 1, in(1, sell(10, 101, 5)), in(1, sell(11, 100, 2)))
-	x.expect(exchange.OK, 2, in(1, sell(20, 100, 3)), in(1, sell(21, 103, 1)))
-	x.expect(exchange.OK, 3, in(1, buy(30, 102, 12)))
+	atEachPrices(t, func(t *testing.T, p prices) {
+		x := openOn(t, p.edition)
+		x.expect(exchange.OK, 1, in(1, sell(10, 101, 5)), in(1, sell(11, 100, 2)))
+		x.expect(exchange.OK, 2, in(1, sell(20, 100, 3)), in(1, sell(21, 103, 1)))
+		x.expect(exchange.OK, 3, in(1, buy(30, 102, 12)))
 
-	fill := func(maker uint64, id uint32, price, lots, left uint64) exchange.Event {
-		return exchange.Event{
-			Kind: exchange.Filled, Market: 1, Side: frame.Sell, Account: maker, OrderID: id,
-			Other: 3, OtherOrderID: 30, Price: price, Amount: lots, After: left,
+		fill := func(maker uint64, id uint32, price, lots, left uint64) exchange.Event {
+			return exchange.Event{
+				Kind: exchange.Filled, Market: 1, Side: frame.Sell, Account: maker, OrderID: id,
+				Other: 3, OtherOrderID: 30, Price: price, Amount: lots, After: left,
+			}
 		}
-	}
-	require.Equal(t, []exchange.Event{fill(1, 11, 100, 2, 3), fill(2, 20, 100, 3, 0), fill(1, 10, 101, 5, 0)}, x.events(exchange.Filled))
-	require.Equal(t, exchange.Balance{Asset: usd, Available: funds - 10_050 - 2040, Held: 2040}, x.Balance(3, usd))
-	require.Equal(t, exchange.Balance{Asset: 2, Available: funds + 10_000}, x.Balance(3, 2))
-	require.Equal(t, []exchange.Order{{Account: 3, Market: 1, ID: 30, Price: 102, Lots: 2, PlacedLots: 12}}, x.Orders(3, 1))
-	require.Equal(t, []exchange.Level{{Price: 103, Lots: 1, Orders: 1}}, x.Depth(1, frame.Sell, 10))
-	require.EqualValues(t, exchange.OrderWork+4*exchange.FillWork, x.log.Txs[0].Work, "three fills, and a new price")
-	x.audit()
+		require.Equal(t, []exchange.Event{fill(1, 11, 100, 2, 3), fill(2, 20, 100, 3, 0), fill(1, 10, 101, 5, 0)}, x.events(exchange.Filled))
+		require.Equal(t, exchange.Balance{Asset: usd, Available: funds - 10_050 - 2040, Held: 2040}, x.Balance(3, usd))
+		require.Equal(t, exchange.Balance{Asset: 2, Available: funds + 10_000}, x.Balance(3, 2))
+		require.Equal(t, []exchange.Order{{Account: 3, Market: 1, ID: 30, Price: 102, Lots: 2, PlacedLots: 12}}, x.Orders(3, 1))
+		require.Equal(t, []exchange.Level{{Price: 103, Lots: 1, Orders: 1}}, x.Depth(1, frame.Sell, 10))
+		require.EqualValues(t, exchange.OrderWork+3*p.fill+p.far, x.log.Txs[0].Work, "three fills, and a new price")
+		x.audit()
+	})
 }
 
 func TestOrdersThatAreTurnedDownChangeNothing(t *testing.T) {
@@ -98,46 +100,55 @@ func TestValuesAround64BitsAreExactOrRefused(t *testing.T) { // fault X2
 }
 
 func TestRestingCostsMoreAtANewOrFarPrice(t *testing.T) {
-	const best, cheap, dear = 5000, exchange.OrderWork, exchange.OrderWork + exchange.FillWork
-	for side, sign := range map[frame.Side]int{frame.Buy: -1, frame.Sell: 1} {
-		x := open(t)
-		for id, c := range []struct{ behind, work int }{
-			{0, dear}, {0, cheap}, {exchange.NearTicks, dear}, {exchange.NearTicks, cheap},
-			{exchange.NearTicks + 1, dear}, {exchange.NearTicks + 1, dear}, {-1, dear}, {exchange.NearTicks, dear},
-		} {
-			op := buy(uint32(id), uint64(best+sign*c.behind), 1)
-			op.Side = side
-			x.expect(exchange.OK, 1, op)
-			require.EqualValues(t, c.work, x.log.Txs[0].Work, "%v %+v", side, c)
+	atEachPrices(t, func(t *testing.T, p prices) {
+		const best, cheap = 5000, exchange.OrderWork
+		dear := cheap + int(p.far)
+		for side, sign := range map[frame.Side]int{frame.Buy: -1, frame.Sell: 1} {
+			x := openOn(t, p.edition)
+			for id, c := range []struct{ behind, work int }{
+				{0, dear}, {0, cheap}, {exchange.NearTicks, dear}, {exchange.NearTicks, cheap},
+				{exchange.NearTicks + 1, dear}, {exchange.NearTicks + 1, dear}, {-1, dear}, {exchange.NearTicks, dear},
+			} {
+				op := buy(uint32(id), uint64(best+sign*c.behind), 1)
+				op.Side = side
+				x.expect(exchange.OK, 1, op)
+				require.EqualValues(t, c.work, x.log.Txs[0].Work, "%v %+v", side, c)
+			}
 		}
-	}
 
-	x := open(t)
-	require.Equal(t, []exchange.Outcome{exchange.OutOfWork}, x.apply(sequenced(dear-1, x.next(1, sell(1, 100, 1)))))
-	require.Empty(t, x.log.Events)
-	x.expect(exchange.OK, 1, sell(1, 100, 1))
-	require.Equal(t, []exchange.Outcome{exchange.CutShort}, x.apply(sequenced(dear+exchange.FillWork-1, x.next(2, buy(1, 100, 2)))))
-	require.Len(t, x.events(exchange.Filled), 1)
-	require.Empty(t, x.Orders(2, frame.AllMarkets))
-	x.audit()
+		x := openOn(t, p.edition)
+		require.Equal(t, []exchange.Outcome{exchange.OutOfWork}, x.apply(sequenced(p.order+p.far-1, x.next(1, sell(1, 100, 1)))))
+		require.Empty(t, x.log.Events)
+		x.expect(exchange.OK, 1, sell(1, 100, 1))
+		require.Equal(t, []exchange.Outcome{exchange.CutShort}, x.apply(sequenced(p.order+p.fill+p.far-1, x.next(2, buy(1, 100, 2)))))
+		require.Len(t, x.events(exchange.Filled), 1)
+		require.Empty(t, x.Orders(2, frame.AllMarkets))
+		x.audit()
+	})
 }
 
 const maxFills = (frame.TxWork - exchange.OrderWork) / exchange.FillWork
 
 func TestDustCannotMakeASweepUnbounded(t *testing.T) { // fault X3
-	x := open(t)
-	for _, maker := range []uint64{1, 2} {
-		x.expect(exchange.OK, maker, many(50_000, func(i uint32) frame.Op { return sell(i, 100, 1) })...)
-	}
-	require.Equal(t, []exchange.Outcome{exchange.CutShort, exchange.OutOfWork}, x.do(3, buy(1, 100, 100_000), pay(0, usd, 1)))
-	require.Len(t, x.events(exchange.Filled), maxFills)
-	require.EqualValues(t, exchange.OrderWork+maxFills*exchange.FillWork, x.log.Txs[0].Work)
-	require.Empty(t, x.Orders(3, frame.AllMarkets), "the remainder must not rest across the book")
-	require.Equal(t, []exchange.Level{{Price: 100, Lots: 100_000 - maxFills, Orders: 100_000 - maxFills}}, x.Depth(0, frame.Sell, 5))
+	atEachPrices(t, func(t *testing.T, p prices) {
+		x := openOn(t, p.edition)
+		for _, maker := range []uint64{1, 2} {
+			x.expect(exchange.OK, maker, many(50_000, func(i uint32) frame.Op { return sell(i, 100, 1) })...)
+		}
+		require.Equal(t, []exchange.Outcome{exchange.CutShort, exchange.OutOfWork}, x.do(3, buy(1, 100, 100_000), pay(0, usd, 1)))
+		require.Len(t, x.events(exchange.Filled), maxFills)
+		work := exchange.OrderWork + maxFills*p.fill
+		if p.edition > lastUnpriced { // the allowance has run out, but the frame has kept the payment's fixed work
+			work += exchange.TransferWork
+		}
+		require.Equal(t, work, x.log.Txs[0].Work)
+		require.Empty(t, x.Orders(3, frame.AllMarkets), "the remainder must not rest across the book")
+		require.Equal(t, []exchange.Level{{Price: 100, Lots: 100_000 - maxFills, Orders: 100_000 - maxFills}}, x.Depth(0, frame.Sell, 5))
 
-	x.expect(exchange.OK, 3, buy(1, 100, maxFills))
-	require.EqualValues(t, maxFills, x.events(exchange.Filled)[0].OrderID)
-	x.audit()
+		x.expect(exchange.OK, 3, buy(1, 100, maxFills))
+		require.EqualValues(t, maxFills, x.events(exchange.Filled)[0].OrderID)
+		x.audit()
+	})
 }
 
 func TestADeepBookFillsAndEmptiesWithoutLeakingCells(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 func openWide(t *testing.T, dollars uint64) *venue {
 	setup := testSetup
-	setup.Width, setup.Room = 4, exchange.Room{Orders: 1 << 20, Outbox: 1}
+	setup.Edition, setup.Width, setup.Room = lastUnpriced, 4, exchange.Room{Orders: 1 << 20, Outbox: 1}
 	return openWith(t, setup, []exchange.Holding{{Asset: usd, Amount: dollars}}, nil)
 }
 

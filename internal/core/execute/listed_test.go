@@ -17,7 +17,7 @@ func TestATurnMakesAndFreesHoldingsInTheCellsThatSingleFramesDo(t *testing.T) {
 	const accounts, lanes, founding = 40, 24, 2
 	for seed := range uint64(6) {
 		n := rand.New(rand.NewPCG(seed, 2)).Uint64N
-		setup := exchange.Setup{Edition: exchange.Edition, Assets: founding, Width: 4, Room: exchange.Room{Orders: 1 << 14, CrowdFee: 1, Outbox: 1}}
+		setup := exchange.Setup{Edition: lastWithTurns, Assets: founding, Width: 4, Room: exchange.Room{Orders: 1 << 14, CrowdFee: 1, Outbox: 1}}
 		v := newVenue(t, setup, slices.Repeat([]uint64{1 << 20}, accounts))
 		x := newTwin(v)
 		list := func(item frame.ListingItem) {

@@ -107,7 +107,13 @@ type traffic struct {
 	turns             int // that were applied
 }
 
-func newTraffic(tb testing.TB, seed uint64) *traffic { return newTrafficOn(tb, exchange.Edition, seed) }
+// lastWithTurns is the last edition that reads a width. A chain that has one stays on it.
+const lastWithTurns = 3
+
+// newTraffic has a width if the seed is even.
+func newTraffic(tb testing.TB, seed uint64) *traffic {
+	return newTrafficOn(tb, []uint32{lastWithTurns, exchange.Edition}[seed%2], seed)
+}
 
 func newTrafficOn(tb testing.TB, edition uint32, seed uint64) *traffic {
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -211,6 +217,8 @@ func (g *traffic) addFrame() {
 		item := frame.UpgradeItem{Image: retired.Images()[exchange.Edition].Hash, TradesFrom: g.height + 3, DayBlocks: 1, ReferenceRoom: 50}
 		if g.Edition() == 0 {
 			item.Image = retired.Images()[1].Hash
+		} else if g.Width() > 1 {
+			item.Image = retired.Images()[lastWithTurns].Hash
 		}
 		p = frame.Placed{Kind: frame.Upgrade, First: true, Bytes: item.Append(nil)}
 	case roll < 25 && g.Width() > 1:

@@ -8,7 +8,11 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
+	"github.com/tidewell/quayside/internal/core/merkle"
 )
+
+var clockImage = merkle.Hash(retired.Images()[clockEdition].Hash)
 
 type tags struct {
 	height, paid uint64
@@ -80,9 +84,9 @@ func TestAMarkerHoldsNoStampBeforeEdition4(t *testing.T) {
 func TestTheClockWaitsForTheUpgradesHold(t *testing.T) {
 	w := newWorld(t, onEdition3)
 	w.seal()
-	_, decree := w.schedule(newImage, 700)
+	_, decree := w.schedule(clockImage, 700)
 	w.block(decree)
-	w.runUntil(func() bool { return w.Image() == newImage })
+	w.runUntil(func() bool { return w.Image() == clockImage })
 	e := w.block(w.stamped(w.height, 5, 0))
 	require.Equal(t, e.Height, e.Frames[1].Height)
 	require.Zero(t, w.Clock())
@@ -97,9 +101,9 @@ func TestTheClockWaitsForTheUpgradesHold(t *testing.T) {
 func TestForcedOperationsOfEdition4WaitForTheUpgradesHold(t *testing.T) { // GM902
 	w := newWorld(t, onEdition3)
 	w.seal()
-	_, decree := w.schedule(newImage, 700)
+	_, decree := w.schedule(clockImage, 700)
 	w.block(decree)
-	w.runUntil(func() bool { return w.Image() == newImage })
+	w.runUntil(func() bool { return w.Image() == clockImage })
 	w.block(w.sign(bob, w.forced(0, 1)))
 	unguard := frame.Sign(bob, w.SigningID(), frame.DomainForced, 1, 0, []frame.Op{{Kind: frame.Unguard}})
 	w.refuses(ErrPaused, w.sign(bob, &Inbox{Sequence: 1, Forced: [][]byte{unguard}}))

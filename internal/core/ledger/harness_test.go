@@ -32,7 +32,7 @@ var (
 	operator, alice, bob, carol, pauper = keyOf(100), keyOf(101), keyOf(102), keyOf(103), keyOf(104)
 
 	oldImage, newImage = merkle.Hash{1}, merkle.Hash{2}
-	toys               = Machines{oldImage: toyStep, newImage: toyStep, firstImage: toyStep, retired.Images()[1].Hash: toyStep, thirdImage: toyStep, retired.Images()[3].Hash: toyStep}
+	toys               = Machines{oldImage: toyStep, newImage: toyStep, firstImage: toyStep, retired.Images()[1].Hash: toyStep, thirdImage: toyStep, retired.Images()[3].Hash: toyStep, clockImage: toyStep}
 )
 
 // toyHash is the true hash of the toy machine inside a batch.

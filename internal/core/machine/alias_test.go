@@ -78,7 +78,7 @@ func TestHeaviestAliasesFitTheStepLimit(t *testing.T) {
 	op := frame.Op{Kind: frame.Transfer, Asset: 7, Account: 9, Amount: 1, Reference: frame.NewReference("a")}
 	op.Aliases = frame.Aliases{Count: frame.MaxAliases, Names: [frame.MaxAliases]uint64{0, 1, 2}}
 	txs := fill(1, always(op))[:forgotten]
-	x, next := withOneKey(heavyAccounts), uint32(1<<20)
+	x, next := heavyVenue(), uint32(1<<20)
 	const root = 1<<20 - 1
 	plant := func(name [16]byte, end uint32) {
 		at := uint32(root)

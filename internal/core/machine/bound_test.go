@@ -17,11 +17,11 @@ import (
 )
 
 // Why no frame of edition 4 runs out of steps (GM900). The guest has no recursion, and loops_test.go says what bounds each of its loops.
-// Only the walks go on for longer in one state than in another without paying. Searches missed the deepest states twice, so the
-// draft's frames are not judged by the steps that they took. Each walk counts as if it had gone as far as any can, and
+// Only the walks go on for longer in one state than in another without paying. Searches missed the deepest states twice, so its
+// frames are not judged by the steps that they took. Each walk counts as if it had gone as far as any can, and
 // that *stretched* count must keep to the ceilings below. What is left to find by testing is the longest way through code with no such loop.
 //
-// [venue.replay] checks every frame of the draft so, and every Heaviest test runs its frame on the draft.
+// [venue.replay] checks every frame from edition 4 so, and every Heaviest test runs its frame on those editions.
 const (
 	// Apart from what its transactions do once they have signed in, a frame takes at most:
 	stepsForAFrame     = 6_000
@@ -100,8 +100,17 @@ type site struct {
 	tallied  bool   // that is a walk, or runs a transaction
 }
 
-var draftSites = sync.OnceValue(func() []site {
-	code := Draft().code
+// sitesOf has the images that must keep to the ceilings.
+var sitesOf = sync.OnceValue(func() map[*Image][]site {
+	all := map[*Image][]site{}
+	for edition := uint32(lastUnpriced + 1); edition <= exchange.Draft; edition++ {
+		all[OfEdition(edition)] = sitesIn(OfEdition(edition))
+	}
+	return all
+})
+
+func sitesIn(image *Image) []site {
+	code := image.code
 	sites := make([]site, len(code)+1)
 	for i := len(code) - 1; i >= 0; i-- {
 		if op := code[i].Op; op < riscv.JAL || op > riscv.BGEU && op != riscv.ECALL {
@@ -109,7 +118,7 @@ var draftSites = sync.OnceValue(func() []site {
 		}
 		sites[i].straight++
 	}
-	for line := range strings.Lines(Draft().symbols) {
+	for line := range strings.Lines(image.symbols) {
 		var start uint64
 		var name string
 		must(fmt.Sscanf(line, "%x %s", &start, &name))
@@ -118,7 +127,7 @@ var draftSites = sync.OnceValue(func() []site {
 		at.tallied = at.function == "transaction" || slices.ContainsFunc(walks, func(w walk) bool { return w.function == at.function })
 	}
 	return sites
-})
+}
 
 // tally is some steps, and the cells that they loaded and stored.
 type tally struct {
@@ -126,7 +135,7 @@ type tally struct {
 	depth                int // of the stack, at the call that it is for
 }
 
-// tracer runs a frame of the draft, and stretches its walks.
+// tracer runs a frame, and stretches its walks.
 type tracer struct {
 	t     testing.TB
 	stack []string
@@ -165,7 +174,7 @@ func (r *tracer) leave() {
 
 // stretch returns the tally of each of a frame's transactions, and of all else.
 func stretch(t testing.TB, run *Run) (txs []tally, rest tally) {
-	r, p, sites := tracer{t: t, open: make([]tally, 1)}, run.start(), draftSites()
+	r, p, sites := tracer{t: t, open: make([]tally, 1)}, run.start(), sitesOf()[run.image]
 	defer p.recycle()
 	for p.advance(1); p.phase == running; {
 		at := (p.pc - abi.CodeBase) / 4
@@ -186,7 +195,7 @@ func stretch(t testing.TB, run *Run) (txs []tally, rest tally) {
 	return r.txs, r.open[0]
 }
 
-// requireWithinCeilings is for a frame of the draft, and what its transactions did. It returns the most steps for a unit.
+// requireWithinCeilings is for a frame from edition 4, and what its transactions did. It returns the most steps for a unit.
 func requireWithinCeilings(t testing.TB, run *Run, did []exchange.TxResult) (most uint32) {
 	t.Helper()
 	p := run.frame.Placed
@@ -235,7 +244,7 @@ func TestParsingKeepsToItsCeiling(t *testing.T) {
 			ops = append(ops, referenced, frame.Op{Kind: kind, Reference: frame.NewReference("1")})
 		}
 	}
-	x := newExchangeWith(setupOf(exchange.Draft), slices.Repeat([][32]byte{publicKey(0)}, frame.MaxSignatures))
+	x := newExchangeWith(setupOf(exchange.Edition), slices.Repeat([][32]byte{publicKey(0)}, frame.MaxSignatures))
 	for _, op := range ops {
 		if _, err := frame.ParseBody(frame.AppendBody(nil, 0, 0, []frame.Op{op})); err == nil {
 			x.add(frame.Placed{Bytes: withWork(oneKeyFrame(0, fill(100, always(op))[:1]), 0)}, true)
@@ -248,19 +257,21 @@ func TestParsingKeepsToItsCeiling(t *testing.T) {
 	require.Empty(t, did.Txs)
 }
 
-// weighOnTheDraft upgrades a copy of the venue, and runs as many of some transactions as its frame can have the work for.
-func (x *venue) weighOnTheDraft(t testing.TB, txs [][]frame.Op, paid uint64, work uint32) *exchange.Recorder {
-	draft := &venue{host: exchange.NewHost(x.host.State.Clone()), height: x.height}
-	for edition := draft.host.Edition() + 1; edition <= exchange.Draft; edition++ {
-		item := frame.UpgradeItem{Image: OfEdition(edition).Hash(), DayBlocks: 1, ReferenceRoom: 1}
-		draft.host.Apply(frame.Placed{Kind: frame.Upgrade, Bytes: item.Append(nil)}, true)
-	}
-	draft.reopen()
+// weighOnLaterEditions upgrades a copy of the venue, and on each edition runs as many of some transactions as its frame can have the work for.
+// It returns what they did on the last.
+func (x *venue) weighOnLaterEditions(t testing.TB, txs [][]frame.Op, paid uint64, work uint32) (did *exchange.Recorder) {
+	later := &venue{host: exchange.NewHost(x.host.State.Clone()), height: x.height}
 	data := oneKeyFrame(0, affordable(txs, frame.SafeFrameWork))
-	draft.frames = []frame.Placed{{First: true, Paid: paid, Height: x.height, Bytes: withWork(data, work)}}
-	runs, did := draft.replay(t)
-	require.Equal(t, exchange.Applied, runs[0].verdict)
-	t.Logf("%s on the draft: %d instructions, at most %d stretched for a unit; %d cells",
-		t.Name(), runs[0].end.Steps, runs[0].stretched, runs[0].run.frame.State.Len())
+	for edition := later.host.Edition() + 1; edition <= exchange.Draft; edition++ {
+		item := frame.UpgradeItem{Image: OfEdition(edition).Hash(), DayBlocks: 1, ReferenceRoom: 1}
+		later.host.Apply(frame.Placed{Kind: frame.Upgrade, Bytes: item.Append(nil)}, true)
+		later.reopen()
+		later.frames = []frame.Placed{{First: true, Paid: paid, Height: x.height, Bytes: withWork(data, work)}}
+		var runs []replayed
+		runs, did = later.replay(t)
+		require.Equal(t, exchange.Applied, runs[0].verdict)
+		t.Logf("%s on edition %d: %d instructions, at most %d stretched for a unit; %d cells",
+			t.Name(), edition, runs[0].end.Steps, runs[0].stretched, runs[0].run.frame.State.Len())
+	}
 	return did
 }

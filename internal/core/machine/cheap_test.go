@@ -29,7 +29,7 @@ func TestHeaviestCancelAllsAmongAllMarketsFitTheStepLimit(t *testing.T) {
 		})
 	}
 	t.Run("each order in the last market of its word", func(t *testing.T) {
-		x, txs := withAllMarkets(exchange.Edition), fill(1, always(cancelEverywhere))
+		x, txs := withAllMarkets(lastUnpriced), fill(1, always(cancelEverywhere))
 		for account := range uint64(len(txs)) {
 			for _, market := range []uint16{31, 63, 95} {
 				x.forced(account, []frame.Op{{Kind: frame.PlaceOrder, Market: market, Price: spread(int(account)), Lots: 1}})
@@ -44,7 +44,7 @@ func TestHeaviestCancelAllsAmongAllMarketsFitTheStepLimit(t *testing.T) {
 func TestHeaviestStarvedCancelAllsFitTheStepLimit(t *testing.T) {
 	for name, spare := range map[string]uint32{"by their frame": 0, "by their transaction's allowance": frame.TxWork} {
 		t.Run(name, func(t *testing.T) {
-			x, txs := withAllMarkets(exchange.Edition), fill(frame.MaxOps, always(cancelEverywhere))
+			x, txs := withAllMarkets(lastUnpriced), fill(frame.MaxOps, always(cancelEverywhere))
 			for account := range uint64(len(txs)) {
 				var ops []frame.Op
 				for digit := range 9 { // the lowest id is at the bottom of its trie, in the last market
@@ -71,7 +71,7 @@ func TestHeaviestStarvedCancelAllsFitTheStepLimit(t *testing.T) {
 
 // What has expired needs no work, so it can fill the bytes that the dearest work leaves.
 func TestHeaviestFrameOfExpiredOperationsFitsTheOverhead(t *testing.T) {
-	x := withAllMarkets(exchange.Edition)
+	x := withAllMarkets(lastUnpriced)
 	var txs [][]byte
 	for size := frame.Overhead; ; {
 		tx := frame.SignExpiring(seeded.PrivateKey(1, 0), testChain, frame.DomainSequenced, uint64(len(txs)), 0, 1, slices.Repeat([]frame.Op{cancelEverywhere}, frame.MaxOps))

@@ -131,7 +131,7 @@ func (c *companies) frame() frame.Placed {
 	p := frame.Placed{First: true, Height: c.height}
 	if c.random.IntN(30) == 0 {
 		account := c.random.Uint64N(2)
-		item := frame.UpgradeItem{Image: Draft().Hash(), DayBlocks: 8, ReferenceRoom: 48, NextNumber: c.AccountCount() * c.random.Uint64N(3) / 2}
+		item := frame.UpgradeItem{Image: Guest().Hash(), DayBlocks: 8, ReferenceRoom: 48, NextNumber: c.AccountCount() * c.random.Uint64N(3) / 2}
 		item.Revoke, item.Keeper = 1+c.anyKey(account, false).Index+frame.GuardAgain*c.random.Uint64N(2), 1+c.anyKey(account, false).Index
 		p.Kind, p.Bytes = frame.Upgrade, item.Append(nil)
 		return p
@@ -173,7 +173,7 @@ func (c *companies) requireSound(t *testing.T) {
 // runCompanies returns each kind of operation with each outcome that it had.
 func runCompanies(t *testing.T, seed uint64, frames int) map[string]bool {
 	setup := testSetup(exchange.Room{NewKeys: 2000, Orders: 90, CrowdFee: 5, Outbox: 1000})
-	setup.Edition, setup.DayBlocks, setup.ReferenceRoom = exchange.Draft, 8, 48
+	setup.Edition, setup.DayBlocks, setup.ReferenceRoom = exchange.Edition, 8, 48
 	x := newExchangeWith(setup, slices.Repeat([][32]byte{publicKey(0)}, 2))
 	c := &companies{venue: x, View: exchange.NewView(x.host.State), random: rand.New(rand.NewPCG(seed, 4)), plans: map[uint64][][]frame.Op{}}
 	var finder exchange.Finder
@@ -302,7 +302,7 @@ func TestHeaviestSpendingControlsFitTheStepLimit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			x := newExchangeWith(setupOf(exchange.Draft), slices.Repeat([][32]byte{publicKey(0)}, heavyAccounts))
+			x := newExchangeWith(setupOf(exchange.Edition), slices.Repeat([][32]byte{publicKey(0)}, heavyAccounts))
 			txs := prepare(x)
 			x.host.NewBlock()
 			full, idle, did := x.weigh(t, txs, 0)

@@ -261,7 +261,7 @@ func (x *venue) addBot(account uint64) (key uint64) {
 
 // Each order costs a sweep one fill, which must also cover going to its market and searching there twice.
 func TestHeaviestSweepAmongAllMarketsFitsTheStepLimit(t *testing.T) {
-	x := withAllMarkets(exchange.Edition)
+	x := withAllMarkets(lastUnpriced)
 	var txs [][]frame.Op
 	for account := range uint64(fullTxs) {
 		key := x.addBot(account)
@@ -288,7 +288,7 @@ func TestHeaviestDealingFitsTheStepLimit(t *testing.T) {
 	for name, prepare := range heavyDealing {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			x := withOneKey(heavyAccounts)
+			x := heavyVenue()
 			x.chargeFees()
 			txs := prepare(x)
 			x.keepAll(heavyAccounts)
@@ -310,7 +310,7 @@ func TestHeaviestFillsOfOrdersFromEdition1FitTheStepLimit(t *testing.T) {
 		x.forced(makersFrom+4*n, slices.Repeat([]frame.Op{{Kind: frame.AddKey, PublicKey: publicKey(0)}}, addedKeys))
 	}
 	x.deepBook()
-	for _, image := range Editions()[2:] {
+	for _, image := range Editions()[2 : lastUnpriced+1] {
 		item := frame.UpgradeItem{Image: image.Hash(), DayBlocks: 1, ReferenceRoom: 1}
 		x.host.Apply(frame.Placed{Kind: frame.Upgrade, First: true, Bytes: item.Append(nil)}, true)
 	}

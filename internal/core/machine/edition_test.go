@@ -174,7 +174,7 @@ func TestGuestNativeAndModelAgreeOnEveryEdition(t *testing.T) {
 		outcomes[outcome]++
 	}
 	t.Log(outcomes)
-	for outcome := exchange.Expired; outcome <= exchange.AlreadyOpen; outcome++ { // the draft has its own tests
+	for outcome := exchange.Expired; outcome <= exchange.AlreadyOpen; outcome++ { // controls_test.go has the later ones
 		require.NotZero(t, outcomes[outcome], "no operation ended in %s", outcome)
 	}
 }
@@ -317,7 +317,7 @@ func TestHeaviestReferencesFitTheStepLimit(t *testing.T) {
 
 func weighReference(t *testing.T, op frame.Op) {
 	txs := fill(1, always(op))
-	x, old := withOneKey(heavyAccounts), uint32(2*len(txs))
+	x, old := heavyVenue(), uint32(2*len(txs))
 	plant := func(account uint32, name [16]byte, end uint32) {
 		first := 1<<20 + account*nameDigits
 		x.put(annexRegion|state.Index(account/4), int(account%4)*16, first)
@@ -342,7 +342,7 @@ func weighReference(t *testing.T, op frame.Op) {
 
 func TestHeaviestNewAccountsFitTheStepLimit(t *testing.T) {
 	key := publicKey(1)
-	x := withOneKey(heavyAccounts)
+	x := heavyVenue()
 	x.put(termsCell, 32, 1)
 	x.longestPath(openerRegion, nameOf(key[:]), 1, 0)
 	full, idle, did := x.weigh(t, heavyFrames["new accounts"](x), 0)

@@ -113,7 +113,7 @@ type replayed struct {
 	end       End
 	verdict   exchange.Verdict
 	work      uint32
-	stretched uint32 // the most steps for a unit, on the draft
+	stretched uint32 // the most steps for a unit, from edition 4
 }
 
 // replay runs the frames as one batch through a verifier's engine, then each in
@@ -143,7 +143,7 @@ func (x *venue) replay(t testing.TB) ([]replayed, *exchange.Recorder) {
 		for _, tx := range recorder.TxsOf(recorder.Frames[i]) {
 			r.work += tx.Work
 		}
-		if r.run.image == Draft() {
+		if sitesOf()[r.run.image] != nil {
 			r.stretched = requireWithinCeilings(t, r.run, recorder.TxsOf(recorder.Frames[i]))
 		}
 		all = append(all, r)

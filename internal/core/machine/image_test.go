@@ -19,8 +19,8 @@ func TestImageIsBuiltFromTheSource(t *testing.T) { // fault V6
 	}
 }
 
-func TestChainsAreOfferedEdition3AndNeverTheDraft(t *testing.T) {
-	require.Equal(t, "801ce8b1c8a1fce8019eb755e61aa70400f906ffab421f48a30bc2d5b609bf7d", ImageHash().String())
+func TestChainsAreOfferedEdition4AndNeverTheDraft(t *testing.T) {
+	require.Equal(t, "25c0631507c9527b36e1648bb01dbc024f5da5ac9c8b778c99c30b671b2f27b1", ImageHash().String())
 	require.Equal(t, Guest().Hash(), ImageHash())
 	require.Same(t, Editions()[exchange.Edition], Guest())
 	require.NotContains(t, Editions(), Draft())

@@ -66,6 +66,7 @@ func TestGuestNativeAndModelAgreeOnChangesOfKeys(t *testing.T) {
 	seen := map[string]bool{}
 	for seed := range uint64(3) {
 		setup := testSetup(exchange.Room{NewKeys: 400, Orders: 90, CrowdFee: 5, Outbox: 1})
+		setup.Edition = []uint32{exchange.Edition, frame.EndStateEdition}[seed%2]
 		setup.DayBlocks, setup.ReferenceRoom, setup.Fees.AddKey = 2, 24, 2<<(62*(seed/2))
 		x, random := newExchangeWith(setup, slices.Repeat([][32]byte{publicKey(0)}, 2)), rand.New(rand.NewPCG(seed, 2))
 		view := exchange.NewView(x.host.State)
@@ -89,6 +90,9 @@ func TestGuestNativeAndModelAgreeOnChangesOfKeys(t *testing.T) {
 			}
 			tx := frame.Sign(seeded.PrivateKey(1, owner), testChain, frame.DomainSequenced, key.Index, key.NextSequence, ops)
 			work := exchange.FixedWork(new(must(frame.ParseTx(tx)).Entry)) + random.Uint32N(1<<random.IntN(11))
+			if key.Index >= view.OldKeys() {
+				work += exchange.YoungKeyWork
+			}
 			x.add(frame.Placed{First: true, Height: n + 1, Bytes: aggregate([][]byte{tx}, [][32]byte{key.PublicKey}, work)}, true)
 			x.requireFinds(t, &finder, n+1)
 			sent = append(sent, ops...)
@@ -150,7 +154,7 @@ func TestHeaviestChangesOfKeysFitTheStepLimit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			x := withOneKey(heavyAccounts)
+			x := heavyVenue()
 			txs := prepare(x)
 			x.host.NewBlock()
 			full, idle, did := x.weigh(t, txs, 0)

@@ -101,10 +101,10 @@ func TestGuestNativeAndModelAgreeOnListings(t *testing.T) {
 	require.True(t, slices.ContainsFunc(events, func(e exchange.Event) bool { return e.Kind == exchange.Filled && e.Market >= 255 }))
 }
 
-func TestGuestNativeAndModelAgreeOnListingsInTheDraft(t *testing.T) {
+func TestGuestNativeAndModelAgreeOnListingsInEdition3(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(2) {
-		dealListedOn(t, exchange.Draft, seed, 900)
+		dealListedOn(t, 3, seed, 900)
 	}
 }
 
@@ -115,7 +115,7 @@ func FuzzListings(f *testing.F) {
 
 // listedState has the usual assets and markets, all listed but asset 0. Each account holds those of the deep market at the bottom of its index.
 var listedState = sync.OnceValue(func() *state.Store {
-	setup, store := testSetup(exchange.DefaultRoom()), state.New()
+	setup, store := setupOf(lastUnpriced), state.New()
 	markets := setup.Markets
 	setup.Assets, setup.Markets = 1, nil
 	account := exchange.OpeningAccount{PublicKey: publicKey(0), Holdings: []exchange.Holding{{Amount: 1 << 48}}}

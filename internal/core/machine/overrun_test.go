@@ -111,7 +111,7 @@ func firstOrders(work int, filler frame.OpKind, bytes int) frame.Placed {
 // An expired operation costs no gas, and one of a single byte takes the most instructions for its size.
 func TestHeaviestOrdersBesideExpiredOperationsOfOneByteFitTheStepLimit(t *testing.T) {
 	knownbug.Expect(t, knownbug.Bug{ID: "GM900", Symptom: "ran out of steps"}, func(t *testing.T) {
-		x := crowdedListings(exchange.Edition)
+		x := crowdedListings(lastUnpriced)
 		for _, bytes := range []int{12 << 10, 14 << 10, frame.MaxFrameSize} {
 			x.frames = []frame.Placed{firstOrders(frame.MaxFrameWork, frame.RevokeOtherKeys, bytes)}
 			runs, did := x.replay(t) // which requires that it ends in time
@@ -123,7 +123,7 @@ func TestHeaviestOrdersBesideExpiredOperationsOfOneByteFitTheStepLimit(t *testin
 }
 
 func TestHeaviestFrameThatASequencerPacksLeavesATenthOfTheSteps(t *testing.T) { // GM900
-	x := crowdedListings(exchange.Edition)
+	x := crowdedListings(lastUnpriced)
 	x.frames = []frame.Placed{firstOrders(frame.SafeFrameWork, frame.RevokeOtherKeys, frame.MaxFrameSize)}
 	runs, did := x.replay(t)
 	require.Equal(t, []exchange.Outcome{exchange.OK, exchange.Expired}, slices.Compact(did.Outcomes))
@@ -134,7 +134,7 @@ func TestHeaviestFrameThatASequencerPacksLeavesATenthOfTheSteps(t *testing.T) { 
 
 // Edition 4 skips the frame that overran. The fullest that it runs has orders alone, or gives up some for their bytes in expired operations.
 func TestHeaviestOrdersBesideExpiredOperationsLeaveHalfOfTheStepsFromEdition4(t *testing.T) { // GM900
-	x := crowdedListings(exchange.Draft)
+	x := crowdedListings(exchange.Edition)
 	x.frames = []frame.Placed{
 		firstOrders(frame.MaxFrameWork, frame.RevokeOtherKeys, frame.MaxFrameSize), firstOrders(frame.SafeFrameWork, frame.Unguard, frame.MaxFrameSize),
 	}
@@ -155,7 +155,7 @@ func TestHeaviestOrdersBesideExpiredOperationsLeaveHalfOfTheStepsFromEdition4(t 
 }
 
 func TestAFrameOfEdition4DoesNoMoreThanItsSafeWorkWhateverItDeclares(t *testing.T) { // GM900
-	x := newExchangeWith(setupOf(exchange.Draft), slices.Repeat([][32]byte{publicKey(0)}, fullTxs))
+	x := newExchangeWith(setupOf(exchange.Edition), slices.Repeat([][32]byte{publicKey(0)}, fullTxs))
 	x.ownOrders(fullTxs, frame.TxWork/exchange.CancelWork)
 	x.reopen()
 	run := x.runAlone(t, frame.Placed{First: true, Bytes: oneKeyFrame(0, slices.Repeat([][]frame.Op{{cancelEverywhere}}, fullTxs))})

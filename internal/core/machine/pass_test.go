@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tidewell/quayside/internal/core/exchange"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell/quayside/internal/core/machine/abi"
@@ -14,7 +13,7 @@ import (
 )
 
 func TestBookmarksChangeNoHash(t *testing.T) {
-	full, _ := heavy(t, exchange.Edition, "cancels")
+	full, _ := heavy(t, lastUnpriced, "cancels")
 	write := firstCall(t, full.run, abi.StoreCell, 3)
 	write.Cell[40]++
 	for _, lies := range [][]Patch{

@@ -92,7 +92,7 @@ func (x *venue) deals(random *rand.Rand) (signed [][]byte) {
 
 // An operator cannot skip a payment or a cancel and use its nonce, and gets no more than it declares.
 func TestGuestNativeAndModelAgreeWhenAnyCostOrExtraIsDeclaredTooLow(t *testing.T) {
-	x, setup := withTraders(exchange.Draft)
+	x, setup := withTraders(exchange.Edition)
 	random, prices, seen := rand.New(rand.NewPCG(1, 4)), exchange.NewView(x.host.State).Prices(), map[string]int{}
 	for range 600 {
 		p := x.foresee(x.deals(random)...)
@@ -169,7 +169,7 @@ func TestAnOrderThatRestsPaysForADeepNameAndForItsGrant(t *testing.T) {
 		{1, true, 0, exchange.GrantedPrice},
 		{7, true, 0, exchange.DeepPrice + exchange.GrantedPrice},
 	} {
-		x, setup := withTraders(exchange.Draft)
+		x, setup := withTraders(exchange.Edition)
 		key := uint64(1)
 		if c.granted {
 			key = x.trader()
@@ -189,7 +189,7 @@ func TestAnOrderThatRestsPaysForADeepNameAndForItsGrant(t *testing.T) {
 
 // A stranger's cancel-all expires, so his cancels find deep orders where the sequencer saw none. Nothing passes to those behind him.
 func TestAMissVoidsNoPaymentAndNoCancel(t *testing.T) {
-	x, setup := withTraders(exchange.Draft)
+	x, setup := withTraders(exchange.Edition)
 	x.comb(1, 7)
 	x.comb(2, 0)
 	var cancels []frame.Op
@@ -207,19 +207,19 @@ func TestAMissVoidsNoPaymentAndNoCancel(t *testing.T) {
 	requireModelAgrees(t, setup, x)
 }
 
-func (x *venue) upgradeToTheDraft(changes frame.Changes) {
-	item := frame.UpgradeItem{Image: Draft().Hash(), DayBlocks: 2, ReferenceRoom: 24, Changes: changes}
+func (x *venue) upgradeToEdition4(changes frame.Changes) {
+	item := frame.UpgradeItem{Image: OfEdition(lastUnpriced + 1).Hash(), DayBlocks: 2, ReferenceRoom: 24, Changes: changes}
 	x.add(frame.Placed{Kind: frame.Upgrade, First: true, Height: x.height, Bytes: item.Append(nil)}, true)
 }
 
 // Such a frame declares its gas, which is the dearest price of all that it does.
 func TestAFrameThatWaitsThroughTheUpgradeGetsTheOutcomesThatWereForeseen(t *testing.T) {
-	old, _ := withTraders(exchange.Draft - 1)
-	x, setup := withTraders(exchange.Draft - 1)
+	old, _ := withTraders(lastUnpriced)
+	x, setup := withTraders(lastUnpriced)
 	for _, v := range []*venue{old, x} {
 		v.comb(v.trader(), 7)
 	}
-	x.upgradeToTheDraft(frame.Changes{})
+	x.upgradeToEdition4(frame.Changes{})
 	random, p := rand.New(rand.NewPCG(2, 4)), old.foresee(signedBy(3, 1, 0, sell(0, 9)))
 	for range 300 {
 		old.postPlan(p)
@@ -234,7 +234,7 @@ func TestAFrameThatWaitsThroughTheUpgradeGetsTheOutcomesThatWereForeseen(t *test
 
 // The ledger charges a forced transaction its whole allowance, and no frame need keep more than that for one.
 func TestNoTransactionCostsMoreThanAForcedOneIsCharged(t *testing.T) {
-	x, _ := withTraders(exchange.Draft)
+	x, _ := withTraders(exchange.Edition)
 	key := x.trader()
 	x.comb(key, 7)
 	orders := fill(frame.MaxOps, func(n int) frame.Op { return sell(uint32(n)<<20|2, spread(n)) })
@@ -253,17 +253,17 @@ func TestNoTransactionCostsMoreThanAForcedOneIsCharged(t *testing.T) {
 }
 
 func TestEdition4SkipsATurnAndIgnoresTheWidth(t *testing.T) {
-	x, setup := withTraders(exchange.Draft - 1)
+	x, setup := withTraders(lastUnpriced)
 	turn := func(sequence uint64) exchange.Verdict {
 		data := aggregate([][]byte{signedBy(0, sequence, 0, sell(uint32(sequence), 9))}, [][32]byte{publicKey(0)}, 0)
 		x.add(frame.Placed{First: true, Height: x.height, Bytes: frame.AppendTurn(nil, data, frame.TxWork, frame.Turn{Txs: 1, Spare: 100}, nil)}, true)
 		runs, _ := x.replay(t)
 		return runs[len(runs)-1].verdict
 	}
-	item := frame.UpgradeItem{Image: Guest().Hash(), DayBlocks: 2, ReferenceRoom: 24, Width: 4}
+	item := frame.UpgradeItem{Image: OfEdition(lastUnpriced).Hash(), DayBlocks: 2, ReferenceRoom: 24, Width: 4}
 	x.add(frame.Placed{Kind: frame.Upgrade, Height: x.height, Bytes: item.Append(nil)}, true)
 	require.Equal(t, exchange.Applied, turn(0))
-	x.upgradeToTheDraft(frame.Changes{Width: 8})
+	x.upgradeToEdition4(frame.Changes{Width: 8})
 	require.Equal(t, exchange.Malformed, turn(1))
 	require.EqualValues(t, 1, exchange.NewView(x.host.State).Width())
 	requireModelAgrees(t, setup, x)

@@ -26,7 +26,7 @@ func (d *turnDealer) bidAll(market uint16, id uint32, inTurn int) {
 func TestGuestNativeAndModelAgreeWhileGroupsUseUpTheReserve(t *testing.T) {
 	for _, share := range []uint32{5, 33} { // the second's last lot is short
 		setup := testSetup(exchange.Room{NewKeys: 40, Orders: exchange.Groups * share, CrowdFee: 1, Outbox: 1000})
-		setup.DayBlocks, setup.ReferenceRoom, setup.Width = 2, 24, 4
+		setup.Edition, setup.DayBlocks, setup.ReferenceRoom, setup.Width = lastUnpriced, 2, 24, 4
 		d, id := newTurnDealer(setup, uint64(share)), uint32(1000)
 		deal := func(markets ...uint16) (resting uint64) {
 			for range share {
@@ -47,7 +47,7 @@ func TestGuestNativeAndModelAgreeWhileGroupsUseUpTheReserve(t *testing.T) {
 		require.Greater(t, deal(34), uint64(share), "a closed market leaves its room to its group")
 		require.Less(t, deal(4), uint64(share), "the reserve is used up")
 
-		raise := frame.UpgradeItem{Image: Guest().Hash(), DayBlocks: 2, ReferenceRoom: 24, Orders: uint64(exchange.Groups * (share + 4))}
+		raise := frame.UpgradeItem{Image: OfEdition(lastUnpriced).Hash(), DayBlocks: 2, ReferenceRoom: 24, Orders: uint64(exchange.Groups * (share + 4))}
 		d.post(frame.Placed{Kind: frame.Upgrade, Bytes: raise.Append(nil)})
 		require.Greater(t, deal(4), uint64(share+4))
 		d.requireAllAgree(t, setup)

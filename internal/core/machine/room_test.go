@@ -26,10 +26,10 @@ func filled(used uint32) exchange.Room {
 
 // squeezed prepares a state twice: once to learn how much room it takes, and then in the room given.
 func squeezed(room squeeze, prepare func(*venue) [][]frame.Op) (*venue, [][]frame.Op) {
-	x := withOneKey(heavyAccounts)
+	x := heavyVenue()
 	prepare(x)
 	_, books, _ := exchange.NewView(x.host.State).Room()
-	x = newExchangeIn(room(uint32(books.Used)), slices.Repeat([][32]byte{publicKey(0)}, heavyAccounts))
+	x = heavyVenueIn(room(uint32(books.Used)))
 	return x, prepare(x)
 }
 
@@ -91,7 +91,7 @@ func TestHeaviestWithdrawalsWhileTheOutboxDrainsFitTheStepLimit(t *testing.T) { 
 func TestHeaviestTransfersToNewWalletsFitTheStepLimit(t *testing.T) { // faults V7, X3
 	const senders = 16
 	store, key := state.New(), publicKey(0)
-	must(exchange.Open(store, exchange.Setup{Edition: exchange.Edition, Assets: testAssets}, func(yield func(exchange.OpeningAccount) bool) {
+	must(exchange.Open(store, exchange.Setup{Edition: lastUnpriced, Assets: testAssets}, func(yield func(exchange.OpeningAccount) bool) {
 		for n := range heavyAccounts {
 			holdings := []exchange.Holding{{Asset: 1, Amount: 1}, {Asset: 2, Amount: 1}}
 			if n < senders {

@@ -31,7 +31,7 @@ func TestHeaviestSweepsThatRunOutOfWorkKeepToTheCeilings(t *testing.T) { // GM90
 			x.host.NewBlock()
 			x.host.NewBlock()
 			for orders := range uint32(len(markets) + 1) {
-				did := x.weighOnTheDraft(t, [][]frame.Op{{{Kind: frame.RevokeKey, Key: key}}}, 0, exchange.BaseWork+orders*exchange.FillWork)
+				did := x.weighOnLaterEditions(t, [][]frame.Op{{{Kind: frame.RevokeKey, Key: key}}}, 0, exchange.BaseWork+orders*exchange.FillWork)
 				require.Equal(t, []exchange.Outcome{exchange.More}, did.Outcomes)
 				require.EqualValues(t, exchange.BaseWork+orders*exchange.FillWork, did.Txs[0].Work)
 			}
@@ -52,7 +52,7 @@ func TestHeaviestLooksAtScatteredPricesKeepToTheCeilings(t *testing.T) { // GM90
 			}
 			x.height = 2
 			order := frame.Op{Kind: frame.PlaceOrder, TimeInForce: frame.FillOrKill, Price: 1 << 16, Lots: everyTermOrders, AtMarket: ended}
-			did := x.weighOnTheDraft(t, [][]frame.Op{{order}}, 0, frame.MaxFrameWork)
+			did := x.weighOnLaterEditions(t, [][]frame.Op{{order}}, 0, frame.MaxFrameWork)
 			require.Greater(t, did.Txs[0].Work, uint32(2*everyTermOrders*3))
 		})
 	}

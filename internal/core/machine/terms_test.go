@@ -22,7 +22,7 @@ func everyTerm(listed bool) (x *venue, makers []uint64) {
 }
 
 func everyTermAt(listed bool, price func(maker uint64) uint64) (x *venue, makers []uint64) {
-	if x = withOneKey(heavyAccounts); listed {
+	if x = heavyVenue(); listed {
 		x = withListed()
 	}
 	x.chargeFees()
@@ -72,7 +72,7 @@ func TestHeaviestStepsWithEveryTermKeepToTheCeilings(t *testing.T) { // GM900
 					x.cancelling(maker, frame.MaxMarkets-1)
 				}
 				x.cancelling(0, deepMarket) // which its order lifts, if that can rest
-				did := x.weighOnTheDraft(t, txs(makers), 0, frame.MaxFrameWork)
+				did := x.weighOnLaterEditions(t, txs(makers), 0, frame.MaxFrameWork)
 				require.Equal(t, []exchange.Outcome{exchange.OK}, slices.Compact(did.Outcomes))
 				require.NotEmpty(t, did.Events)
 			})

@@ -20,7 +20,7 @@ func TestTheCostliestDrawsFitTheStepLimit(t *testing.T) {
 func requireDrawsFit(t *testing.T, opsEach int) {
 	x := withListed()
 	x.chargeFees()
-	widening := frame.UpgradeItem{Image: Guest().Hash(), DayBlocks: 1, ReferenceRoom: 1, Width: 2}
+	widening := frame.UpgradeItem{Image: OfEdition(lastUnpriced).Hash(), DayBlocks: 1, ReferenceRoom: 1, Width: 2}
 	x.host.Apply(frame.Placed{Kind: frame.Upgrade, Bytes: widening.Append(nil)}, true)
 	const listedCell, holdings = 5, 8
 	x.put(state.At(0, listedCell), holdings, 3*exchange.DefaultRoom().Orders)

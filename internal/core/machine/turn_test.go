@@ -127,7 +127,7 @@ func (d *turnDealer) requireAllAgree(t *testing.T, setup exchange.Setup) *exchan
 func TestGuestNativeAndModelAgreeOnTurns(t *testing.T) {
 	outcomes, verdicts, fills := map[exchange.Outcome]int{}, map[exchange.Verdict]int{}, map[uint16]int{}
 	for seed := range uint64(4) {
-		did := dealInTurns(t, exchange.Edition, seed, 400)
+		did := dealInTurns(t, lastUnpriced, seed, 400)
 		for _, outcome := range did.Outcomes {
 			outcomes[outcome]++
 		}
@@ -150,7 +150,7 @@ func TestGuestNativeAndModelAgreeOnTurns(t *testing.T) {
 
 func FuzzTurns(f *testing.F) {
 	f.Add(uint64(5))
-	f.Fuzz(func(t *testing.T, seed uint64) { dealInTurns(t, exchange.Edition, seed, 300) })
+	f.Fuzz(func(t *testing.T, seed uint64) { dealInTurns(t, lastUnpriced, seed, 300) })
 }
 
 // turnInstructions is the most that a turn may add to a frame. It must fit in what the overhead leaves.
@@ -159,7 +159,7 @@ const turnInstructions = 2 << 20
 // requireTurnFits runs the last frame again, with as long a turn as it can have.
 func (x *venue) requireTurnFits(t testing.TB, serial replayed, did *exchange.Recorder) {
 	p, wide := x.frames[0], &venue{host: exchange.NewHost(x.opening.Clone())}
-	widening := frame.UpgradeItem{Image: Guest().Hash(), DayBlocks: 1, ReferenceRoom: 1, Width: 2}
+	widening := frame.UpgradeItem{Image: OfEdition(lastUnpriced).Hash(), DayBlocks: 1, ReferenceRoom: 1, Width: 2}
 	wide.host.Apply(frame.Placed{Kind: frame.Upgrade, Bytes: widening.Append(nil)}, true)
 	wide.reopen()
 

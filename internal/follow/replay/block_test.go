@@ -14,11 +14,12 @@ import (
 )
 
 // newKeyBlocks opens an account in its first block. That account signs two frames in the
-// second, of which only the last pays for a young key, and one in the third.
-func newKeyBlocks(t *testing.T) (*Engine, [][]frame.Placed) {
+// second, of which only the last pays for a young key, and one in the last, when its key is old.
+func newKeyBlocks(t *testing.T, edition uint32) (*Engine, [][]frame.Placed) {
 	const accounts = 8
-	population, store := workload.NewPopulation(1, accounts+1), state.New()
-	_, err := exchange.Open(store, workload.Setup(), func(yield func(exchange.OpeningAccount) bool) {
+	population, store, setup := workload.NewPopulation(1, accounts+1), state.New(), workload.Setup()
+	setup.Edition = edition
+	_, err := exchange.Open(store, setup, func(yield func(exchange.OpeningAccount) bool) {
 		opened := 0
 		for account := range population.Opening() {
 			if opened++; opened <= accounts {
@@ -38,6 +39,9 @@ func newKeyBlocks(t *testing.T) (*Engine, [][]frame.Placed) {
 		{script.Frame(1, first), script.Frame(1+exchange.YoungKeyWork, first)},
 		{script.Frame(1, script.Tx(accounts, nothing))},
 	}
+	if edition >= clockEdition { // it is young for one more
+		blocks = slices.Insert(blocks, 2, []frame.Placed{{Bytes: blocks[2][0].Bytes}})
+	}
 	for _, frames := range blocks {
 		frames[0].First = true
 	}
@@ -45,7 +49,7 @@ func newKeyBlocks(t *testing.T) (*Engine, [][]frame.Placed) {
 }
 
 func TestOnlyFramesThatPayHoldUpTheirBlock(t *testing.T) {
-	e, frames := newKeyBlocks(t)
+	e, frames := newKeyBlocks(t, clockEdition-1)
 	blocks := []*Block{e.Prepare(1, frames[0]), e.Prepare(2, frames[1]), e.Prepare(3, frames[2])}
 	check(t, e.Apply(blocks[0], nil, nil))
 	check(t, e.Apply(blocks[1], nil, nil))
@@ -55,13 +59,15 @@ func TestOnlyFramesThatPayHoldUpTheirBlock(t *testing.T) {
 }
 
 func TestAKeyGrowsOldWithinBlocksGivenAsOne(t *testing.T) {
-	e, frames := newKeyBlocks(t)
-	first, rest := e.Prepare(1, frames[0]), e.Prepare(3, slices.Concat(frames[1:]...))
-	var did exchange.Recorder
-	check(t, e.Apply(first, &did, nil))
-	check(t, e.Apply(rest, &did, nil))
-	require.Equal(t, slices.Repeat([]exchange.Outcome{exchange.OK}, 3), did.Outcomes)
-	require.Equal(t, exchange.NotAuthentic, did.Frames[1].Verdict)
+	for edition := uint32(clockEdition - 1); edition <= exchange.Edition; edition++ {
+		e, frames := newKeyBlocks(t, edition)
+		first, rest := e.Prepare(1, frames[0]), e.Prepare(uint64(len(frames)), slices.Concat(frames[1:]...))
+		var did exchange.Recorder
+		check(t, e.Apply(first, &did, nil))
+		check(t, e.Apply(rest, &did, nil))
+		require.Equal(t, slices.Repeat([]exchange.Outcome{exchange.OK}, 3), did.Outcomes)
+		require.Equal(t, exchange.NotAuthentic, did.Frames[1].Verdict)
+	}
 }
 
 func TestAWaveRunsBeforeItsBlockIsChecked(t *testing.T) {

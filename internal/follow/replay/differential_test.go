@@ -66,7 +66,7 @@ func TestEveryJudgeAgreesUnderTheLedgersClock(t *testing.T) {
 	t.Parallel()
 	for seed := *firstChain; seed < *firstChain+*chainCount/2; seed++ {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
-			c := newHostileChainTo(t, 8*seed+3, exchange.Draft)
+			c := newHostileChainWith(t, 8*seed+3, true)
 			c.judgeHistory(c.judgeEngine(&tally{outcomes: map[exchange.Outcome]int{}}))
 		})
 	}
@@ -222,7 +222,7 @@ func (c *hostileChain) dispute(e *Engine, number uint64, seen *tally) {
 // ceiling is the most steps that a frame may take, if the largest is to fit the machine.
 func ceiling(size int, work uint32, image *machine.Image) uint32 {
 	const fixed, perByte = 10_000, 220
-	if image == machine.Draft() { // a plain transaction's counted steps are recorded at their prices
+	if !slices.Contains(machine.Editions()[:clockEdition], image) { // a plain transaction's counted steps are recorded at their prices
 		return fixed + perByte*uint32(size) + exchange.PricedInstructions*work
 	}
 	return fixed + perByte*uint32(size) + exchange.UnitInstructions*work

@@ -56,12 +56,15 @@ func (c *hostileChain) root(batch uint64) merkle.Hash {
 
 // newHostileChain begins on edition 0 if the seed is even. Either kind is upgraded on its way, an edition at a time.
 func newHostileChain(t *testing.T, seed uint64) *hostileChain {
-	return newHostileChainTo(t, seed, exchange.Edition)
+	return newHostileChainWith(t, seed, false)
 }
 
-// newHostileChainTo may go on to the draft, and then does so as soon as it can.
-func newHostileChainTo(t *testing.T, seed uint64, last uint32) *hostileChain {
-	g := newHostile(seed)
+// clockEdition is the first in which the ledger has its clock.
+const clockEdition = 4
+
+// newHostileChainWith may hurry: it then takes each edition as soon as it can, and ends on the draft.
+func newHostileChainWith(t *testing.T, seed uint64, hurry bool) *hostileChain {
+	g, last := newHostile(seed), uint32(exchange.Edition)
 	c := &hostileChain{hostile: g, t: t, host: exchange.NewHost(g.store), model: g.newModel(), escrow: g.Totals()}
 	if seed%8 == 5 {
 		c.skipWithdrawals(1<<16 - g.rng.Uint64N(100)) // the outbox is about to cross a chunk
@@ -72,8 +75,8 @@ func newHostileChainTo(t *testing.T, seed uint64, last uint32) *hostileChain {
 	if g.deep {
 		upgradeAt = batches / 2
 	}
-	if last == exchange.Draft {
-		batches, upgradeAt = 6, 0
+	if hurry {
+		batches, upgradeAt, last = 6, 0, exchange.Draft
 	}
 	for n := range batches {
 		b := &hostileBatch{image: machine.OfEdition(g.Edition()), roots: []merkle.Hash{g.store.Root()}}
@@ -87,7 +90,7 @@ func newHostileChainTo(t *testing.T, seed uint64, last uint32) *hostileChain {
 			if g.oneIn(2) {
 				c.postAsASequencer()
 			}
-			if g.Edition() == exchange.Draft {
+			if g.Edition() >= clockEdition {
 				c.postNewKeys()
 			}
 			most := pick(g, 3, 12)
@@ -154,7 +157,7 @@ func (c *hostileChain) post(p frame.Placed) (exchange.Verdict, []exchange.Outcom
 	if p.First, p.Paid = len(block.frames) == 0, c.paid; c.Edition() > 0 || p.Kind == frame.Upgrade {
 		p.Height = c.height
 	}
-	if c.Edition() == exchange.Draft { // the ledger's clock can move within a block, and its first frame can be any or none
+	if c.Edition() >= clockEdition { // the ledger's clock can move within a block, and its first frame can be any or none
 		c.height += c.rng.Uint64N(4) / 3
 		p.First = foreseenFirst || c.oneIn(3) && !slices.ContainsFunc(block.frames, func(p frame.Placed) bool { return p.First })
 	}

@@ -36,7 +36,7 @@ func TestAWitnessHasJustTheCellsThatTheGuestUses(t *testing.T) { // GM800
 				}
 				setup.Room, setup.ReferenceRoom = exchange.Room{NewKeys: 1 << 12, Orders: 1 << 12, CrowdFee: 100, Outbox: 1 << 12}, 1<<12
 				if tricks.Turns > 0 {
-					setup.Width = 4
+					setup.Edition, setup.Width = 3, 4
 				}
 				operator := must(attacks.New(attacks.Config{Chain: testChain, Population: population, Setup: setup, Attack: attack, Tricks: tricks, Resting: math.MaxInt}))
 				must(exchange.Open(store, setup, population.Opening()))

@@ -21,9 +21,10 @@ func TestReplayRunsEveryTransaction(t *testing.T) {
 
 // An attack whose operations failed would look cheaper than it is.
 func TestReplayAttacksDoTheirWork(t *testing.T) {
+	edition := uint32(exchange.Edition)
 	run := func(accounts int, attack hostile.Config) ReplayResult {
 		block := ledger.Load{Frames: 20, Signatures: 300, Work: 3 * frame.MaxFrameWork}
-		result, err := Replay(t.Context(), ReplayConfig{Edition: exchange.Edition, Accounts: accounts, Txs: 1, Hostile: attack, Block: block, BlockBytes: 1 << 20, Seed: 1, Progress: t.Logf})
+		result, err := Replay(t.Context(), ReplayConfig{Edition: edition, Accounts: accounts, Txs: 1, Hostile: attack, Block: block, BlockBytes: 1 << 20, Seed: 1, Progress: t.Logf})
 		if err != nil {
 			t.Fatalf("%+v: %v", attack, err)
 		}
@@ -43,6 +44,7 @@ func TestReplayAttacksDoTheirWork(t *testing.T) {
 	if result := run(500, hostile.Config{Attack: hostile.Dust, ForgedEvery: 1}); result.OKShare < 0.99 {
 		t.Errorf("dust: Replay = %+v", result)
 	}
+	edition = 3 // the last in which what has expired is free
 	if result := run(500, hostile.Config{Attack: hostile.Signatures, ForgedEvery: 1, Padding: true}); result.OKShare > 0 || result.BytesPerTx < 500 {
 		t.Errorf("padding: Replay = %+v", result)
 	}

@@ -15,7 +15,7 @@ import (
 // If cells lay at their own addresses, each look at an absent one would fault a page in, which takes several times its price.
 func TestNamingWhatDoesNotExistFaultsNoPageIn(t *testing.T) {
 	const work = 50 * frame.SafeFrameWork
-	o, store := prepared(t, Config{Attack: Ghosts, ForgedEvery: 1, Setup: exchange.Setup{Edition: exchange.Draft}})
+	o, store := prepared(t, Config{Attack: Ghosts, ForgedEvery: 1})
 	x, recorder := execute.NewLaned(store), new(exchange.Recorder)
 	faults := func() int {
 		var usage syscall.Rusage

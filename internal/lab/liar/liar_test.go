@@ -51,11 +51,14 @@ type stage struct {
 	out     []game.Out
 }
 
-func newStage(t *testing.T) *stage {
+func newStage(t *testing.T, adjust ...func(*genesis.Genesis)) *stage {
 	t.Helper()
 	keys := validatortest.Keys(1)
 	g := validatortest.Genesis(keys)
-	g.BlockMillis, g.Assets, g.Limits.Width = 25, nil, 4
+	g.BlockMillis, g.Assets = 25, nil
+	for _, change := range adjust {
+		change(g)
+	}
 	g.Admin = keyfile.Public(validatortest.Key("admin"))
 	g.Balances = append(g.Balances, genesis.Balance{Address: g.Admin, Amount: 1 << 20})
 	for _, asset := range workload.Assets() {

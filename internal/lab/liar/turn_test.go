@@ -8,12 +8,14 @@ import (
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/genesis"
+	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/core/state"
 )
 
 func TestALieInsideATurnLoses(t *testing.T) {
 	t.Parallel()
-	s, store := newStage(t), state.New()
+	s, store := newStage(t, func(g *genesis.Genesis) { g.Image, g.Limits.Width = machine.OfEdition(3).Hash(), 4 }), state.New()
 	_, err := exchange.Open(store, s.config.Genesis.Setup(), s.people.Opening())
 	require.NoError(t, err)
 	shadow, sequence := exchange.NewHost(store), uint64(0)

@@ -205,7 +205,7 @@ func (f *feed) until(done func() bool) {
 
 func TestProvisionalFeedForeseesTheLedger(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startCluster(t, onEdition3) // stamps_test.go has the same with the clock
 	term := c.status(0).Term
 	feeds := []*feed{c.openFeed(0, &api.WatchProvisionalRequest{}), c.openFeed(1, &api.WatchProvisionalRequest{}), c.openFeed(2, &api.WatchProvisionalRequest{})}
 	l := c.startLoad(4, 50, 5*time.Millisecond)

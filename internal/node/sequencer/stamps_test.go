@@ -16,8 +16,10 @@ import (
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 )
 
-// onTheDraft has blocks so long that a busy machine seldom makes a chunk late.
-func onTheDraft(g *genesis.Genesis) { g.Image, g.BlockMillis = machine.Draft().Hash(), 400 }
+func onEdition3(g *genesis.Genesis) { g.Image = machine.OfEdition(3).Hash() }
+
+// withLongBlocks makes them so long that a busy machine seldom makes a chunk late.
+func withLongBlocks(g *genesis.Genesis) { g.BlockMillis = 400 }
 
 // stampsOf returns how many chunks had a stamp, and how many of those were posted above the clock that it asked for.
 func stampsOf(e *ledger.Effects) (stamped, late int) {
@@ -81,9 +83,9 @@ func (c *cluster) offerNear(node int, account uint64) {
 	c.accept(node, txs...)
 }
 
-func TestOnTheDraftEveryFeedUnderLoadIsWhatIsPosted(t *testing.T) {
+func TestWithTheClockEveryFeedUnderLoadIsWhatIsPosted(t *testing.T) {
 	t.Parallel()
-	c := startSteadyCluster(t, onTheDraft)
+	c := startSteadyCluster(t, withLongBlocks)
 	feeds := map[int]*feed{}
 	for node := range c.members {
 		feeds[node] = c.openFeed(node, &api.WatchProvisionalRequest{})
@@ -101,7 +103,7 @@ func TestOnTheDraftEveryFeedUnderLoadIsWhatIsPosted(t *testing.T) {
 
 func TestAFailoverWithAFullBacklogIsNoMiss(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, onTheDraft, smallBlocks)
+	c := startCluster(t, withLongBlocks, smallBlocks)
 	old, a, b := c.roles()
 	term := c.status(a).Term
 	feeds := map[int]*feed{a: c.openFeed(a, &api.WatchProvisionalRequest{}), b: c.openFeed(b, &api.WatchProvisionalRequest{})}
@@ -119,9 +121,10 @@ func TestAFailoverWithAFullBacklogIsNoMiss(t *testing.T) {
 	c.start(old)
 }
 
-func TestChunksThatWaitThroughTheUpgradeToTheDraftArePosted(t *testing.T) {
+func TestChunksThatWaitThroughTheUpgradeToEdition4ArePosted(t *testing.T) {
 	t.Parallel()
 	c := startSteadyCluster(t, func(g *genesis.Genesis) {
+		onEdition3(g)
 		g.Limits.BatchBlocks, g.Limits.InboxBlocks = 2, 10
 		validatortest.Shorten(g, 40)
 	})
@@ -129,7 +132,7 @@ func TestChunksThatWaitThroughTheUpgradeToTheDraftArePosted(t *testing.T) {
 	_, released := c.withholdChunks()
 	waiting := [][]byte{c.sign(2, 0, ask(1, 1000)), c.pay(3, 0), c.sign(4, 0, frame.Op{Kind: frame.AddKey, PublicKey: c.population.PublicKey(4)})}
 	c.accept(leader, waiting...)
-	decree := &ledger.Decree{Action: ledger.ScheduleUpgrade, Upgrade: ledger.Upgrade{Image: machine.Draft().Hash(), Height: c.height() + 2*c.genesis.Game.Window + 100}}
+	decree := &ledger.Decree{Action: ledger.ScheduleUpgrade, Upgrade: ledger.Upgrade{Image: machine.OfEdition(4).Hash(), Height: c.height() + 2*c.genesis.Game.Window + 100}}
 	decree.Votes = []ledger.Vote{decree.Vote(validatortest.Keys(1)[0], c.record.chain)}
 	c.sendToLedger("rich", decree)
 	c.awaitHeight(leader, decree.Upgrade.Height+1)

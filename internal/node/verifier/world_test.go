@@ -150,7 +150,7 @@ func (w *world) within(patience time.Duration, what string, happened func() bool
 // post returns once the frames are in a block, with a position that includes them.
 func (w *world) post(frames ...[]byte) *api.Position {
 	w.t.Helper()
-	chunk := &ledger.Chunk{Number: w.chunks + 1, Prev: w.lastChunk, Inbox: 1 << 60, Frames: frames}
+	chunk := &ledger.Chunk{Number: w.chunks + 1, Prev: w.lastChunk, Inbox: 1<<40 - 1, Frames: frames}
 	signed := ledger.Sign(validatortest.Key("operator"), w.signingID, chunk)
 	w.chunks, w.lastChunk = chunk.Number, chunk.Hash()
 	return w.land(signed)

@@ -7,9 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
@@ -36,11 +34,8 @@ type crowdedRig struct {
 	next       map[uint64]uint64
 }
 
-func startCrowdedRig(t *testing.T) *crowdedRig { return startCrowdedRigOn(t, exchange.Edition) }
-
-func startCrowdedRigOn(t *testing.T, edition uint32) *crowdedRig {
+func startCrowdedRig(t *testing.T) *crowdedRig {
 	g, population := roomyGenesis(), workload.NewPopulation(1, crowdedAccounts)
-	g.Image = machine.OfEdition(edition).Hash()
 	g.BlockMillis, g.Limits.InboxItems, g.Limits.BlockSignatures = 100, 8, smallBlock+16
 	return &crowdedRig{startRig(t, g, population, false), t, population, map[uint64]uint64{}}
 }
@@ -177,7 +172,7 @@ func TestAnAccountsManyKeysDoNotEachGetRoomForOneOrder(t *testing.T) {
 func TestAPayingKeyGetsNoRoomForCancels(t *testing.T) {
 	t.Parallel()
 	const maker = 20
-	r := startCrowdedRigOn(t, exchange.Draft)
+	r := startCrowdedRig(t)
 	r.addKeys(maker, 1, frame.Op{Kind: frame.AddPayingKey, Amount: 1})
 	r.inOneBlock(t, 0, func(uint64) {
 		r.send(maker, asks(1, 1))

@@ -15,6 +15,9 @@ import (
 	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
+// lastWithoutClock is the last edition in which a leader must refuse what is too soon.
+const lastWithoutClock = 3
+
 const quoter, stranger, honest = 1, 2, 3
 
 func lot(side frame.Side, timeInForce frame.TimeInForce, lastBlock uint64) frame.Op {
@@ -33,7 +36,7 @@ var (
 // lateBy has what is sent at one height posted after some empty blocks, and reports whether the leader's preview was then found wrong.
 // A payment follows, so that there is always something to post.
 func lateBy(t *testing.T, empty int, send func(r *rig, sign signFunc, height uint64)) (reversed bool) {
-	return lateOn(t, exchange.Edition, empty, send)
+	return lateOn(t, lastWithoutClock, empty, send)
 }
 
 func lateOn(t *testing.T, edition, empty int, send func(r *rig, sign signFunc, height uint64)) (reversed bool) {
@@ -115,7 +118,7 @@ func (r *rig) advanceTo(t *testing.T, height uint64) {
 
 func TestAPostedSwitchThatIsAboutToTripRefusesOnlyOrdersThatMayRest(t *testing.T) { // SQ800
 	t.Parallel()
-	r, sign := doubtRig(t, exchange.Edition, 1024)
+	r, sign := doubtRig(t, lastWithoutClock, 1024)
 	last := r.stop(t) + 4
 	r.accept(t, sign(quoter, 0, 0, switchAt(last), offerOne))
 	r.awaitCut(t)
@@ -126,7 +129,7 @@ func TestAPostedSwitchThatIsAboutToTripRefusesOnlyOrdersThatMayRest(t *testing.T
 
 func TestARefusalForADeadlineLosesNothing(t *testing.T) {
 	t.Parallel()
-	r, sign := doubtRig(t, exchange.Edition, 1024)
+	r, sign := doubtRig(t, lastWithoutClock, 1024)
 	last := r.stop(t) + 2
 	early, late, behind := sign(stranger, 0, last, takeOne), sign(honest, 0, last, takeOne), sign(honest, 1, 0, frame.Op{Kind: frame.CancelAll})
 	r.accept(t, early)
@@ -169,7 +172,7 @@ func TestAFollowerThatLacksABlockForeseesTheRemovalsThatFollowIt(t *testing.T) {
 
 func TestABacklogPutsOffTheSoonestLastBlockButNoShortSwitch(t *testing.T) {
 	t.Parallel()
-	r, sign := doubtRig(t, exchange.Edition, 32)
+	r, sign := doubtRig(t, lastWithoutClock, 32)
 	r.inOneBlock(t, 0, func(height uint64) {
 		for n := uint64(0); r.leader.replica.Log().Size.Per(r.leader.view.Room().Block) < 1; n++ {
 			r.accept(t, sign(4, n, 0, asks(uint32(n)*frame.MaxOps, frame.MaxOps)...))
@@ -179,11 +182,11 @@ func TestABacklogPutsOffTheSoonestLastBlockButNoShortSwitch(t *testing.T) {
 	})
 }
 
-// reversesNoFill requires that of the draft, and expects the bug of the edition that chains run.
+// reversesNoFill requires that of a chain with the clock, and expects the bug of one without.
 func reversesNoFill(t *testing.T, empty int, send func(r *rig, sign signFunc, height uint64)) {
 	const fillReversed = "a fill was reversed"
 	t.Parallel()
-	require.False(t, lateOn(t, exchange.Draft, empty, send), "the draft had a miss")
+	require.False(t, lateOn(t, exchange.Edition, empty, send), "the clock had a miss")
 	knownbug.Expect(t, knownbug.Bug{ID: "SQ801", Symptom: fillReversed}, func(t *testing.T) {
 		require.False(t, lateBy(t, empty, send), fillReversed)
 	})

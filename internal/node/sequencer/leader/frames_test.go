@@ -65,6 +65,7 @@ func TestFramesDeclareWhatYoungKeysAndHeavyOperationsCost(t *testing.T) {
 		require.LessOrEqual(t, h.Work, uint32(frame.SafeFrameWork), "GM900")
 	}
 
+	r.post(t, sign(1, 1, frame.Op{Kind: frame.Cancel})) // it is young for two first frames
 	txs = nil
 	for i := range uint64(count) {
 		txs = append(txs, sign(youngKey, count+i, frame.Op{Kind: frame.Transfer, Account: 2, Amount: 1}))

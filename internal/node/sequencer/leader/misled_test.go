@@ -120,7 +120,7 @@ func mislead(t *testing.T, edition int, life uint64) (rests bool) {
 func TestAUserWhoMisleadsThePreviewSpoilsNobodyElsesTransfer(t *testing.T) {
 	t.Parallel()
 	for trick, life := range map[string]uint64{"a payee in the block that opens it": 0, "a payment that expires": 2} {
-		for _, edition := range []int{1, exchange.Edition} {
+		for _, edition := range []int{1, lastWithoutClock, exchange.Edition} {
 			t.Run(fmt.Sprint(trick, ", in edition ", edition), func(t *testing.T) {
 				t.Parallel()
 				require.True(t, mislead(t, edition, life), spoiled)
@@ -131,6 +131,7 @@ func TestAUserWhoMisleadsThePreviewSpoilsNobodyElsesTransfer(t *testing.T) {
 
 func TestASweepThatAStallLetsThroughSpoilsNobodyElsesOrder(t *testing.T) {
 	t.Parallel()
+	require.True(t, mislead(t, lastWithoutClock, 10), spoiled)
 	require.True(t, mislead(t, exchange.Edition, 10), spoiled)
 }
 
@@ -139,11 +140,11 @@ func TestASweepThatAStallLetsThroughSpoilsNobodyElsesOrderInEdition1(t *testing.
 	require.True(t, mislead(t, 1, 10), spoiled)
 }
 
-// The preview takes the maker's order for cancelled, and so each buy for unfilled.
+// The preview takes the maker's order for cancelled, and so each buy for unfilled. With the clock a frame has no such margin.
 func TestEveryOrderCanMeetOneThatAStallLeftInTheBook(t *testing.T) {
 	t.Parallel()
 	const maker, taker, orders, life = 1, 2, 200, 10
-	r, sign := doubtRig(t, exchange.Edition, 1<<14)
+	r, sign := doubtRig(t, lastWithoutClock, 1<<14)
 	market := workload.Markets()[0]
 	var before, after uint64
 	r.leader.view.Read(func(posted exchange.View) { before = posted.Balance(taker, market.Base).Available })

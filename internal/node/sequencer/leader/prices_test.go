@@ -8,15 +8,13 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/core/genesis"
-	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/lab/workload"
 )
 
 // Small requests are joined into frames, and large ones are not. The venue requires that each gets the outcomes of a whole allowance.
 func TestFromEdition4FramesDeclareLessThanTheirGas(t *testing.T) {
-	v := startVenue(t, func(g *genesis.Genesis) { g.Devnet, g.Image = true, machine.Draft().Hash() })
-	generator := must(v.population.NewGenerator(workload.Config{Chain: v.genesis.ID(), Mix: workload.Exchange, Edition: exchange.Draft}))
+	v := startVenue(t)
+	generator := must(v.population.NewGenerator(workload.Config{Chain: v.genesis.ID(), Mix: workload.Exchange, Edition: exchange.Edition}))
 	var gas, declared uint32
 	for _, count := range slices.Concat(slices.Repeat([]int{3}, 100), slices.Repeat([]int{1500}, 5)) {
 		txs := make([][]byte, count)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/node/sequencer/job"
 )
@@ -18,7 +19,7 @@ func TestAPreviewThatIsRebuiltUnderLoadMissesNothingBetweenTheStages(t *testing.
 	t.Parallel()
 	const payers, misleader, rebuilds, jobsAtOnce, mostUnposted = 16, 16, 5, 4, 1 << 16
 	g, population := roomyGenesis(), workload.NewPopulation(1, payers+1)
-	g.BlockMillis = 100
+	g.BlockMillis, g.Image = 100, machine.OfEdition(lastWithoutClock).Hash() // which a user can mislead
 	r := startRig(t, g, population, false)
 	unsigned := func(key, sequence uint64, ops ...frame.Op) []byte { // the rig checks no signature
 		return append(frame.AppendBody(nil, key, sequence, ops), make([]byte, frame.SignatureSize)...)

@@ -13,8 +13,15 @@ import (
 )
 
 func TestNoTransactionTakesMoreThanItsWorstWork(t *testing.T) {
-	people, store := workload.NewPopulation(1, 8), state.New()
-	_, err := exchange.Open(store, workload.Setup(), people.Opening())
+	require.Positive(t, dealWithinTheWorst(t, 3), "no order that only rests took its worst")
+	dealWithinTheWorst(t, exchange.Edition) // whose prices are lower
+}
+
+// dealWithinTheWorst returns how many took their worst, and more than their fixed work.
+func dealWithinTheWorst(t *testing.T, edition uint32) int {
+	people, store, setup := workload.NewPopulation(1, 8), state.New(), workload.Setup()
+	setup.Edition = edition
+	_, err := exchange.Open(store, setup, people.Opening())
 	require.NoError(t, err)
 	host, random, reached := exchange.NewHost(store), rand.New(rand.NewPCG(1, 2)), 0
 	host.Recorder = new(exchange.Recorder)
@@ -33,5 +40,5 @@ func TestNoTransactionTakesMoreThanItsWorstWork(t *testing.T) {
 			reached++
 		}
 	}
-	require.Positive(t, reached, "no order that only rests took its worst")
+	return reached
 }

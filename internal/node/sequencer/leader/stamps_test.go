@@ -17,7 +17,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
-	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/core/sig"
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/follow/replay"
@@ -29,7 +28,7 @@ import (
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 )
 
-// stepped is a rig on the draft, whose ledger makes a block only when it is told to. It replays each block as a verifier would.
+// stepped is a rig whose ledger makes a block only when it is told to. It replays each block as a verifier would.
 type stepped struct {
 	*rig
 	t          *testing.T
@@ -59,7 +58,7 @@ const steppedAccounts = 8
 func startStepped(t *testing.T, seed uint64, adjust func(*genesis.Genesis)) *stepped {
 	t.Parallel()
 	g := roomyGenesis()
-	g.BlockMillis, g.Image = 50, machine.Draft().Hash()
+	g.BlockMillis = 50
 	adjust(g)
 	s := &stepped{t: t, random: rand.New(rand.NewPCG(seed, 0)), population: workload.NewPopulation(1, steppedAccounts), sequences: map[uint64]uint64{},
 		base: must(ledger.New(g)), store: state.New(), blocks: make(chan rigBlock, 1<<16), seen: map[string]int{}, told: map[string]*api.Receipt{}}

@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/core/sig"
 	"github.com/tidewell/quayside/internal/core/state"
 	"github.com/tidewell/quayside/internal/follow/replay"
@@ -38,6 +40,10 @@ const (
 	// Accounts from firstInCrowd on only make the load.
 	firstInCrowd = 100
 )
+
+func onEdition(edition uint32) func(*genesis.Genesis) {
+	return func(g *genesis.Genesis) { g.Image = machine.OfEdition(edition).Hash() }
+}
 
 func startVenue(t *testing.T, adjust ...func(*genesis.Genesis)) *venue {
 	t.Parallel()
@@ -145,7 +151,7 @@ func bid(market uint16, id uint32, cents uint64) frame.Op {
 
 func TestAChainWithAWidthPostsARequestInItsOrder(t *testing.T) { // POST-2, POST-7
 	const trader, secondKey, other = 1, venueAccounts, 2
-	v := startVenue(t)
+	v := startVenue(t, onEdition(lastWithoutClock))
 	v.owners[secondKey] = trader
 	all := v.cash(trader).Available
 	v.accept(v.sign(trader, 0, frame.Op{Kind: frame.AddKey, PublicKey: v.population.PublicKey(trader)}, bid(0, 1, all*3/4)))
@@ -247,26 +253,28 @@ func TestOrdersRestThoughTheOneThatOpenedTheirPriceExpires(t *testing.T) {
 
 func TestTradersWithNoSpareFundsGetTheSerialOutcomes(t *testing.T) {
 	for _, mix := range []workload.Mix{workload.Lean, workload.Tight} {
-		t.Run(string(mix), func(t *testing.T) {
-			v := startVenue(t)
-			generator := must(v.population.NewGenerator(workload.Config{Chain: v.genesis.ID(), Mix: mix, Edition: exchange.Edition, OpsPerTx: 3}))
-			sent := map[uint64][]byte{}
-			for range 8 {
-				txs := make([][]byte, 300)
-				for i := range txs {
-					txs[i] = generator.Next(nil).Bytes
+		for _, edition := range []uint32{lastWithoutClock, exchange.Edition} {
+			t.Run(fmt.Sprint(mix, " in edition ", edition), func(t *testing.T) {
+				v := startVenue(t, onEdition(edition))
+				generator := must(v.population.NewGenerator(workload.Config{Chain: v.genesis.ID(), Mix: mix, Edition: edition, OpsPerTx: 3}))
+				sent := map[uint64][]byte{}
+				for range 8 {
+					txs := make([][]byte, 300)
+					for i := range txs {
+						txs[i] = generator.Next(nil).Bytes
+					}
+					for i, ticket := range v.accept(txs...) {
+						sent[ticket] = must(frame.ParseTx(txs[i])).Body
+					}
 				}
-				for i, ticket := range v.accept(txs...) {
-					sent[ticket] = must(frame.ParseTx(txs[i])).Body
+				posted := v.replay()
+				require.Len(t, posted, 1+len(sent))
+				for ticket, body := range sent {
+					require.Equal(t, body, posted[ticket].bytes)
+					require.NotContains(t, posted[ticket].outcomes, exchange.InsufficientFunds)
 				}
-			}
-			posted := v.replay()
-			require.Len(t, posted, 1+len(sent))
-			for ticket, body := range sent {
-				require.Equal(t, body, posted[ticket].bytes)
-				require.NotContains(t, posted[ticket].outcomes, exchange.InsufficientFunds)
-			}
-		})
+			})
+		}
 	}
 }
 

@@ -120,7 +120,7 @@ func TestARevokedKeyNeverShowsASpentNumberAsUnspent(t *testing.T) { // SQ870
 
 func TestSignersFollowAPayingKeyAndAGuard(t *testing.T) {
 	for _, kind := range []frame.Kind{frame.Sequenced, frame.Forced} {
-		s := newSigning(t, exchange.Draft)
+		s := newSigning(t, exchange.Edition)
 		partner, clerk := s.KeyCount(), s.KeyCount()+1
 		s.send(kind, 1, 0, frame.Op{Kind: frame.AddKey, PublicKey: s.population.PublicKey(2)},
 			frame.Op{Kind: frame.AddPayingKey, PublicKey: s.population.PublicKey(3), Amount: 10, Lots: 10})
