@@ -1,5 +1,5 @@
 # GM900: a legal frame runs out of steps
-Status: partly fixed
+Status: fixed in edition 4
 
 **How it showed.** A search for the dearest frame, after [one order passed the ceiling](../against-the-new-scout.md). Native replay applies the frame.
 The guest reaches its 2^24th step first, so the machine voids it. The ledger goes by the machine, so the root that honest verifiers

@@ -1,6 +1,6 @@
 # PR1: `leave` can leave one fee behind
 
-Status: open before edition 4, whose draft fixes it
+Status: fixed in edition 4
 
 **How it shows.** `leave` does not withdraw a balance of asset 0 that equals the withdrawal fee.
 A model found it by reading: item 20 of [the contradictions](../one-list.md#the-contradictions).

@@ -10,14 +10,14 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 
 | id | what went wrong | status |
 | --- | --- | --- |
-| [GM900](GM900-a-legal-frame-runs-out-of-steps.md) | a legal frame runs out of steps, so the machine voids what verifiers apply | partly fixed |
+| [GM900](GM900-a-legal-frame-runs-out-of-steps.md) | a legal frame runs out of steps, so the machine voids what verifiers apply | fixed in edition 4 |
 | [SQ880](SQ880-looking-for-cancels-orders-halved-the-rate.md) | looking for cancels' orders halved an overloaded leader's rate | fixed |
 | [GM910](GM910-the-drills-operator-went-by-the-drafts-prices.md) | the drill's operator went by the draft's prices, which eased the drill unseen | fixed |
 | [CL200](CL200-a-cancel-ran-in-a-strangers-account.md) | a cancel ran in an account that a stranger had opened for the key | partly fixed |
 | [CL301](CL301-earlier-clients-on-a-restored-chain.md) | on a restored chain, clients of 0.3.0 cannot follow a deposit or a withdrawal | partly fixed |
 | [CL112](CL112-a-liar-under-two-names.md) | a lying ledger node that is listed under two names can be believed | partly fixed |
 | [LE6](LE6-a-block-that-every-holder-has-lost.md) | the ledger halts if every holder of a signed block loses its disk | partly fixed |
-| [SQ801](SQ801-a-fill-can-still-be-reversed.md) | a provisional fill can still be reversed under a backlog, or by a payment to a new account | open |
+| [SQ801](SQ801-a-fill-can-still-be-reversed.md) | a provisional fill can still be reversed under a backlog, or by a payment to a new account | fixed in edition 4 |
 | [SQ872](SQ872-a-gateways-key-can-use-up-memory.md) | a stolen gateway key can use up a sequencer's memory | open |
 | [LE260](LE260-a-restart-beside-two-absent-validators-halts-seven.md) | a restart while two of seven are down halts the ledger until all are up | partly fixed |
 | [LE201](LE201-an-advert-aimed-readers-anywhere.md) | a validator's advert aimed readers at any address | partly fixed |
@@ -57,7 +57,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [OP24](OP24-a-whole-restore-left-roots-undefended.md) | the guide's whole restore let a false root become final | partly fixed |
 | [PC10](PC10-slow-catching-up.md) | a validator on an empty or old disk was not ready in 45 s | partly fixed |
 | [PC13](PC13-a-request-crosses-the-close.md) | a request that meets a stopping sequencer's close gets no answer | partly fixed |
-| [PR1](PR1-leave-keeps-one-fee.md) | `leave` can leave one fee behind | open |
+| [PR1](PR1-leave-keeps-one-fee.md) | `leave` can leave one fee behind | fixed in edition 4 |
 | [PR2](PR2-an-upgrade-closes-the-inbox.md) | an upgrade's pause closes the inbox | open |
 | [PR3](PR3-wrong-clocks-halt-the-ledger.md) | wrong clocks can halt the ledger | partly fixed |
 | [PR4](PR4-retrials-lengthen-disputes.md) | retrials pass the promised bounds of a dispute | open |
