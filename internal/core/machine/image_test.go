@@ -20,7 +20,7 @@ func TestImageIsBuiltFromTheSource(t *testing.T) { // fault V6
 }
 
 func TestChainsAreOfferedEdition4AndNeverTheDraft(t *testing.T) {
-	require.Equal(t, "25c0631507c9527b36e1648bb01dbc024f5da5ac9c8b778c99c30b671b2f27b1", ImageHash().String())
+	require.Equal(t, "62b4551eb191645475573c5da1e08339a6b987578e23db788ff48f613ea4f810", ImageHash().String())
 	require.Equal(t, Guest().Hash(), ImageHash())
 	require.Same(t, Editions()[exchange.Edition], Guest())
 	require.NotContains(t, Editions(), Draft())
