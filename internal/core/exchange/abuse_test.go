@@ -62,7 +62,10 @@ func TestAStolenTradingKeyCannotEmptyItsAccount(t *testing.T) {
 	}
 }
 
-const controlCells = state.Index(5<<state.RegionBits + 3<<32)
+const (
+	controlCells = state.Index(5<<state.RegionBits + 3<<32)
+	earmarkHeads = controlCells + 1<<32 // which are counted at their most
+)
 
 // So they grow with added keys, and not with accounts.
 func TestAnAccountWithOneKeyGetsNoCellOfSpendingControls(t *testing.T) {
@@ -83,7 +86,7 @@ func TestTheWorstStateAllowsForEveryRegionThatGrowsWithAccounts(t *testing.T) {
 		x := openWith(t, testSetup, slices.Repeat([][]exchange.Holding{{{Amount: funds}}}, accounts)...)
 		x.lanes(1)
 		for _, extent := range x.Extents() {
-			if extent.First != controlCells {
+			if extent.First != controlCells && extent.First != earmarkHeads {
 				reachable += uint64(extent.End - extent.First)
 			}
 		}

@@ -179,6 +179,7 @@ const (
 	HeadBits            = rules.HeadBits
 	ProvedHoldings      = rules.ProvedHoldings
 	RecentCells         = rules.RecentCells
+	CancelsPerCell      = rules.CancelsPerCell
 	EarmarkHeadCells    = rules.EarmarkHeadCells
 	EarmarkWork         = rules.EarmarkWork
 	ReferenceDays       = rules.ReferenceDays

@@ -79,15 +79,16 @@ func (x *exchange) cancelFirstOfGroup(group uint16) Outcome {
 // is marked as cancelling their market. Orders carry no date, so none may rest there until those are gone. The first that finds them gone lifts the mark.
 
 // cancelCell has the market of each account that is [cancelling], or [frame.AllMarkets].
-type cancelCell [cancelsPerCell]uint16
+type cancelCell [CancelsPerCell]uint16
 
-const cancelsPerCell = 32
+// CancelsPerCell is how many accounts share one.
+const CancelsPerCell = 32
 
-func cancelIndex(account uint32) uint64 { return cancelRegion + uint64(account/cancelsPerCell) }
+func cancelIndex(account uint32) uint64 { return cancelRegion + uint64(account/CancelsPerCell) }
 
 // cancelled does not end the step.
 func (h *Host) cancelled(account uint32) uint16 {
-	return glance[cancelCell](h, cancelIndex(account))[account%cancelsPerCell]
+	return glance[cancelCell](h, cancelIndex(account))[account%CancelsPerCell]
 }
 
 func covers(cancelled, market uint16) bool {
@@ -103,7 +104,7 @@ func (x *exchange) endTheRest(number uint16) {
 			number = frame.AllMarkets
 		}
 	}
-	edit[cancelCell](x.host, cancelIndex(x.account))[x.account%cancelsPerCell] = number
+	edit[cancelCell](x.host, cancelIndex(x.account))[x.account%CancelsPerCell] = number
 	s.flags, s.endings = s.flags|cancelling, s.endings+1
 	x.storeSweep(s)
 }
@@ -132,7 +133,7 @@ func (x *exchange) finishCancelling(m *market) Outcome {
 	}
 	s := x.loadSweep()
 	s.flags &^= cancelling
-	edit[cancelCell](x.host, cancelIndex(x.account))[x.account%cancelsPerCell] = 0
+	edit[cancelCell](x.host, cancelIndex(x.account))[x.account%CancelsPerCell] = 0
 	x.storeSweep(s)
 	return OK
 }

@@ -43,7 +43,7 @@ func (v View) Extents() []state.Extent {
 			extent(recentRegion, 0, 2*read[terms](v, termsIndex).recentRows()))
 	}
 	if v.Edition() >= frame.ControlsEdition {
-		extents = append(extents, extent(controlRegion, 0, uint64(c.keys)), byAccount(cancelRegion, cancelsPerCell),
+		extents = append(extents, extent(controlRegion, 0, uint64(c.keys)), byAccount(cancelRegion, CancelsPerCell),
 			extent(headsRegion, 0, min(uint64(c.accounts)/headsPerCell+1, EarmarkHeadCells)))
 	}
 	markets := read[params](v, paramsIndex).markets
