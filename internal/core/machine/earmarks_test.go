@@ -20,7 +20,7 @@ import (
 // runEarmarks has companies earmark, release and return among their other dealings, while the ring of references turns.
 func runEarmarks(t *testing.T, seed uint64, frames int, seen map[string]bool) {
 	setup := testSetup(exchange.Room{NewKeys: 2000, Orders: 90, CrowdFee: 5, Outbox: 1000})
-	setup.Edition, setup.DayBlocks, setup.ReferenceRoom = exchange.Draft, 1, 41
+	setup.Edition, setup.DayBlocks, setup.ReferenceRoom = exchange.Edition, 1, 41
 	x := newExchangeWith(setup, slices.Repeat([][32]byte{publicKey(0)}, 3))
 	c := &companies{venue: x, View: exchange.NewView(x.host.State), random: rand.New(rand.NewPCG(seed, 5)), plans: map[uint64][][]frame.Op{}}
 	c.mostly = func(signer exchange.Key) frame.Op {
@@ -31,7 +31,7 @@ func runEarmarks(t *testing.T, seed uint64, frames int, seen map[string]bool) {
 		c.height++
 		switch roll := c.random.IntN(100); {
 		case roll == 0:
-			pause := frame.UpgradeItem{Image: Draft().Hash(), DayBlocks: 1, ReferenceRoom: 41, TradesFrom: c.height + 20}
+			pause := frame.UpgradeItem{Image: Guest().Hash(), DayBlocks: 1, ReferenceRoom: 41, TradesFrom: c.height + 20}
 			x.add(frame.Placed{Kind: frame.Upgrade, First: true, Height: c.height, Bytes: pause.Append(nil)}, true)
 		case roll < 15:
 			ops := []frame.Op{c.mostly(exchange.Key{}), c.mostly(exchange.Key{})}
@@ -132,7 +132,7 @@ func TestHeaviestEarmarksFitTheStepLimit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			x := newExchangeWith(setupOf(exchange.Draft), slices.Repeat([][32]byte{publicKey(0)}, heavyAccounts))
+			x := newExchangeWith(setupOf(exchange.Edition), slices.Repeat([][32]byte{publicKey(0)}, heavyAccounts))
 			txs := prepare(x)
 			x.host.NewBlock()
 			full, idle, did := x.weigh(t, txs, 0)

@@ -20,7 +20,7 @@ func TestImageIsBuiltFromTheSource(t *testing.T) { // fault V6
 }
 
 func TestChainsAreOfferedEdition4AndNeverTheDraft(t *testing.T) {
-	require.Equal(t, "62b4551eb191645475573c5da1e08339a6b987578e23db788ff48f613ea4f810", ImageHash().String())
+	require.Equal(t, "8cea8fb70c8f5ef662f4a8e7f49b6ad5940275bb294aa2b3c72421220d08ec60", ImageHash().String())
 	require.Equal(t, Guest().Hash(), ImageHash())
 	require.Same(t, Editions()[exchange.Edition], Guest())
 	require.NotContains(t, Editions(), Draft())
