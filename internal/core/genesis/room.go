@@ -28,9 +28,9 @@ const (
 func (g *Genesis) WorstCells(room exchange.Room) uint64 {
 	keyrings, notes := g.Opening.Accounts+uint64(room.NewKeys), exchange.MostKeys(g.Opening.Accounts, room)
 	// An added key brings at most two cells of spending controls: its own, and that of its account's first key. Each new key of the table
-	// is counted as a whole account, which takes more, and then as a key again. That cell is left for spare keys and forced cancels.
-	ofEdition4, left := 2*(notes-keyrings)+keyrings/exchange.CancelsPerCell, uint64(room.NewKeys)
-	return g.decreeCells(room) + (keyrings+notes)/2 + exchange.RecentCells + exchange.EarmarkHeadCells + max(ofEdition4, left) - left
+	// is counted as a whole account, which takes more, and then as a key again. That cell is left for what edition 4 adds.
+	ofEdition4, left := 2*(notes-keyrings)+keyrings/exchange.CancelsPerCell+exchange.EarmarkHeadCells, uint64(room.NewKeys)
+	return g.decreeCells(room) + (keyrings+notes)/2 + exchange.RecentCells + max(ofEdition4, left) - left
 }
 
 // decreeCells is the worst state of edition 2. The ledger judges decrees by it, so it must not change.
