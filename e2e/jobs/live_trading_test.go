@@ -26,7 +26,7 @@ import (
 
 // liveChain has long blocks, since sequencers whose last one is two block times old tell nothing.
 func liveChain(t *testing.T, sequencers, relays int) *world {
-	return chainWith(t, exchange.Draft, 10, func(o *devnet.Options) { o.Sequencers, o.Relays, o.Genesis.BlockMillis = sequencers, relays, 1000 })
+	return chainWith(t, exchange.Edition, 10, func(o *devnet.Options) { o.Sequencers, o.Relays, o.Genesis.BlockMillis = sequencers, relays, 1000 })
 }
 
 // relayOfTrader returns the one that has been sent transactions, if any.
@@ -149,7 +149,7 @@ func TestAReceiptOnTheSocketHasItsOutcomeAndFills(t *testing.T) {
 func TestTheLiveMakerQuotesAndHedges(t *testing.T) {
 	t.Parallel()
 	const rtm = lax + 1
-	w := chainWith(t, exchange.Draft, 10, func(o *devnet.Options) {
+	w := chainWith(t, exchange.Edition, 10, func(o *devnet.Options) {
 		accounts := slices.Collect(o.Accounts)
 		accounts[maker].Holdings = append(accounts[maker].Holdings, exchange.Holding{Asset: lax, Amount: 10}, exchange.Holding{Asset: rtm, Amount: 10})
 		o.Relays, o.Genesis.BlockMillis, o.Accounts = 1, 1000, slices.Values(accounts)

@@ -19,7 +19,7 @@ func TestBatchesWhoseFirstFramesAreInMidBlockAreMendedFromTheLedger(t *testing.T
 	t.Parallel()
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			c, cfg := newHostileChainTo(t, 8*seed+3, exchange.Draft), small(t.TempDir())
+			c, cfg := newHostileChainWith(t, 8*seed+3, true), small(t.TempDir())
 			e, last := must(Create(cfg, c.opening.Clone(), Checkpoint{Root: c.root(0)})), uint64(len(c.batches)-1)
 			for n := uint64(1); n <= last; n++ {
 				c.play(e, n, make([]*exchange.Recorder, len(c.blocks)))

@@ -12,7 +12,7 @@ import (
 // A node gives no outcomes while its last block is old, or from before it last built its preview. So each half waits for a receipt that has some.
 func TestATransactionThatIsSentAgainGetsItsOutcomesFromEitherLeader(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, onTheDraft)
+	c := startCluster(t, withLongBlocks)
 	var sequence uint64
 	told := func(node int, tx []byte) *api.Receipt {
 		receipt := c.record.submit(c.members[node], false, tx).Receipts[0]
