@@ -52,7 +52,7 @@ func (s *site) earmarkLines(account uint64) (all []string) {
 // One load is funded before the backup. The lost blocks have a part of its release, and the funding of another.
 func TestEarmarksRewindWithARestoreAndAreThenSettledOrRunOut(t *testing.T) {
 	devnettest.Parallel(t)
-	s := foundSplit(t, nil, 1, "edition=4")
+	s := foundSplit(t, nil, 1)
 	shipper, carrier, judge := s.newAccount("shipper.key", "1000"), s.newAccount("carrier.key", "1"), s.newAccount("judge.key", "1")
 	on := func(kind frame.OpKind, invoice string, remaining, amount uint64) client.Op {
 		return client.Op{Kind: kind, Account: shipper, Reference: frame.NewReference(invoice), Lots: remaining, Amount: amount}

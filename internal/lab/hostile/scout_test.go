@@ -33,7 +33,7 @@ func TestBluffsMakeTheScoutFetchNoMoreThanTheWorkThatTheyReplace(t *testing.T) {
 
 // loneReads returns the cells of an attack's third block that the rules read once and the scout not at all, and the work that it declared.
 func loneReads(t *testing.T, attack Attack) (lone []state.Index, work int) {
-	o, store := prepared(t, Config{Attack: attack, ForgedEvery: 1, Setup: exchange.Setup{Edition: exchange.Draft}})
+	o, store := prepared(t, Config{Attack: attack, ForgedEvery: 1})
 	host, reads := exchange.NewHostOn(store, store.Writer()), map[state.Index]int{}
 	for height := uint64(3); height < 6; height++ {
 		lone, work = nil, 0
