@@ -2,6 +2,7 @@ package workload
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
@@ -40,5 +41,6 @@ func (d Dealing) Earmarking(signer uint64) frame.Op {
 	case 8, 9, 10, 11:
 		op.Amount, op.Aliases = 10, frame.Aliases{Names: [frame.MaxAliases]uint64{n(2), n(9)}, Count: uint8(1 + n(2)), Checked: n(2) == 0}
 	}
+	op.LastBlock = min(op.LastBlock, math.MaxUint32)
 	return op
 }
