@@ -20,7 +20,7 @@ func TestImageIsBuiltFromTheSource(t *testing.T) { // fault V6
 }
 
 func TestChainsAreOfferedEdition4AndNeverTheDraft(t *testing.T) {
-	require.Equal(t, "8cea8fb70c8f5ef662f4a8e7f49b6ad5940275bb294aa2b3c72421220d08ec60", ImageHash().String())
+	require.Equal(t, "1cf67926060b3303d1135db15f6b0f5f35485d7dddee31554e371b03c4c41ae1", ImageHash().String())
 	require.Equal(t, Guest().Hash(), ImageHash())
 	require.Same(t, Editions()[exchange.Edition], Guest())
 	require.NotContains(t, Editions(), Draft())

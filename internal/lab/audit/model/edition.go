@@ -19,7 +19,7 @@ const (
 	edition1Image  = "66123c37cc830547d877136a7a6783e3d7d0441f7821471734f872a28c1746d7"
 	edition2Image  = "064e4540b42e328f2825280786205b3760fb0a1c10787c5c74937a9efd2da2bb"
 	edition3Image  = "801ce8b1c8a1fce8019eb755e61aa70400f906ffab421f48a30bc2d5b609bf7d"
-	edition4Image  = "8cea8fb70c8f5ef662f4a8e7f49b6ad5940275bb294aa2b3c72421220d08ec60"
+	edition4Image  = "1cf67926060b3303d1135db15f6b0f5f35485d7dddee31554e371b03c4c41ae1"
 	outcomeNoFee   = "insufficient_fee"
 	outcomeExpired = "expired"
 )
