@@ -75,7 +75,7 @@ type prices struct{ edition, transfer, order, fill, far uint32 }
 func atEachPrices(t *testing.T, test func(*testing.T, prices)) {
 	for _, p := range []prices{
 		{lastUnpriced, exchange.TransferWork, exchange.OrderWork, exchange.FillWork, exchange.FillWork},
-		{edition: exchange.Edition, transfer: 1, order: 2, fill: 3, far: 2},
+		{edition: exchange.Edition, transfer: 1, order: 2, fill: 4, far: 2},
 	} {
 		t.Run(fmt.Sprint("edition ", p.edition), func(t *testing.T) { test(t, p) })
 	}

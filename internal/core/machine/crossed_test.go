@@ -25,7 +25,7 @@ const forkedBids = 64
 
 // bidsWithEveryTerm returns a venue in which each bid is the best in its turn, and holds a fee. Its maker's wallet has no place for the base.
 func bidsWithEveryTerm(makerOf func(n uint64) uint64) *venue {
-	x := withOneKey(heavyAccounts)
+	x := heavyVenue()
 	x.chargeFees()
 	x.deepGrants(first(forkedBids + 1)...)
 	for n := range uint64(forkedBids) {
@@ -46,7 +46,7 @@ func bidsWithEveryTerm(makerOf func(n uint64) uint64) *venue {
 // At a price of 2 this took 2,574 steps a unit.
 func TestHeaviestPlainCancelAllOfBidsKeepsToTheCeilings(t *testing.T) {
 	x := bidsWithEveryTerm(func(uint64) uint64 { return 1 })
-	did := x.weighOnTheDraft(t, slices.Repeat([][]frame.Op{{{Kind: frame.CancelAll}}}, 2), 0, frame.MaxFrameWork)
+	did := x.weighOnLaterEditions(t, slices.Repeat([][]frame.Op{{{Kind: frame.CancelAll}}}, 2), 0, frame.MaxFrameWork)
 	require.EqualValues(t, exchange.BaseWork+(forkedBids+1)*exchange.RemovalPrice, did.Txs[1].Work)
 }
 
@@ -54,21 +54,21 @@ func TestHeaviestPlainCancelAllOfBidsKeepsToTheCeilings(t *testing.T) {
 func TestHeaviestPlainFillsOfBidsKeepToTheCeilings(t *testing.T) {
 	x := bidsWithEveryTerm(func(n uint64) uint64 { return 1 + n })
 	taker := frame.Op{Kind: frame.PlaceOrder, Side: frame.Sell, TimeInForce: frame.ImmediateOrCancel, Price: 1, Lots: forkedBids}
-	did := x.weighOnTheDraft(t, [][]frame.Op{{taker}}, 0, frame.MaxFrameWork)
+	did := x.weighOnLaterEditions(t, [][]frame.Op{{taker}}, 0, frame.MaxFrameWork)
 	require.EqualValues(t, exchange.OrderWork+forkedBids*exchange.FillPrice, did.Txs[0].Work)
 }
 
 // It costs one unit, and an owner's looks at the key twice.
 func TestHeaviestRevocationByAnOwnerKeepsToTheCeilings(t *testing.T) {
 	const ownerFlags = (1<<6 | 3) << 16
-	x := withOneKey(heavyAccounts)
+	x := heavyVenue()
 	key := x.addBot(0)
 	x.forced(0, []frame.Op{grantOf(key), sell(0, 5)})
 	x.keepAll(key + 1)
 	x.put(state.At(5, 0), 8, uint32(key+1))
 	x.put(state.At(1, 0), keyRights, ownerFlags)
 	x.host.NewBlock()
-	did := x.weighOnTheDraft(t, [][]frame.Op{{{Kind: frame.RevokeKey, Key: key}}}, 0, exchange.BaseWork)
+	did := x.weighOnLaterEditions(t, [][]frame.Op{{{Kind: frame.RevokeKey, Key: key}}}, 0, exchange.BaseWork)
 	require.Equal(t, []exchange.Outcome{exchange.More}, did.Outcomes)
 	require.NotEmpty(t, did.Events)
 }
@@ -86,6 +86,6 @@ func TestHeaviestPayingKeysTransferOfAListedAssetKeepsToTheCeilings(t *testing.T
 	x.host.State.Set(state.At(5, 3<<32), x.host.State.Get(state.At(5, 3<<32+added)))
 	x.put(state.At(0, listedCell), holdings, 3*exchange.DefaultRoom().Orders)
 	x.host.NewBlock()
-	did := x.weighOnTheDraft(t, [][]frame.Op{{{Kind: frame.Transfer, Account: 1, Asset: asset, Amount: 1}}}, 0, exchange.TransferWork)
+	did := x.weighOnLaterEditions(t, [][]frame.Op{{{Kind: frame.Transfer, Account: 1, Asset: asset, Amount: 1}}}, 0, exchange.TransferWork)
 	require.Equal(t, []exchange.Outcome{exchange.OK}, did.Outcomes)
 }
