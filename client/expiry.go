@@ -44,7 +44,8 @@ func (c *Client) Rules(ctx context.Context) (Rules, error) {
 	return Rules{References: edition > 0, Expiry: edition > 0, Grants: edition >= grantsEdition, EndStates: edition >= frame.EndStateEdition, Controls: edition >= frame.ControlsEdition}, err
 }
 
-// References returns those of up to 1,024 references that an account has paid under. It needs no history.
+// References returns those of up to 1,024 references that an account has used. It needs no history.
+// One that has an Earmark is paid only if that is "released", and its Amount is what has been.
 func (c *Client) References(ctx context.Context, account uint64, references []string) (*api.FindReferencesResponse, error) {
 	request := &api.FindReferencesRequest{Account: account, AtLeast: c.atLeast()}
 	for _, text := range references {
@@ -77,7 +78,7 @@ func (c *Client) expires(ops []Op, asked uint64) bool {
 
 // news is what each edition of the rules adds to a transaction.
 var news = [...]string{1: "references, expiry and spare keys", 2: "the newer kinds of order, replacements, grants and aliases", 3: "highest fees for references, and the newer operations on keys,",
-	4: "paying keys, approvals and guards"}
+	4: "earmarks, paying keys, approvals and guards"}
 
 func oldRules(needed, has uint32) error {
 	return fmt.Errorf("%w: %s need edition %d, and it has edition %d", ErrOldRules, news[needed], needed, has)

@@ -61,7 +61,7 @@ func Pay(to uint64, asset uint16, amount uint64, reference string) Op {
 	return op
 }
 
-// CapFee makes a [Pay] or a [PayUnlessSimilar] answer "state_full" if its reference would cost more than maxFee units of asset 0.
+// CapFee makes a [Pay], a [PayUnlessSimilar] or an [Earmark] answer "state_full" if its reference would cost more than maxFee units of asset 0.
 // Otherwise a signer names the fee that its client last read, as by [Client.References]. Both need edition 3 of the rules.
 func CapFee(payment Op, maxFee uint64) Op {
 	payment.Capped, payment.MaxFee = true, maxFee
@@ -187,6 +187,9 @@ func (c *Client) checkOps(ops []Op) error {
 	for i := range ops {
 		if err := unsendable[ops[i].Aliases.Count]; err != nil {
 			return err
+		}
+		if ops[i].Kind == frame.ReleaseEarmark && ops[i].Amount > ops[i].Lots {
+			return fmt.Errorf("only %d units of the earmark remain, not %d", ops[i].Lots, ops[i].Amount)
 		}
 		if ops[i].Places() || ops[i].Kind == frame.Grant {
 			if err := c.confirmMarket(ops[i].Market); err != nil {

@@ -19,10 +19,14 @@ var (
 	ErrSimilar = errors.New("an equal payment was made under a reference that looks like this one, and nothing was paid")
 	// ErrOverLimit is the outcome "over_limit".
 	ErrOverLimit = errors.New("this key may not pay that asset, or so much more today")
+	// ErrEarmarked is the outcome "earmarked". It never means that the payee has the money: see [Client.Earmark].
+	ErrEarmarked = errors.New("an earmark has used that reference, and nothing more was paid or set aside")
+	// ErrEarmarkChanged is the outcome "earmark_changed". The cause may be an earlier try, so do not read anew and repeat a part.
+	ErrEarmarkChanged = errors.New("some of the earmark was released or returned after it was read, so this did nothing")
 )
 
 var meanings = map[string]error{"expired": ErrExpired, "duplicate_reference": ErrRepeated, "reference_conflict": ErrReferenceTaken, "similar_reference": ErrSimilar,
-	"not_approved": ErrNotApproved, "over_limit": ErrOverLimit}
+	"not_approved": ErrNotApproved, "over_limit": ErrOverLimit, "earmarked": ErrEarmarked, "earmark_changed": ErrEarmarkChanged}
 
 // OutcomeError names the first operation of a posted transaction that was not "ok".
 type OutcomeError struct {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/frame"
 	"github.com/tidewell/quayside/internal/lab/cases"
@@ -19,9 +20,11 @@ func planOf(c cases.Plan) (*Plan, error) {
 	key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
 	var ops []Op
 	for n, kind := range strings.Join(slices.Repeat([]string{c.Operations}, c.Times), "") {
+		seen := &api.Earmark{Payer: 3, Reference: fmt.Sprint("INV-", n), Remaining: 100}
 		ops = append(ops, map[rune]Op{
 			'p': Pay(uint64(n), 0, 100, fmt.Sprint("INV-", n)), 'k': AddPayingKey(AddressOf(key), Allowance{Asset: 1, Amount: 500, Fees: 2}, 0),
-			'g': Guard(AddressOf(key), 0, 0), 'u': Unguard(),
+			'g': Guard(AddressOf(key), 0, 0), 'u': Unguard(), 'e': Earmark(uint64(n), 0, 100, fmt.Sprint("INV-", n), EarmarkTerms{LastBlock: 800}),
+			'r': ReleaseEarmark(seen, 40), 'b': ReturnEarmark(seen),
 		}[kind])
 	}
 	p := &Plan{Steps: divide(capAll(ops, 5))}

@@ -114,7 +114,7 @@ func (c *Client) Key(ctx context.Context, index uint64) (*api.GetKeyResponse, er
 // maxPayees is the most that a verifier picks references by.
 const maxPayees = 256
 
-// Remembered returns the payments under an account's references that the rules remember, to some payees or, with none, to all.
+// Remembered returns the payments and earmarks under an account's references that the rules remember, to some payees or, with none, to all.
 // It needs no history.
 func (c *Client) Remembered(ctx context.Context, account uint64, payees map[uint64]bool) iter.Seq2[*api.RememberedReference, error] {
 	return func(yield func(*api.RememberedReference, error) bool) {

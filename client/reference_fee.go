@@ -27,7 +27,12 @@ func (f *referenceFee) doubtAfter(tx *api.Transaction) {
 	}
 }
 
-func isUncapped(op Op) bool { return op.HasReference() && !op.Capped }
+func isUncapped(op Op) bool { return usesReference(op) && !op.Capped }
+
+// usesReference is false for a release or a return, which only names one.
+func usesReference(op Op) bool {
+	return op.HasReference() && (op.Kind == frame.Transfer || op.Kind == frame.Earmark)
+}
 
 func capAll(ops []Op, fee uint64) []Op {
 	if !slices.ContainsFunc(ops, isUncapped) {
@@ -35,7 +40,9 @@ func capAll(ops []Op, fee uint64) []Op {
 	}
 	ops = slices.Clone(ops)
 	for i, op := range ops {
-		if isUncapped(op) {
+		if isUncapped(op) && op.Kind == frame.Earmark {
+			ops[i] = CapFee(op, earmarkPlaces*fee)
+		} else if isUncapped(op) {
 			ops[i] = CapFee(op, fee)
 		}
 	}

@@ -88,7 +88,7 @@ func TestATreasuryFollowsTheManual(t *testing.T) {
 	w.run(t, 0, "statement --account 3 --out s.csv")
 	signed := map[string]string{}
 	for _, row := range must(csv.NewReader(strings.NewReader(w.read(t, "s.csv"))).ReadAll())(t) {
-		signed[row[10]] = strings.Join(row[len(row)-2:], " by ")
+		signed[row[10]] = strings.Join(row[17:19], " by ")
 	}
 	require.Equal(t, []string{"signer by approver", "1002 by ", "3 by 1000"}, []string{signed["reference"], signed["INV-1"], signed["INV-9"]})
 

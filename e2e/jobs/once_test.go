@@ -85,7 +85,7 @@ func (w *world) nextMonth(t *testing.T) {
 	w.payFile(t, 0, "monthly.csv", may, "2 of 2 rows are paid.")
 	w.wantPaidOnce(t, since, map[uint64]uint64{20: 4 * 50_000, 21: 3 * 75_000, 22: 10_000, 30: 2 * 111, 32: 222})
 	w.syncVerifiers(t)
-	require.Contains(t, w.run(t, 0, "statement --account 30"), ",May @30,May,,,,,,,\n")
+	require.Contains(t, w.run(t, 0, "statement --account 30"), ",May @30,May,,,,,,,,,,,,\n")
 }
 
 // references pays one invoice by hand and from a file, and both sides find it in their statements.
@@ -113,7 +113,7 @@ func (w *world) references(t *testing.T) {
 	w.wantPaidOnce(t, since, map[uint64]uint64{50: 1234, 51: 300, 52: 200, 53: 100, 54: 100, 55: 100})
 	w.syncVerifiers(t)
 	for account, signer := range map[int]string{house: "3", 50: ""} {
-		w.run(t, 0, fmt.Sprintf("statement --account %d --from %d", account, since), ",12.34,", ",INV-0050,,,,,,"+signer+",\n")
+		w.run(t, 0, fmt.Sprintf("statement --account %d --from %d", account, since), ",12.34,", ",INV-0050,,,,,,"+signer+",,,,,,\n")
 	}
 }
 

@@ -42,16 +42,43 @@ func showAccount(ctx context.Context, out *Output, c *client.Client, number uint
 	}
 	warnIfStale(out, account.Freshness)
 	lines := []string{fmt.Sprintf("Account %s, as of block %d:", client.FormatAccount(number), account.Position.Height)}
+	var earmarked map[uint32]uint64
+	if !out.JSON {
+		earmarked, _ = sumEarmarks(ctx, c, account, func(*api.Earmark) bool { return true }) // the balances stand without it
+	}
 	for _, balance := range account.Balances {
-		lines = append(lines, describeBalance(c.FormatAmount, balance))
+		lines = append(lines, describeBalance(c.FormatAmount, balance, earmarked))
 	}
 	return out.Result(account, "%s", orNothing(lines))
 }
 
-func describeBalance(format func(asset uint16, units uint64) string, balance *api.Balance) string {
-	line := "  " + format(uint16(balance.Asset), balance.Available)
-	if balance.Held > 0 {
-		line += fmt.Sprintf(", and %s held for orders", format(uint16(balance.Asset), balance.Held))
+// sumEarmarks returns what some of an account's earmarks hold, by asset.
+func sumEarmarks(ctx context.Context, c *client.Client, account *api.GetAccountResponse, counts func(*api.Earmark) bool) (map[uint32]uint64, error) {
+	held, err := c.HeldEarmarks(ctx, account)
+	if err != nil {
+		return nil, err
+	}
+	sums := map[uint32]uint64{}
+	for _, e := range held {
+		if counts(e) {
+			sums[e.Asset] += e.Remaining
+		}
+	}
+	return sums, nil
+}
+
+// describeBalance takes nil if it is not known what is earmarked.
+func describeBalance(format func(asset uint16, units uint64) string, balance *api.Balance, earmarked map[uint32]uint64) string {
+	asset, aside := uint16(balance.Asset), min(earmarked[balance.Asset], balance.Held)
+	line, purpose := "  "+format(asset, balance.Available), "orders"
+	if earmarked == nil {
+		purpose += " or earmarks"
+	}
+	if balance.Held > aside {
+		line += fmt.Sprintf(", and %s held for %s", format(asset, balance.Held-aside), purpose)
+	}
+	if aside > 0 {
+		line += fmt.Sprintf(", and %s held for earmarks", format(asset, aside))
 	}
 	return line
 }

@@ -62,10 +62,10 @@ func (m madeUp) standIn(waiting []client.Waiting, ops []client.Op) int {
 // same disregards what was made up, and how far the chain had come when each was made.
 func (m madeUp) same(a, b client.Op) bool {
 	a.Aliases.After = b.Aliases.After
-	if a.Kind == frame.Transfer {
+	if a.Kind == frame.Transfer || a.Kind == frame.Earmark {
 		a.Capped, a.MaxFee, a.Hint = b.Capped, b.MaxFee, b.Hint
 	}
-	if a.Kind == frame.PlaceOrder && a.LastBlock != 0 && b.LastBlock != 0 {
+	if (a.Kind == frame.PlaceOrder || a.Kind == frame.Earmark) && a.LastBlock != 0 && b.LastBlock != 0 {
 		a.LastBlock = b.LastBlock
 	}
 	if m.id {

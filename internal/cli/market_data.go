@@ -178,6 +178,9 @@ func (p paymentsCmd) Run(unhurried context.Context, out *Output) error {
 }
 
 func describeLine(c *client.Client, line *api.StatementLine) string {
+	if e := line.Earmark; e != nil && line.Credit+line.Debit == 0 {
+		return fmt.Sprintf("  %s  note: %s of %s, %s", formatTime(line.TimeMs), line.Reason, c.FormatAmount(uint16(line.Asset), line.EarmarkStep), nameEarmark(e))
+	}
 	way, party := "in", "from"
 	if line.Debit > 0 {
 		way, party = "out", "to"
@@ -188,6 +191,9 @@ func describeLine(c *client.Client, line *api.StatementLine) string {
 	}
 	if line.Reference != "" {
 		text += fmt.Sprintf(", for %q", line.Reference)
+	}
+	if e := line.Earmark; e != nil {
+		text += fmt.Sprintf(", from an earmark of which %s remains", c.FormatAmount(uint16(line.Asset), e.Remaining))
 	}
 	return text
 }

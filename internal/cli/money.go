@@ -179,7 +179,8 @@ func (t transferCmd) Run(ctx context.Context, out *Output) error {
 			return usage(errors.New("the reference is empty"))
 		default:
 			check = func(key *heldKey) (err error) {
-				ops[0], err = t.checkSpelling(ctx, out, c, key, payrun.Payment{Account: t.To, Asset: asset, Amount: units})
+				single := payrun.Single{Account: t.To, Asset: asset, Amount: units, Typed: *t.Reference, Forced: t.Force, After: t.After}
+				ops[0], err = checkSpelling(ctx, out, c, key, single)
 				return err
 			}
 		}
@@ -198,18 +199,19 @@ func (t transferCmd) Run(ctx context.Context, out *Output) error {
 }
 
 // checkSpelling returns the transfer to sign, unless it may have been made under the same reference typed another way.
-func (t transferCmd) checkSpelling(ctx context.Context, out *Output, c *client.Client, key *heldKey, p payrun.Payment) (op client.Op, err error) {
+func checkSpelling(ctx context.Context, out *Output, c *client.Client, key *heldKey, single payrun.Single) (op client.Op, err error) {
 	if err := catchUp(ctx, c, "whether this is already paid"); err != nil {
 		return op, fmt.Errorf("nothing was sent: %w", err)
 	}
-	if !t.Force { // so that silent sequencers are reported as for any other transaction
+	if !single.Forced { // so that silent sequencers are reported as for any other transaction
 		signer, err := key.signer(ctx, out, c)
 		if err != nil {
 			return op, err
 		}
 		signer.Close()
 	}
-	op, err = payrun.Single{Client: c, Payer: key.entry.Account, Payment: p, Typed: *t.Reference, Forced: t.Force, After: t.After}.Check(ctx)
+	single.Client, single.Payer = c, key.entry.Account
+	op, err = single.Check(ctx)
 	if errors.Is(err, payrun.ErrMayBePaid) {
 		return op, usage(err)
 	} else if err != nil {

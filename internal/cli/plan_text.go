@@ -18,9 +18,10 @@ import (
 // planText is some steps of a plan in words. It leaves out nothing that could move money or give a right.
 type planText struct {
 	lines  []string          // one for each operation
-	sums   map[uint16]uint64 // of the transfers and withdrawals, by asset
-	totals []string
-	powers []string // the sorts of operation that do more than pay or take a right away, each once
+	sums   map[uint16]uint64 // that it takes from the available balance, by asset
+	totals []string          // of each way in which it moves money. All but payments end in a word that names theirs
+	moves  []string          // the same, after verbs
+	powers []string          // the sorts of operation that do more than pay or take a right away, each once
 }
 
 // powers are what a summary must name, since one line is easily hidden among thousands.
@@ -29,13 +30,56 @@ var powers = map[frame.OpKind]string{
 	frame.Guard: "set the owners", frame.Unguard: "end the guard",
 }
 
+// ways are those in which a plan moves money, in the order of its totals.
+var ways = [...]struct {
+	kinds        []frame.OpKind
+	verb, ending string
+}{
+	{[]frame.OpKind{frame.Transfer, frame.Withdraw}, "pay", ""},
+	{[]frame.OpKind{frame.Earmark}, "earmark", " earmarked"},
+	{[]frame.OpKind{frame.ReleaseEarmark}, "release to payees", " released"},
+	{[]frame.OpKind{frame.ReturnEarmark}, "return to payers", " returned"},
+}
+
+// total takes operations that have the amounts and assets which they move.
+func (t *planText) total(c *client.Client, ops []client.Op) error {
+	all := map[uint16]uint64{}
+	for _, way := range ways {
+		sums := map[uint16]uint64{}
+		for _, op := range ops {
+			if !slices.Contains(way.kinds, op.Kind) {
+				continue
+			} else if all[op.Asset] > math.MaxUint64-op.Amount {
+				return usage(fmt.Errorf("the plan pays more of asset %d than can exist", op.Asset))
+			}
+			all[op.Asset] += op.Amount
+			if sums[op.Asset] += op.Amount; !settlesEarmark(op) {
+				t.sums[op.Asset] += op.Amount
+			}
+		}
+		var amounts []string
+		for _, asset := range slices.Sorted(maps.Keys(sums)) {
+			amounts = append(amounts, c.FormatAmount(asset, sums[asset]))
+			t.totals = append(t.totals, c.FormatAmount(asset, sums[asset])+way.ending)
+		}
+		if len(amounts) > 0 {
+			t.moves = append(t.moves, way.verb+" "+strings.Join(amounts, " and "))
+		}
+	}
+	return nil
+}
+
+func settlesEarmark(op client.Op) bool {
+	return op.Kind == frame.ReleaseEarmark || op.Kind == frame.ReturnEarmark
+}
+
 func (t planText) summary() string {
 	if len(t.lines) == 1 {
 		return "one operation: " + t.lines[0]
 	}
 	text, joint := amount.Count(len(t.lines))+" operations", ", which "
 	if len(t.totals) > 0 {
-		text, joint = fmt.Sprintf("%s, which pay %s in all", text, strings.Join(t.totals, " and ")), ". Some of them "
+		text, joint = fmt.Sprintf("%s, which %s in all", text, strings.Join(t.moves, ", and ")), ". Some of them "
 	}
 	if len(t.powers) > 0 {
 		text += joint + strings.Join(t.powers, " and ")
@@ -55,18 +99,18 @@ func describePlan(ctx context.Context, c *client.Client, plan *client.Plan, from
 	}
 	w := planWords{c, plan, account.Keys}
 	t.sums = map[uint16]uint64{}
+	var moving []client.Op
 	for _, step := range plan.Steps[from:] {
 		for _, op := range step {
 			line := ""
-			if int(op.Asset) < len(listed.Assets) && (int(op.Market) < len(listed.Markets) || op.Kind == frame.CancelAll) {
+			if settlesEarmark(op) {
+				if line, op, err = w.describeSettling(ctx, op); err != nil {
+					return t, err
+				}
+			} else if int(op.Asset) < len(listed.Assets) && (int(op.Market) < len(listed.Markets) || op.Kind == frame.CancelAll) {
 				line = w.describe(op)
 			}
-			if op.Kind == frame.Transfer || op.Kind == frame.Withdraw {
-				if t.sums[op.Asset] > math.MaxUint64-op.Amount {
-					return t, usage(fmt.Errorf("the plan pays more of asset %d than can exist", op.Asset))
-				}
-				t.sums[op.Asset] += op.Amount
-			}
+			moving = append(moving, op)
 			if power := powers[op.Kind]; power != "" && !slices.Contains(t.powers, power) {
 				t.powers = append(t.powers, power)
 			}
@@ -75,10 +119,8 @@ func describePlan(ctx context.Context, c *client.Client, plan *client.Plan, from
 			}
 		}
 	}
-	for _, asset := range slices.Sorted(maps.Keys(t.sums)) {
-		t.totals = append(t.totals, c.FormatAmount(asset, t.sums[asset]))
-	}
-	return t, nil
+	err = t.total(c, moving)
+	return t, err
 }
 
 type planWords struct {
@@ -98,6 +140,12 @@ func (w planWords) describe(op client.Op) string {
 		return fmt.Sprintf("pay %s to account %s, as %q%s", w.FormatAmount(op.Asset, op.Amount), client.FormatAccount(op.Account), op.Reference, fee)
 	case op.Kind == frame.Transfer:
 		return fmt.Sprintf("pay %s to account %s", w.FormatAmount(op.Asset, op.Amount), client.FormatAccount(op.Account))
+	case op.Kind == frame.Earmark:
+		decides := "with no arbiter"
+		if arbiter, has := op.Arbiter(); has {
+			decides = describeArbiter(&arbiter) + ", who can release it alone"
+		}
+		return fmt.Sprintf("earmark %s for account %s, as %q, until block %d, %s%s", w.FormatAmount(op.Asset, op.Amount), client.FormatAccount(op.Account), op.Reference, op.LastBlock, decides, fee)
 	case op.Kind == frame.Withdraw:
 		return fmt.Sprintf("withdraw %s to %s, whose key can then spend it alone", w.FormatAmount(op.Asset, op.Amount), address)
 	case op.Kind == frame.AddPayingKey:
@@ -123,6 +171,24 @@ func (w planWords) describe(op client.Op) string {
 			w.FormatAmount(m.Quote, op.Amount), m.Name, w.FormatPrice(op.Market, op.Price), w.FormatLots(op.Market, op.Lots), w.FormatAmount(genesis.BondAsset, op.MaxFee))
 	}
 	return ""
+}
+
+// describeSettling reads the earmark that a release or a return names, and gives the operation the money that it moves.
+// It returns "" for one that does not exist yet, since that could be for anybody.
+func (w planWords) describeSettling(ctx context.Context, op client.Op) (string, client.Op, error) {
+	found, err := w.Earmark(ctx, op.Account, op.Reference.String())
+	if client.IsNotFound(err) {
+		return "", op, nil
+	} else if err != nil {
+		return "", op, err
+	}
+	verb := "release"
+	if op.Asset = uint16(found.GetEarmark().GetAsset()); op.Kind == frame.ReturnEarmark {
+		if verb, op.Amount = "return", op.Lots; found.Earmark.GetStatus() == "run_out" { // which takes any remainder
+			op.Amount = found.Earmark.Remaining
+		}
+	}
+	return fmt.Sprintf("%s %s of the earmark %s, if %s of it remains", verb, w.FormatAmount(op.Asset, op.Amount), nameEarmark(found.Earmark), w.FormatAmount(op.Asset, op.Lots)), op, nil
 }
 
 // key returns "" for a number that the account does not have yet, since that could go to any key.

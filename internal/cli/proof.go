@@ -142,7 +142,7 @@ func showProof(out *Output, g *genesis.Genesis, proved *client.Proved, err error
 	for _, balance := range proved.Balances {
 		asset := proved.Assets[uint16(balance.Asset)]
 		unit := amount.Unit(asset.Decimals)
-		lines = append(lines, describeBalance(func(_ uint16, units uint64) string { return unit.Format(units) + " " + asset.Symbol }, balance))
+		lines = append(lines, describeBalance(func(_ uint16, units uint64) string { return unit.Format(units) + " " + asset.Symbol }, balance, nil))
 		balances = append(balances, map[string]string{
 			"asset": asset.Symbol, "available": unit.Plain(balance.Available), "held": unit.Plain(balance.Held),
 		})

@@ -27,7 +27,7 @@ var errNeedsPlan = usage(errors.New("nothing was sent: the account is guarded, s
 // needsPlan reports whether an owner's operations are those of a command with a [proposeFlag], and would be refused.
 func needsPlan(entry *api.Key, ops []client.Op) bool {
 	return entry.Owner && ops[0].Kind != frame.UseApproval && slices.ContainsFunc(ops, func(op client.Op) bool {
-		return slices.Contains([]frame.OpKind{frame.Transfer, frame.Withdraw, frame.AddKey, frame.AddPayingKey, frame.Grant}, op.Kind)
+		return slices.Contains([]frame.OpKind{frame.Transfer, frame.Withdraw, frame.AddKey, frame.AddPayingKey, frame.Grant, frame.Earmark, frame.ReleaseEarmark}, op.Kind)
 	})
 }
 

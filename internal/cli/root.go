@@ -10,6 +10,7 @@ type root struct {
 	Deposit    depositCmd    `cmd:"" group:"Use" help:"Move money from the ledger into the exchange."`
 	Balance    balanceCmd    `cmd:"" group:"Use" help:"Show what an account owns."`
 	Transfer   transferCmd   `cmd:"" group:"Use" help:"Pay an account."`
+	Earmark    earmarkCmd    `cmd:"" group:"Use" help:"Set money aside for a payee, and pay it on delivery."`
 	Order      orderCmd      `cmd:"" group:"Use" help:"Place, cancel or list orders."`
 	Withdraw   withdrawCmd   `cmd:"" group:"Use" help:"Move money from the exchange to the ledger."`
 	Withdrawal withdrawalCmd `cmd:"" group:"Use" help:"Show a withdrawal's state, or wait for it."`

@@ -196,6 +196,11 @@ var remedies = map[string]string{
 	"over_budget":        "the order could lose more than is left of this key's limit; see `quayside key list`",
 	"over_position":      "the order could take this key past the position that it may hold; see `quayside key list`",
 	"cut_short":          "it would have had to meet too many orders, so nothing has traded",
+	"earmarked":          "see `quayside earmark show`",
+	"earmark_changed":    "see what remains with `quayside earmark show`",
+	"no_such_earmark":    "that payer has none under that reference; see `quayside earmark list --all`",
+	"bad_party":          "the payer, the payee and the arbiter must be different accounts",
+	"too_long":           "an earmark lasts at most 90 days; give a shorter --for",
 	"own_key":            "a key cannot revoke itself",
 }
 
@@ -212,8 +217,14 @@ func failure(ctx context.Context, c *client.Client, tx *api.Transaction) error {
 	if failed.Kind == "add_key" && failed.Outcome == "not_allowed" {
 		remedy += ", or the key to add was once revoked with --force while it did not work; then add it with --force, or make a new one"
 	}
-	if failed.Kind == "transfer" && failed.Outcome == "state_full" {
+	if (failed.Kind == "transfer" || failed.Kind == "earmark") && failed.Outcome == "state_full" {
 		remedy = "room is short, and there is none at that fee; if there is dearer room, the same command will now name its price"
+	}
+	if failed.Outcome == "earmarked" {
+		remedy += "; if two payees have an invoice of that number, add this one's account to it, as in '1001 @42'"
+	}
+	if failed.Kind == "return_earmark" && failed.Outcome == "zero_amount" {
+		remedy = "none of it remains; see `quayside earmark show`"
 	}
 	if failed.Kind == "withdraw" && failed.Outcome == "state_full" {
 		remedy = "too many withdrawals wait to be paid; the same command with --force passes them, for a fee on the ledger"

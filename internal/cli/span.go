@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -23,6 +24,16 @@ func (d *date) UnmarshalText(text []byte) error {
 		}
 	}
 	return fmt.Errorf("%.40q is no date; write it as 2027-03, 2027-03-31 or 2027-03-31T17:00+01:00", text)
+}
+
+// parseSpan is [time.ParseDuration], which also takes days, as in 7d.
+func parseSpan(text string) (time.Duration, error) {
+	days, ok := strings.CutSuffix(text, "d")
+	if !ok || strings.Trim(days, "0123456789.") != "" {
+		return time.ParseDuration(text)
+	}
+	span, err := time.ParseDuration(days + "h")
+	return min(span, math.MaxInt64/24) * 24, err
 }
 
 type spanFlags struct {

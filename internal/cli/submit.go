@@ -70,10 +70,17 @@ func checkPlanFunds(ctx context.Context, c *client.Client, plan *client.Plan, te
 	if err != nil {
 		return err
 	}
-	has, frees := map[uint16]uint64{}, plan.Steps[0][0].Kind == frame.CancelAll
+	has := map[uint16]uint64{}
+	frees := slices.ContainsFunc(plan.Steps, func(step []client.Op) bool { return step[0].Kind == frame.CancelAll })
+	var bound map[uint32]uint64
+	if frees {
+		if bound, err = sumEarmarks(ctx, c, account, func(e *api.Earmark) bool { return e.Status != "run_out" }); err != nil {
+			return err
+		}
+	}
 	for _, b := range account.Balances {
 		if has[uint16(b.Asset)] = b.Available; frees {
-			has[uint16(b.Asset)] += b.Held
+			has[uint16(b.Asset)] += b.Held - min(b.Held, bound[b.Asset])
 		}
 	}
 	for asset, sum := range text.sums {

@@ -86,6 +86,14 @@ func describeOperation(c *client.Client, tx *api.Transaction, op *api.Operation)
 		return fmt.Sprintf("transfer of %s to account %s, for %q", amount, client.FormatAccount(op.To), op.Reference)
 	case op.Kind == "transfer":
 		return fmt.Sprintf("transfer of %s to account %s", amount, client.FormatAccount(op.To))
+	case op.Kind == "earmark":
+		return fmt.Sprintf("earmark %s for account %s, as %q, %s, until block %d", amount, client.FormatAccount(op.To), op.Reference, describeArbiter(op.Arbiter), op.LastBlock)
+	case op.Kind == "release_earmark" && op.Earmark != nil:
+		return fmt.Sprintf("release %s of the earmark %s", c.FormatAmount(uint16(op.Earmark.Asset), op.Amount), nameEarmark(op.Earmark))
+	case op.Kind == "return_earmark" && op.Earmark != nil:
+		return fmt.Sprintf("return %s of the earmark %s", c.FormatAmount(uint16(op.Earmark.Asset), op.Earmark.Returned), nameEarmark(op.Earmark))
+	case op.Payer != nil:
+		return fmt.Sprintf("%s %q of account %s", strings.ReplaceAll(op.Kind, "_", " "), op.Reference, client.FormatAccount(*op.Payer))
 	case op.Kind == "deposit" && tx.Account == exchange.NoAccount:
 		return "deposit of " + amount
 	case op.Kind == "deposit":

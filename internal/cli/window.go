@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/tidewell/quayside/internal/core/genesis"
@@ -27,14 +26,10 @@ type windowFlag struct {
 func (f windowFlag) blocks(blockTime time.Duration) (uint64, error) {
 	blocks, err := strconv.ParseUint(f.Window, 10, 64)
 	if err != nil {
-		text, unit := f.Window, uint64(1)
-		if days, ok := strings.CutSuffix(text, "d"); ok && strings.Trim(days, "0123456789.") == "" {
-			text, unit = days+"h", 24
-		}
 		var span time.Duration
-		span, err = time.ParseDuration(text)
+		span, err = parseSpan(f.Window)
 		each := uint64(max(blockTime.Milliseconds(), 1))
-		blocks = (uint64(max(span.Milliseconds(), 0))*unit + each - 1) / each
+		blocks = (uint64(max(span.Milliseconds(), 0)) + each - 1) / each
 	}
 	if err != nil || blocks == 0 || blocks > maxWindow {
 		return 0, usage(fmt.Errorf("--window is %.40q; give a time such as 20m or 7d, or a number of blocks, for 1 to %s blocks of %v", f.Window, amount.Count(maxWindow), blockTime))

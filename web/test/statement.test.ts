@@ -43,13 +43,21 @@ function read(...pages: Page[]) {
   return readMonth({ catalog, statement }, 3n, march);
 }
 
+test("an earmark's note has its step, and no credit or debit", async () => {
+  const earmark = { reference: "=A-2", payer: 3n, payee: 9n, remaining: 70n };
+  const note = { timeMs: line.timeMs, reason: "earmark", balance: line.balance, earmark, earmarkStep: 70n };
+  const { file } = await read({ ...first, lines: [line, note] }, last);
+  const rows = (await file.text()).split("\n");
+  assert.equal(rows[3], "2027-03-01T00:00:01Z,0,0,,earmark,,USD,,,1234.00,,,,,,,,,,'=A-2,3,9,0.70,0.70");
+});
+
 test("a month that has ended closes at its end, and any other says that it has not", async () => {
   const { file } = await read(first, last);
   assert.equal(file.name, "statement-3-2027-03.csv");
   assert.deepEqual((await file.text()).split("\n").slice(1), [
-    ",,,,opening balance,,USD,,,1234.50,,,,,,,,,",
-    "2027-03-01T00:00:01Z,4,6,,transfer,9,USD,,0.50,1234.00,A-1 @9,A-1,,,,,,3,8",
-    "2027-04-01T00:00:00Z,,,,closing balance,,USD,,,1234.00,,,,,,,,,",
+    ",,,,opening balance,,USD,,,1234.50,,,,,,,,,,,,,,",
+    "2027-03-01T00:00:01Z,4,6,,transfer,9,USD,,0.50,1234.00,A-1 @9,A-1,,,,,,3,8,,,,,",
+    "2027-04-01T00:00:00Z,,,,closing balance,,USD,,,1234.00,,,,,,,,,,,,,,",
     "",
   ]);
   const early = await read(first, { ...last, timeMs: last.timeMs - 1n });

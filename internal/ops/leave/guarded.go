@@ -35,11 +35,18 @@ func Propose(ctx context.Context, cfg Config, propose func(context.Context, *cli
 		if err := errors.Join(accountErr, err); err != nil {
 			return err
 		}
-		p := emptying(account.Balances, cfg.To, fees.Withdrawal, ifNoMore)
+		earmarks, err := c.HeldEarmarks(ctx, account)
+		if err != nil {
+			return err
+		}
+		p := emptyingAround(earmarks, account.Balances, cfg.To, fees.Withdrawal, ifNoMore)
 		if len(p.ops) == 0 {
 			return errors.New("the account has nothing to withdraw")
 		} else if p.partial {
-			cfg.Tell("A plan withdraws up to %d assets. Propose another once this one has run.", assetsAtOnce)
+			cfg.Tell("A plan withdraws up to %d assets, or returns up to %d earmarks. Propose another once this one has run.", assetsAtOnce, returnsAtOnce)
+		}
+		if err := (&run{Config: cfg, client: c}).tellEarmarks(ctx, account); err != nil {
+			return err
 		}
 		return propose(ctx, c, entry, p.ops)
 	})

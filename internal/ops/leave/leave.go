@@ -49,10 +49,11 @@ type Config struct {
 // Result is what has become of the account.
 type Result struct {
 	Account   uint64        `json:"account"`
-	Withdrawn []*api.Payout `json:"withdrawn"`      // by this run
-	Sold      []uint64      `json:"sold,omitempty"` // the numbers of those that their payee sold meanwhile
-	PaidAsOf  uint64        `json:"paid_as_of"`     // the block up to which all its withdrawals have been paid
-	Left      []string      `json:"left"`           // amounts that are in the account at the end
+	Withdrawn []*api.Payout `json:"withdrawn"`          // by this run
+	Sold      []uint64      `json:"sold,omitempty"`     // the numbers of those that their payee sold meanwhile
+	PaidAsOf  uint64        `json:"paid_as_of"`         // the block up to which all its withdrawals have been paid
+	Left      []string      `json:"left"`               // amounts that are in the account at the end
+	Earmarks  int           `json:"earmarks,omitempty"` // how many hold some of that
 }
 
 type run struct {
@@ -192,12 +193,15 @@ func (r *run) noteLeft(ctx context.Context, number uint64) error {
 		return err
 	}
 	account, err := r.client.Account(ctx, number)
-	for _, b := range account.GetBalances() {
+	if err != nil {
+		return err
+	}
+	for _, b := range account.Balances {
 		if all := b.Available + b.Held; all > 0 {
 			r.result.Left = append(r.result.Left, r.client.FormatAmount(uint16(b.Asset), all))
 		}
 	}
-	return err
+	return r.tellEarmarks(ctx, account)
 }
 
 // afford says what the payer lacks of an amount, and how to mend that.

@@ -85,7 +85,11 @@ func (r *run) withdraw(ctx context.Context, entry *api.Key) error {
 		if err != nil {
 			return err
 		}
-		p := emptying(account.Balances, r.To, fees.Withdrawal, waived)
+		earmarks, err := r.client.HeldEarmarks(ctx, account)
+		if err != nil {
+			return err
+		}
+		p := emptyingAround(earmarks, account.Balances, r.To, fees.Withdrawal, waived)
 		if done || len(p.ops) == 0 {
 			return nil
 		}

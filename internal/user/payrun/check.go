@@ -92,6 +92,9 @@ func (r *Run) findDue(ctx context.Context) (_ []*Row, err error) {
 	open := f.rows(func(row *Row) bool { return row.unpaid() || row.Result == Unknown })
 	used, err := r.findUses(ctx, open)
 	if err == nil {
+		err = f.checkEarmarks(open, used, r.earmarks)
+	}
+	if err == nil {
 		err = f.place(open, used)
 	}
 	if err == nil && (r.continues || r.Accepted) { // a new run asks about them all

@@ -20,6 +20,15 @@ func appendParts(to []string, invoice string, payee uint64) []string {
 	return to
 }
 
+// nextPart returns the reference of the part that follows one.
+func nextPart(reference string, payee uint64) string {
+	parts := appendParts(nil, client.InvoiceOf(reference, payee), payee)
+	if isHash(reference, payee) {
+		parts = appendParts(nil, "INVOICE", payee)
+	}
+	return parts[min(slices.Index(parts, reference)+1, len(parts)-1)]
+}
+
 // laterParts appends the references that may have paid more of a row's invoice, if one has paid its payee another amount.
 func (r *Row) laterParts(to []string, used uses) []string {
 	differs := func(spelling string) bool {

@@ -37,6 +37,7 @@ type earlier struct {
 	number  uint64
 	aliases []uint64
 	line    *api.StatementLine // nil unless the statement's latest lines have it
+	earmark *api.Earmark       // nil for a transfer
 }
 
 func nameOf(reference string) string { return exchange.NameOf(frame.NewReference(reference)).String() }
@@ -48,14 +49,20 @@ func isHash(reference string, payee uint64) bool {
 
 // text returns the payment's reference, or "" if that cannot be read.
 func (e *earlier) text() string {
-	if isHash(e.line.GetReference(), e.Account) {
+	posted := cmp.Or(e.earmark.GetReference(), e.line.GetReference())
+	if isHash(posted, e.Account) {
 		return ""
 	}
-	return e.line.GetReference()
+	return posted
 }
 
 func (e *earlier) String() string {
-	if e.line == nil {
+	switch {
+	case unreleased(e.earmark):
+		return fmt.Sprintf("or rather earmarked, under %q, and not all released", e.earmark.Reference)
+	case e.earmark != nil:
+		return fmt.Sprintf("by the earmark %q", e.earmark.Reference)
+	case e.line == nil:
 		return "further back than a statement shows"
 	}
 	return fmt.Sprintf("under %q in block %d", e.line.Reference, e.line.Height)
@@ -148,12 +155,18 @@ func (r reading) readReferenced(ctx context.Context, p *past) error {
 		if err != nil {
 			return err
 		}
-		e := earlier{Account: used.To, Asset: uint16(used.Asset), Amount: used.Amount, name: used.Name, number: used.Number}
+		e := earlier{Account: used.To, Asset: uint16(used.Asset), Amount: used.Amount, name: used.Name, number: used.Number, earmark: used.Earmark}
 		e.aliases = slices.DeleteFunc(used.Aliases, func(alias uint64) bool { return alias == raceAlias })
-		if equal[e.Payment] || toAnybody[e.sum()] || names[e.name] {
-			p.referenced = append(p.referenced, new(e))
+		// An earmark counts as all that its payee has or may yet get. If a part was returned, it also counts as its invoice's whole amount.
+		if e.Amount += e.earmark.GetRemaining(); e.Amount == 0 {
+			continue
 		}
 		p.parts.add(e)
+		for _, e.Amount = range slices.Compact([]uint64{e.Amount, e.Amount + e.earmark.GetReturned()}) {
+			if equal[e.Payment] || toAnybody[e.sum()] || names[e.name] {
+				p.referenced = append(p.referenced, new(e))
+			}
+		}
 	}
 	slices.SortFunc(p.referenced, func(a, b *earlier) int { return cmp.Compare(a.number, b.number) })
 	return nil
@@ -231,7 +244,7 @@ func (p *past) dropOwn(f *File) {
 			own[named{row.money(), nameOf(spelling)}] = true
 		}
 	}
-	p.referenced = slices.DeleteFunc(p.referenced, func(e *earlier) bool { return own[named{e.Payment, e.name}] })
+	p.referenced = slices.DeleteFunc(p.referenced, func(e *earlier) bool { return own[named{e.Payment, e.name}] && !unreleased(e.earmark) })
 }
 
 func paymentIn(line *api.StatementLine) (Payment, bool) {

@@ -57,8 +57,9 @@ type Run struct {
 
 	journal   *journal
 	rules     *api.FindReferencesResponse
-	continues bool   // it is the last run again, on an untouched file
-	maxFee    uint64 // that was announced for one reference
+	earmarks  map[string]*api.Earmark // those among the last uses that are [unreleased]
+	continues bool                    // it is the last run again, on an untouched file
+	maxFee    uint64                  // that was announced for one reference
 }
 
 // Pay checks the file against the chain, and pays what is due. With checkOnly it pays nothing.
@@ -147,7 +148,7 @@ func (r *Run) pay(ctx context.Context, due []*Row) error {
 }
 
 // passing are the outcomes after which a row is looked up, and sent again if it is still unpaid.
-var passing = []string{"out_of_work", "duplicate_reference", "reference_conflict", "similar_reference"}
+var passing = []string{"out_of_work", "duplicate_reference", "reference_conflict", "similar_reference", "earmarked"}
 
 // part is one transaction of a run.
 type part struct {

@@ -59,7 +59,7 @@ func (r *Run) catchUp(ctx context.Context) error {
 func (r *Run) awaitOthers(ctx context.Context) error {
 	keys, err := payingKeys(ctx, r.Client, r.Signer.Account)
 	if err == nil {
-		err = awaitForced(ctx, r.Client, keys, func(op client.Op) bool { return op.Kind == frame.Transfer })
+		err = awaitForced(ctx, r.Client, keys, func(op client.Op) bool { return op.Kind == frame.Transfer || op.Kind == frame.Earmark })
 	}
 	if err != nil {
 		return err
@@ -95,6 +95,7 @@ func (r *Run) lookUp(ctx context.Context, tx *transaction) error {
 
 // findUses asks the chain about every reference under which one of the rows may have been paid.
 func (r *Run) findUses(ctx context.Context, rows []*Row) (uses, error) {
+	r.earmarks = map[string]*api.Earmark{}
 	used, asked := uses{}, make(map[string]bool, len(rows))
 	err := r.readUses(ctx, rows, used, func(questions []string, row *Row) []string {
 		if row.reference != "" && asked[row.reference] {
@@ -141,6 +142,9 @@ func (r *Run) readUses(ctx context.Context, rows []*Row, used uses, spell func([
 				return errors.New("a verifier's answer about references does not fit the question")
 			}
 			used[some[use.Index]] = Payment{Account: use.To, Asset: uint16(use.Asset), Amount: use.Amount}
+			if unreleased(use.Earmark) {
+				r.earmarks[some[use.Index]] = use.Earmark
+			}
 		}
 		return err
 	}

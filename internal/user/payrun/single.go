@@ -56,9 +56,12 @@ func (s Single) Check(ctx context.Context) (op client.Op, _ error) {
 	}
 	op = row.transfer(rules, rules.Fee)
 	for _, use := range rules.Used {
+		if unreleased(use.Earmark) && use.To == s.Account {
+			return op, fmt.Errorf("%w, because %s", ErrMayBePaid, explainEarmark(use.Earmark, s.Client.FormatAmount))
+		}
 		if (Payment{Account: use.To, Asset: uint16(use.Asset), Amount: use.Amount}) != s.Payment {
 			continue
-		} else if use.Reference == op.Reference.String() { // the chain itself refuses that
+		} else if use.Reference == op.Reference.String() && use.Earmark == nil { // the chain itself refuses that
 			return op, nil
 		}
 		return op, s.refuse("was already paid to account %s under %q. If this is a further payment, give it a reference that differs in more than case or zeros",
@@ -95,7 +98,7 @@ func (s Single) awaitOthers(ctx context.Context, row *Row) error {
 	own.add(s.Payment, row.looks(), true)
 	err = awaitForced(ctx, s.Client, keys, func(op client.Op) bool {
 		posted, payment := op.Reference.String(), Payment{Account: op.Account, Asset: op.Asset, Amount: op.Amount}
-		if op.Kind != frame.Transfer || payment != s.Payment || posted == "" || posted == client.ReferenceOf(row.onChain) {
+		if op.Kind != frame.Transfer && op.Kind != frame.Earmark || payment != s.Payment || posted == "" || posted == client.ReferenceOf(row.onChain) {
 			return false
 		}
 		return isHash(posted, s.Account) || len(own.find(payment, looksOf(posted, s.Account))) > 0

@@ -1,9 +1,9 @@
 // Package statement writes an account's statement as CSV, and checks as it goes that it adds up.
 //
-//	time,block,transaction,id,reason,counterparty,asset,credit,debit,balance,reference,invoice,market,order,side,price,fee,signer,approver
-//	,,,,opening balance,,USD,,,100.00,,,,,,,,,
-//	2027-01-05T10:00:02Z,31,7,5bfd...,transfer,42,USD,,12.50,87.50,April @42,April,,,,,,7,
-//	,33,,,closing balance,,USD,,,87.50,,,,,,,,,
+//	time,block,transaction,id,reason,counterparty,asset,credit,debit,balance,reference,invoice,market,order,side,price,fee,signer,approver,earmark,payer,payee,step,remaining
+//	,,,,opening balance,,USD,,,100.00,,,,,,,,,,,,,,
+//	2027-01-05T10:00:02Z,31,7,5bfd...,transfer,42,USD,,12.50,87.50,April @42,April,,,,,,7,,,,,,
+//	,33,,,closing balance,,USD,,,87.50,,,,,,,,,,,,,,
 package statement
 
 import (
@@ -62,7 +62,7 @@ type opened struct {
 func Write(w io.Writer, account uint64, catalog Catalog, before time.Time, pages iter.Seq2[*api.GetStatementResponse, error]) (Summary, error) {
 	out := &writer{
 		Writer: sheet.NewWriter(w, "time", "block", "transaction", "id", "reason", "counterparty", "asset", "credit", "debit", "balance", "reference", "invoice",
-			"market", "order", "side", "price", "fee", "signer", "approver"),
+			"market", "order", "side", "price", "fee", "signer", "approver", "earmark", "payer", "payee", "step", "remaining"),
 		account: account, catalog: catalog, used: map[uint16]opened{},
 	}
 	summary := Summary{Closing: map[string]string{}}
@@ -118,7 +118,7 @@ func (w *writer) open(asset uint16) error {
 }
 
 func (w *writer) balanceRow(reason, when, block string, asset uint16) {
-	w.Row(when, block, "", "", reason, "", w.used[asset].symbol, "", "", w.used[asset].unit.Plain(w.balances[asset]), "", "", "", "", "", "", "", "", "")
+	w.Row(when, block, "", "", reason, "", w.used[asset].symbol, "", "", w.used[asset].unit.Plain(w.balances[asset]), "", "", "", "", "", "", "", "", "", "", "", "", "", "")
 }
 
 func (w *writer) page(page *api.GetStatementResponse, from uint64) error {
@@ -141,11 +141,17 @@ func (w *writer) page(page *api.GetStatementResponse, from uint64) error {
 		credit, debit := unit.Plain(line.Credit), ""
 		if line.Debit > 0 {
 			credit, debit = "", unit.Plain(line.Debit)
+		} else if line.Credit == 0 && line.Earmark != nil { // a note
+			credit = ""
+		}
+		var earmark, payer, payee, step, remaining string
+		if e := line.Earmark; e != nil {
+			earmark, payer, payee, step, remaining = e.Reference, number(e.Payer), number(e.Payee), unit.Plain(line.EarmarkStep), unit.Plain(e.Remaining)
 		}
 		market, order, side, price, fee := w.trade(line)
 		w.Row(time.UnixMilli(line.TimeMs).UTC().Format(time.RFC3339), number(line.Height), number(line.Transaction), line.TransactionId,
 			line.Reason, numberIfAny(line.Counterparty), w.used[asset].symbol, credit, debit, unit.Plain(line.Balance), line.Reference, w.invoice(line),
-			market, order, side, price, fee, numberIfAny(line.Signer), numberIfAny(line.Approver))
+			market, order, side, price, fee, numberIfAny(line.Signer), numberIfAny(line.Approver), earmark, payer, payee, step, remaining)
 	}
 	if !slices.Equal(w.byAsset(page.Closing), w.balances) {
 		return wrong(page.Next)

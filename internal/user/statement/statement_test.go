@@ -48,7 +48,7 @@ func TestAReferenceThatEndsInItsPayeesNumberIsShownWhole(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{",balance,reference,invoice,", ",0.20,lot @3,lot,,,,,,,\n", ",0.21,lot @4,lot @4,,,,,,,\n", ",0.20,May @4,May,,,,,,3,9\n", ",0.20,,,,,,,,,\n"} {
+	for _, want := range []string{",balance,reference,invoice,", ",0.20,lot @3,lot,,,,,,,,,,,,\n", ",0.21,lot @4,lot @4,,,,,,,,,,,,\n", ",0.20,May @4,May,,,,,,3,9,,,,,\n", ",0.20,,,,,,,,,,,,,,\n"} {
 		if !strings.Contains(csv.String(), want) {
 			t.Errorf("no row ends in %q:\n%s", want, &csv)
 		}
@@ -63,7 +63,7 @@ func TestATradesLinesHaveItsTermsAndOneHasItsFee(t *testing.T) {
 	var csv strings.Builder
 	_, err := Write(&csv, 3, lane{}, time.Date(2027, 4, 1, 0, 0, 0, 0, time.UTC), func(yield func(*api.GetStatementResponse, error) bool) { yield(page, nil) })
 	require.NoError(t, err)
-	for _, want := range []string{",LAX,,1,0,,,LAX-USD,7,sell,1250.00,0.25,,\n", ",1250.00,,,LAX-USD,7,sell,1250.00,,,\n", "\n2027-04-01T00:00:00Z,,,,closing balance,"} {
+	for _, want := range []string{",LAX,,1,0,,,LAX-USD,7,sell,1250.00,0.25,,,,,,,\n", ",1250.00,,,LAX-USD,7,sell,1250.00,,,,,,,,\n", "\n2027-04-01T00:00:00Z,,,,closing balance,"} {
 		require.Contains(t, csv.String(), want)
 	}
 }

@@ -5,6 +5,7 @@ import { bare } from "../../../src/format.js";
 const COLUMNS = [
   ...(["time", "block", "transaction", "id", "reason", "counterparty", "asset", "credit", "debit", "balance"] as const),
   ...(["reference", "invoice", "market", "order", "side", "price", "fee", "signer", "approver"] as const),
+  ...(["earmark", "payer", "payee", "step", "remaining"] as const),
 ];
 
 type Row = Partial<Record<(typeof COLUMNS)[number], string | number | bigint>>;
@@ -84,7 +85,9 @@ export class Sheet {
   }
 
   #entry(line: verifier.StatementLine): Row {
-    const { asset, credit, debit, transaction, reason, counterparty, reference, fill, signer, approver } = line;
+    const { asset, credit, debit, transaction, reason, counterparty, reference, fill, signer, approver, earmark } =
+      line;
+    const isNote = earmark !== undefined && credit === 0n && debit === 0n;
     const payee = debit > 0n ? (counterparty ?? 0n) : this.account;
     return {
       time: instant(line.timeMs),
@@ -93,13 +96,20 @@ export class Sheet {
       id: line.transactionId,
       reason,
       counterparty,
-      ...(debit > 0n ? { debit: this.#amount(asset, debit) } : { credit: this.#amount(asset, credit) }),
+      ...(!isNote && { [debit > 0n ? "debit" : "credit"]: this.#amount(asset, debit > 0n ? debit : credit) }),
       ...this.#balance(asset, line.balance),
       reference,
       invoice: invoiceOf(reference, payee),
       signer,
       approver,
       ...(fill && this.#trade(fill, asset)),
+      ...(earmark && {
+        earmark: earmark.reference,
+        payer: earmark.payer,
+        payee: earmark.payee,
+        step: this.#amount(asset, line.earmarkStep),
+        remaining: this.#amount(asset, earmark.remaining),
+      }),
     };
   }
 
