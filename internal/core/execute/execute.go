@@ -66,8 +66,11 @@ func (x *Executor) run(frames []frame.Placed, authentic []bool, recorder *exchan
 		if !apart {
 			x.writer.ExpectLong()
 		}
-		decode := func(i int) { x.frames[i].Decode(&some[i], authentic[i]) }
-		x.perform(count, weightOf(some), decode, func(i int) {
+		decode := (*decoded.Frame).Decode
+		if x.host.Edition() >= 4 && !slices.ContainsFunc(some, func(p frame.Placed) bool { return p.Kind == frame.Upgrade }) {
+			decode = (*decoded.Frame).DecodePaid
+		}
+		x.perform(count, weightOf(some), func(i int) { decode(&x.frames[i], &some[i], authentic[i]) }, func(i int) {
 			x.host.ApplyDecoded(&x.frames[i], &some[i], authentic[i])
 			if apart || i == count-1 {
 				pieces = append(pieces, x.writer.Cut())

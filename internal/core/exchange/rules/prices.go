@@ -33,6 +33,9 @@ const (
 	GrantedPrice = 1 // if it is under a grant
 )
 
+// This does not compile if an operation is under a unit, which the decoder relies on.
+const _ uint = min(PaymentPrice, OrderPrice, CancelPrice, ReplacePrice) - Parts
+
 // These do not compile if a price passes its work. The rebates of the other fixed ones would not either.
 const _, _, _ uint = FillWork - max(FillPrice, FarPrice), CancelWork - RemovalPrice, (OrderWork-DeepPrice-GrantedPrice)*Parts - OrderPrice
 
