@@ -47,7 +47,7 @@ const (
 	// writesPerElection scales the timeout to a slow disk: a vote takes three
 	// synced writes at each end.
 	writesPerElection = 8
-	// commitNotice is how soon an idle follower learns of a commit.
+	// commitNotice is how soon Raft itself tells an idle follower of a commit. See [transport.tellCommit].
 	commitNotice = 10 * time.Millisecond
 
 	// One append is in flight at a time, so a far follower needs large ones to catch up.

@@ -16,8 +16,8 @@ const (
 
 	// rpcTimeout is how long a peer may be silent within a call.
 	rpcTimeout = 3 * time.Second
-	// idleConnections to each peer are kept. All go stale when it restarts.
-	idleConnections = 2
+	// idleConnections to each peer are kept: for appends, heartbeats and news of commits. All go stale when it restarts.
+	idleConnections = 3
 	appendRetry     = 50 * time.Millisecond
 	// appendBytes crosses a link of 20 Mbit/s within rpcTimeout.
 	appendBytes = 4 << 20
@@ -120,12 +120,36 @@ func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, reque
 	for {
 		err := t.NetworkTransport.AppendEntries(id, to, request, response)
 		if count := len(request.Entries); err == nil && count > 0 {
-			return t.member.store.awaitSynced(t.member.streams.open, request.Entries[count-1].Index)
+			last := request.Entries[count-1]
+			if err = t.member.store.awaitSynced(t.member.streams.open, last.Index); err == nil && response.Success {
+				go t.tellCommit(id, to, &raft.AppendEntriesRequest{RPCHeader: request.RPCHeader, Term: request.Term,
+					PrevLogEntry: last.Index, PrevLogTerm: last.Term, LeaderCommitIndex: last.Index})
+			}
+			return err
 		}
 		if err == nil || heartbeat || !t.member.Leads(request.Term) {
 			return err
 		}
 		time.Sleep(appendRetry)
+	}
+}
+
+// tellCommit tells a follower that the entry which it has just confirmed is committed, once it is, unless another follows
+// that will. Raft would wait 10 to 20 ms, which on a quiet chain was most of an order's way to a relay's book.
+// The request is one that Raft could have sent, and Raft needs nothing of its answer.
+func (t *transport) tellCommit(id raft.ServerID, to raft.ServerAddress, notice *raft.AppendEntriesRequest) {
+	const poll = 250 * time.Microsecond
+	r := t.member.raft.Load()
+	for try := 0; r != nil && try < int(commitNotice/poll) && r.LastIndex() == notice.PrevLogEntry; try++ {
+		time.Sleep(poll)
+		if r.CommitIndex() < notice.PrevLogEntry {
+			continue
+		}
+		// The term is read last. In a later one, that index could be another entry's.
+		if t.member.Leads(notice.Term) && r.LastIndex() == notice.PrevLogEntry {
+			_ = t.NetworkTransport.AppendEntries(id, to, notice, new(raft.AppendEntriesResponse))
+		}
+		return
 	}
 }
 
