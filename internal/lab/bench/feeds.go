@@ -48,29 +48,32 @@ type FeedsConfig struct {
 
 // FeedsResult is what [Feeds] measured.
 type FeedsResult struct {
-	Seed             uint64  `json:"seed"`
-	Connections      int     `json:"connections"`
-	OpsPerS          float64 `json:"ops_per_s"`
-	MessagesPerS     float64 `json:"messages_per_s"`
-	DeliveryP50Ms    float64 `json:"delivery_p50_ms"`
-	DeliveryP99Ms    float64 `json:"delivery_p99_ms"`
-	DeliveryMaxMs    float64 `json:"delivery_max_ms"`
-	WriteP99Ms       float64 `json:"write_p99_ms"` // a bound, by the relay's own count, which leaves out the readers' time
-	OrderToBookP50Ms float64 `json:"order_to_book_p50_ms"`
-	OrderToBookP99Ms float64 `json:"order_to_book_p99_ms"`
-	RelayPeakRSSMB   int64   `json:"relay_peak_rss_mb"`
-	RelayCores       float64 `json:"relay_cores"` // busy, on average
-	Reconnects       int64   `json:"reconnects"`  // before any kill
-	ResumeS          float64 `json:"resume_s,omitempty"`
-	EventsChecked    uint64  `json:"events_checked"`
-	Gaps             int64   `json:"gaps"`
-	Wrong            int64   `json:"wrong"`
+	Seed                uint64  `json:"seed"`
+	Connections         int     `json:"connections"`
+	OpsPerS             float64 `json:"ops_per_s"`
+	MessagesPerS        float64 `json:"messages_per_s"`
+	DeliveryP50Ms       float64 `json:"delivery_p50_ms"`
+	DeliveryP99Ms       float64 `json:"delivery_p99_ms"`
+	DeliveryMaxMs       float64 `json:"delivery_max_ms"`
+	WriteP99Ms          float64 `json:"write_p99_ms"` // a bound, by the relay's own count, which leaves out the readers' time
+	OrderToBookP50Ms    float64 `json:"order_to_book_p50_ms"`
+	OrderToBookP99Ms    float64 `json:"order_to_book_p99_ms"`
+	OrderToReceiptP50Ms float64 `json:"order_to_receipt_p50_ms"`
+	OrderToReceiptP99Ms float64 `json:"order_to_receipt_p99_ms"`
+	RelayPeakRSSMB      int64   `json:"relay_peak_rss_mb"`
+	RelayCores          float64 `json:"relay_cores"` // busy, on average
+	Reconnects          int64   `json:"reconnects"`  // before any kill
+	ResumeS             float64 `json:"resume_s,omitempty"`
+	EventsChecked       uint64  `json:"events_checked"`
+	Gaps                int64   `json:"gaps"`
+	Wrong               int64   `json:"wrong"`
 }
 
 func (r *FeedsResult) String() string {
 	text := fmt.Sprintf("%d connections got %.0f messages a second, at %.0f operations a second\n", r.Connections, r.MessagesPerS, r.OpsPerS) +
 		fmt.Sprintf("from the relay's source to a reader: %.1f ms at the median, %.1f ms at p99, %.1f ms at most\n", r.DeliveryP50Ms, r.DeliveryP99Ms, r.DeliveryMaxMs) +
 		fmt.Sprintf("from sending an order to another client's book: %.1f ms at the median, %.1f ms at p99\n", r.OrderToBookP50Ms, r.OrderToBookP99Ms) +
+		fmt.Sprintf("and to its receipt: %.1f ms at the median, %.1f ms at p99\n", r.OrderToReceiptP50Ms, r.OrderToReceiptP99Ms) +
 		fmt.Sprintf("the relay held %d MB and kept %.1f cores busy; 99%% of its writes left within %.0f ms; readers reconnected %d times\n",
 			r.RelayPeakRSSMB, r.RelayCores, r.WriteP99Ms, r.Reconnects)
 	if r.ResumeS > 0 {

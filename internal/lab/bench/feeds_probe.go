@@ -20,7 +20,7 @@ const (
 	probePrice = 1
 )
 
-// probe times orders from when they are due at one Go client to when they are in another's book. Each takes
+// probe times orders from when they are due at one Go client, which sends them on its socket, to when they are in another's book. Each takes
 // the place of the last, with one lot more, so the size of their level says which have come.
 func (r *feedsRun) probe(ctx context.Context, signer *client.Signer) error {
 	described := *r.cluster.Network
@@ -34,8 +34,14 @@ func (r *feedsRun) probe(ctx context.Context, signer *client.Signer) error {
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	var due []time.Time
-	var waits []time.Duration
+	var waits, receipts []time.Duration
+	trading, leave := context.WithCancel(ctx)
+	defer leave()
+	if err := goLive(trading, group, signer); err != nil {
+		return err
+	}
 	group.Go(func() error {
+		defer leave()
 		for update, err := range watcher.Live("provisional/book/0/500/instant").Updates(ctx) {
 			if err != nil {
 				return fmt.Errorf("only %d of %d orders reached the provisional book: %w", len(waits), len(due), err)
@@ -45,7 +51,8 @@ func (r *feedsRun) probe(ctx context.Context, signer *client.Signer) error {
 			}
 			if due == nil {
 				due = r.probeTimes()
-				group.Go(func() error { return sendProbes(ctx, signer, due) })
+				receipts = make([]time.Duration, len(due))
+				group.Go(func() error { return sendProbes(ctx, group, signer, due, receipts) })
 			}
 			for len(waits) < min(len(due), probesIn(update.Book)) {
 				waits = append(waits, time.Since(due[len(waits)]))
@@ -59,9 +66,31 @@ func (r *feedsRun) probe(ctx context.Context, signer *client.Signer) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	slices.Sort(waits)
-	r.result.OrderToBookP50Ms, r.result.OrderToBookP99Ms = inMillis(waits[len(waits)/2]), inMillis(waits[len(waits)*99/100])
+	r.result.OrderToBookP50Ms, r.result.OrderToBookP99Ms = medianAndP99(waits)
+	r.result.OrderToReceiptP50Ms, r.result.OrderToReceiptP99Ms = medianAndP99(receipts)
 	return nil
+}
+
+func medianAndP99(waits []time.Duration) (medianMs, p99Ms float64) {
+	slices.Sort(waits)
+	return inMillis(waits[len(waits)/2]), inMillis(waits[len(waits)*99/100])
+}
+
+// goLive returns once the signer has a socket, which it keeps until ctx ends.
+func goLive(ctx context.Context, group *errgroup.Group, signer *client.Signer) error {
+	greeted := make(chan error, 1)
+	group.Go(func() error {
+		for update, err := range signer.Live().Updates(ctx) {
+			if err != nil || update.Account != nil {
+				select {
+				case greeted <- err:
+				default:
+				}
+			}
+		}
+		return nil
+	})
+	return <-greeted
 }
 
 // probeTimes are uneven, so that they keep step with nothing in the cluster.
@@ -80,15 +109,20 @@ func probesIn(book *client.Book) int {
 	return 0
 }
 
-func sendProbes(ctx context.Context, signer *client.Signer, due []time.Time) error {
+func sendProbes(ctx context.Context, group *errgroup.Group, signer *client.Signer, due []time.Time, receipts []time.Duration) error {
 	for i := 0; i < len(due) && clock.Sleep(ctx, time.Until(due[i])); i++ {
 		order, send := client.Order{ID: 1, Side: client.Buy, Price: probePrice, Lots: uint64(i + 1), TimeInForce: client.PostOnly}, client.Replace
 		if i == 0 {
 			send = client.Place
 		}
-		if _, err := signer.Send(ctx, send(order)); err != nil {
+		sent, err := signer.Send(ctx, send(order))
+		if err != nil {
 			return err
 		}
+		group.Go(func() error {
+			defer func() { receipts[i] = time.Since(due[i]) }()
+			return sent.Accepted(ctx)
+		})
 	}
 	return nil
 }
