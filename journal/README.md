@@ -85,6 +85,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [sequencer-old-disk](sequencer-old-disk.md) | How does Raft stay safe on an empty or old disk? |
 | verifier | [verifier-stages](verifier-stages.md) | How do moves avoid waiting behind replay and reads? |
 | | [relays](relays.md) | How do many readers get a live view, and why not through centrifuge? |
+| | [live-trading](live-trading.md) | How does one socket take orders and tell of fills at once, and resume on any relay? |
 | | [one-follower](one-follower.md) | How do all nodes start and follow the ledger in one way, and come back from damage? |
 | | [split-verifier](split-verifier.md) | How are readers kept from a challenger, with no released script broken? |
 | | [market-data](market-data.md) | How do candles, orders and feeds stay cheap at any age, and what limits reads? |

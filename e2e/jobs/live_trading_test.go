@@ -49,6 +49,7 @@ type tape struct {
 	account *client.LiveAccount
 	prices  []uint64 // of its fills
 	reasons []string // of its snapshots
+	height  uint64
 }
 
 func (p *tape) until(t *testing.T, done func() bool) {
@@ -56,7 +57,7 @@ func (p *tape) until(t *testing.T, done func() bool) {
 	for p.account == nil || !done() {
 		update, err, _ := p.next()
 		check(t, err)
-		if update.Account != nil {
+		if p.height = max(p.height, update.Height); update.Account != nil {
 			p.account = update.Account
 		}
 		if update.Type == "snapshot" {
@@ -124,6 +125,27 @@ func TestAMakerIsToldEachFillOnceWhileItsRelayAndTheSequencersFail(t *testing.T)
 	relay().Pause()
 	sent := must(seller.Send(w.ctx, client.CancelAll(0)))(t)
 	check(t, sent.Accepted(w.ctx))
+}
+
+func TestAnOutageResetsAnAccountToWhatIsTrue(t *testing.T) {
+	t.Parallel()
+	w := liveChain(t, 1, 1)
+	seller, p := w.signer(t, carrier), new(tape)
+	next, stop := iter.Pull2(seller.Live().Updates(w.ctx))
+	defer stop()
+	p.next = next
+	must(seller.Do(w.ctx, client.Place(client.Order{ID: 1, Side: client.Sell, Price: 2000, Lots: 7})))(t)
+	p.until(t, func() bool { return len(p.account.Orders) == 1 })
+	sequencer := w.cluster.Of(deploy.Sequencer)[0]
+	sequencer.Kill()
+	killed := must(w.Position(w.ctx))(t).Height
+	p.until(t, func() bool { return p.height > killed+4 })
+	p.account, p.reasons = nil, nil
+	check(t, sequencer.Start())
+	p.until(t, func() bool { return true })
+	require.Equal(t, []string{"reset"}, p.reasons)
+	require.Equal(t, map[client.OrderName]client.OpenOrder{{ID: 1}: {Side: client.Sell, Price: 2000, Lots: 7}}, p.account.Orders)
+	require.EqualValues(t, 7, p.account.Balances[lax].Held)
 }
 
 func TestAReceiptOnTheSocketHasItsOutcomeAndFills(t *testing.T) {

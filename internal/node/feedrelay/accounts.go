@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	// maxWatches is what a sequencer allows. Once half are taken, an address gets only fewWatches.
-	maxWatches, fewWatches = 8192, 16
+	// maxWatches is what a sequencer allows. An address gets ownWatches, which a follower can keep up with even if
+	// they are the busiest accounts, and only fewWatches once half of all are taken.
+	maxWatches, ownWatches, fewWatches = 8192, 256, 16
 	// bookmarkEvery keeps a quiet account's bookmark among the million transactions that a sequencer remembers.
 	bookmarkEvery = 500 * time.Millisecond
 
@@ -90,8 +91,8 @@ func (s *accountSource) ask(w *watch) {
 func (a *accounts) subscribe(r *reader, c channel, name string, after *api.Bookmark) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if len(a.watches) >= maxWatches || len(a.watches) >= maxWatches/2 && a.ofClient[r.client] >= fewWatches {
-		return refusal(full, "this relay follows %d provisional accounts, and %d for your address; try another", len(a.watches), a.ofClient[r.client])
+	if all, own := len(a.watches), a.ofClient[r.client]; all >= maxWatches || own >= ownWatches || all >= maxWatches/2 && own >= fewWatches {
+		return refusal(full, "this relay follows %d provisional accounts, and %d for your address; try another", all, own)
 	}
 	a.lastID++
 	w := &watch{watcher: watcher{r, a.join(r, c, name)}, id: a.lastID, after: after}

@@ -105,9 +105,14 @@ func TestAQuietAccountsBookmarkMovesOn(t *testing.T) {
 
 func TestOneAddressCannotTakeEveryWatch(t *testing.T) {
 	d := newDesk(t)
-	for number := range maxWatches / 2 {
-		require.NoError(t, d.watch(d.reader("greedy"), number, nil))
+	for address := range maxWatches/2/ownWatches + 1 {
+		allowed := ownWatches
+		if len(d.watches) == maxWatches/2 {
+			allowed = fewWatches
+		}
+		for number := range allowed {
+			require.NoError(t, d.watch(d.reader(fmt.Sprint(address)), number, nil))
+		}
+		require.ErrorContains(t, d.watch(d.reader(fmt.Sprint(address)), 3, nil), fmt.Sprint(allowed, " for your address"))
 	}
-	require.ErrorContains(t, d.watch(d.reader("greedy"), 3, nil), "4096 for your address")
-	require.NoError(t, d.watch(d.reader("other"), 3, nil))
 }

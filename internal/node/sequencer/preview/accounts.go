@@ -96,7 +96,9 @@ func (a *Accounts) Ask(request *api.WatchAccountsRequest) error {
 		}
 		delete(a.watches, id)
 	}
-	a.waiting = slices.DeleteFunc(a.waiting, func(w *watch) bool { return a.watches[w.Id] == nil })
+	if len(request.Drop) > 0 {
+		a.waiting = slices.DeleteFunc(a.waiting, func(w *watch) bool { return a.watches[w.Id] == nil })
+	}
 	for _, asked := range request.Watch {
 		if a.watches[asked.Id] != nil || len(a.watches) == MaxWatches || asked.Account >= exchange.MaxAccountNumber {
 			return fmt.Errorf("watch %d: a feed has at most %d, each with an id of its own and an account below %d", asked.Id, MaxWatches, exchange.MaxAccountNumber)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell/quayside/api"
 	"github.com/tidewell/quayside/internal/core/exchange"
@@ -14,27 +15,29 @@ import (
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/sequencer/posted"
+	"github.com/tidewell/quayside/internal/sys/clock"
 )
 
 // group is some nodes' previews of one log.
 type group struct {
+	people    *workload.Population
 	nodes     []*Preview
 	generator *workload.Generator
 	ticket    uint64
 }
 
 func newGroup(t testing.TB, nodes, accounts int) *group {
-	people, g := workload.NewPopulation(1, accounts), &group{ticket: 1}
+	g := &group{people: workload.NewPopulation(1, accounts), ticket: 1}
 	for range nodes {
 		store, p := state.New(), new(Preview)
-		_, err := exchange.Open(store, workload.Setup(), people.Opening())
+		_, err := exchange.Open(store, workload.Setup(), g.people.Opening())
 		require.NoError(t, err)
 		p.run = &run{Runner: posted.NewRunner(store), feed: &p.Feed}
 		p.Feed.reset(1, 7, 0, 0)
 		g.nodes = append(g.nodes, p)
 	}
 	var err error
-	g.generator, err = people.NewGenerator(workload.Config{Mix: workload.Exchange, Edition: workload.Setup().Edition})
+	g.generator, err = g.people.NewGenerator(workload.Config{Mix: workload.Exchange, Edition: workload.Setup().Edition})
 	require.NoError(t, err)
 	return g
 }
@@ -255,22 +258,26 @@ func TestWatchesAreBoundedAndEndWhenDropped(t *testing.T) {
 	require.False(t, m.read())
 }
 
-// BenchmarkAccounts times what a follower does for one relay, beside running the transactions.
+// BenchmarkAccounts times what a follower does for a relay that watches the busiest accounts, beside running the transactions.
 func BenchmarkAccounts(b *testing.B) {
 	const txs, framesAtOnce = 100, 4
-	for _, watched := range []uint64{1, 100, MaxWatches} {
+	for _, watched := range []int{1, 256, MaxWatches} {
 		b.Run(fmt.Sprint(watched), func(b *testing.B) {
 			g := newGroup(b, 1, 100_000)
-			m := openMirror(b, g.nodes[0], watched, nil)
+			m := openMirror(b, g.nodes[0], 0, nil)
+			for _, account := range g.people.Busiest(watched) {
+				require.NoError(b, m.Ask(&api.WatchAccountsRequest{Watch: []*api.AccountWatch{{Id: account, Account: account}}}))
+			}
 			m.read()
 			var spent time.Duration
 			for b.Loop() {
 				for range framesAtOnce {
 					g.trade(txs)
 				}
-				began := time.Now()
-				m.Next()
-				spent += time.Since(began)
+				spent += clock.Busy(func() {
+					_, err := proto.Marshal(m.Next())
+					require.NoError(b, err)
+				})
 			}
 			b.ReportMetric(float64(spent)/float64(b.N*txs*framesAtOnce), "ns/tx")
 		})
