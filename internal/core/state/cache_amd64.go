@@ -28,3 +28,9 @@ func (d Directory) fold(kept []keptCell, indexes []Index, cells []Cell) int {
 func foldListed(table unsafe.Pointer, kept *keptCell, count int, indexes *Index, cells *Cell) int
 
 func settleStores()
+
+// prefetchEntries asks for the cell of each of a journal's entries that starts before limit, which must be positive.
+// It returns their bytes, and needs the instructions of the kernel that reads entries.
+//
+//go:noescape
+func prefetchEntries(pages *[chunkPages]*page, entries *byte, limit int) int

@@ -87,3 +87,29 @@ done:
 TEXT ·settleStores(SB), NOSPLIT, $0-0
 	SFENCE
 	RET
+
+// func prefetchEntries(pages *[256]*page, entries *byte, limit int) int
+TEXT ·prefetchEntries(SB), NOSPLIT, $0-32
+	MOVQ pages+0(FP), DI
+	MOVQ entries+8(FP), SI
+	MOVQ limit+16(FP), DX
+	ADDQ SI, DX
+
+entry:
+	MOVBQZX    (SI), AX
+	MOVBQZX    1(SI), BX
+	SHLQ       $6, AX
+	ADDQ       (DI)(BX*8), AX
+	PREFETCHT0 (AX)
+	MOVBQZX    2(SI), CX
+	POPCNTQ    CX, CX
+	LEAQ       (CX*8), BX
+	BZHIQ      BX, 3(SI), BX
+	POPCNTQ    BX, BX
+	LEAQ       3(SI)(CX*1), SI
+	ADDQ       BX, SI
+	CMPQ       SI, DX
+	JB         entry
+	SUBQ       entries+8(FP), SI
+	MOVQ       SI, ret+24(FP)
+	RET

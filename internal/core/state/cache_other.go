@@ -31,3 +31,5 @@ func (d Directory) Prefetch(indexes []uint64) {
 func (Directory) fold([]keptCell, []Index, []Cell) int { return 0 }
 
 func settleStores() {}
+
+func prefetchEntries(*[chunkPages]*page, *byte, int) int { panic("state: no kernel reads entries") }

@@ -15,16 +15,21 @@ import (
 // redoes them on the state from before, and undoes them on the state from
 // after. A journal that is cut short changes nothing. Other damage may leave the store half patched.
 func (s *Store) Patch(journals ...Journal) error {
-	shares, err := s.split(journals)
+	var gathered gathering
+	defer gathered.free()
+	shares, err := s.split(journals, func(piece map[Index]*share) { gathered.add(s, piece) })
 	if err != nil {
 		return err
 	}
+	shares, reliefs := relieve(shares)
 	defer freeShares(shares)
-	return s.forShares(shares, (*climber).patch)
+	err = s.forShares(shares, (*climber).patch)
+	s.spread(len(reliefs), func(n int) { reliefs[n].add() })
+	return err
 }
 
 func (c *climber) patch(share *share) error {
-	if ch := share.chunk; vector.Best.Expands() && !ch.cloned && ch.first < Outbox {
+	if ch := share.chunk; ch.expands() {
 		for n := range share.sections {
 			share.sections[min(n+sectionsAhead, len(share.sections)-1)].fetch()
 			if !ch.expand(&share.sections[n]) {
@@ -37,20 +42,44 @@ func (c *climber) patch(share *share) error {
 	return c.forTiles(share, false, share.chunk.apply)
 }
 
+// expands reports whether the vector kernel patches the chunk. That takes entries in any order.
+func (c *chunk) expands() bool {
+	return c != nil && vector.Best.Expands() && !c.cloned && c.first < Outbox
+}
+
+// fetchBytes of entries have about as many cells as a core can wait for at once.
+const fetchBytes = 256
+
+// fetchCells asks for those of a few entries from an offset on, and returns the offset after them.
+func (c *chunk) fetchCells(entries []byte, from int) int {
+	limit := min(len(entries), cap(entries)-vector.EntryReach, from+fetchBytes) - from
+	if limit <= 0 {
+		return len(entries)
+	}
+	return min(len(entries), from+prefetchEntries(&c.pages, &entries[from], limit))
+}
+
 // expand applies a section with the vector kernel, but for any entries at the very end of its memory.
+// It fetches the cells of a few entries while it changes those of the few before.
 func (c *chunk) expand(s *section) (ok bool) {
 	c.changed = true
-	for {
-		used := vector.Best.XOREntries((*[chunkPages]*byte)(unsafe.Pointer(&c.pages)), &zeroPage[0][0], &c.stale, s.entries)
-		if used > len(s.entries) {
-			return false
+	for ready := c.fetchCells(s.entries, 0); len(s.entries) > 0; {
+		next := c.fetchCells(s.entries, ready)
+		for ready > 0 {
+			used := vector.Best.XOREntries((*[chunkPages]*byte)(unsafe.Pointer(&c.pages)), &zeroPage[0][0], &c.stale, s.entries[:ready])
+			if used > ready {
+				return false
+			}
+			s.entries, ready, next = s.entries[used:], ready-used, next-used
+			if ready > 0 && (ready < entryHeaderBytes || c.pages[s.entries[1]] != &zeroPage) {
+				return true
+			} else if ready > 0 {
+				c.own(s.entries[1])
+			}
 		}
-		s.entries = s.entries[used:]
-		if len(s.entries) < entryHeaderBytes || c.pages[s.entries[1]] != &zeroPage {
-			return true
-		}
-		c.own(s.entries[1])
+		ready = next
 	}
+	return true
 }
 
 // tileBytes of journal, once decoded and sorted, still fit the second-level cache.
@@ -147,18 +176,28 @@ func freeShares(shares []*share) {
 }
 
 // sortingBytes of journal have thousands of sections, each of which is a cache miss.
-const sortingBytes = 2 << 20
+// One core joins the pieces, so there are at most about maxPieces.
+const sortingBytes, maxPieces = 2 << 20, 64
 
 // split returns each chunk's share of the journals, largest first so that the longest task starts first.
-func (s *Store) split(journals []Journal) (shares []*share, _ error) {
-	starts, bytes := []int{0}, 0
+// It sorts a few journals at a time, and gives each such piece to tidy while that is in the cache.
+func (s *Store) split(journals []Journal, tidy func(map[Index]*share)) (shares []*share, _ error) {
+	starts, bytes, all := []int{0}, 0, 0
+	for _, j := range journals {
+		all += len(j)
+	}
 	for number, j := range journals {
-		if bytes += len(j); bytes >= sortingBytes || number == len(journals)-1 {
+		if bytes += len(j); bytes >= max(sortingBytes, all/maxPieces) || number == len(journals)-1 {
 			starts, bytes = append(starts, number+1), 0
 		}
 	}
 	sorted, errs := make([]map[Index]*share, len(starts)-1), make([]error, len(starts)-1)
-	s.spread(len(sorted), func(n int) { sorted[n], errs[n] = sortSections(journals[:starts[n+1]], starts[n]) })
+	s.spread(len(sorted), func(n int) {
+		sorted[n], errs[n] = sortSections(journals[:starts[n+1]], starts[n])
+		if tidy != nil && len(sorted) > 1 {
+			tidy(sorted[n])
+		}
+	})
 	if err := cmp.Or(errs...); err != nil {
 		return nil, err
 	}

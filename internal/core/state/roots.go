@@ -64,7 +64,7 @@ func (s *Store) Survey(journals []Journal) (task func() ([]merkle.Hash, error)) 
 // survey starts with the cells as they are after the journals, and the hashes as they were before.
 func (s *Store) survey(journals []Journal) ([]merkle.Hash, error) {
 	root := s.hashOf(1)
-	shares, err := s.split(journals)
+	shares, err := s.split(journals, nil)
 	defer freeShares(shares)
 	if err == nil {
 		err = s.forShares(shares, (*climber).hashChunk)

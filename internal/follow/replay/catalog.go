@@ -80,6 +80,25 @@ func (c *catalog) marks() marks {
 	return marks{c.batches[0].number, c.decided, c.saved, c.batches[len(c.batches)-1].number}
 }
 
+// cost returns that of crossing all the batches.
+func (c *catalog) cost() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.batches[len(c.batches)-1].cost - c.batches[0].cost
+}
+
+// bytes returns about how many the files of all the batches have.
+func (c *catalog) bytes() (bytes int64) {
+	c.with(func() {
+		first, last := c.batches[0], c.batches[len(c.batches)-1]
+		bytes = last.cost + last.frameBytes - first.cost - first.frameBytes
+		for _, m := range c.images {
+			bytes += m.bytes
+		}
+	})
+	return bytes
+}
+
 func (c *catalog) add(number uint64, r record, inside bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

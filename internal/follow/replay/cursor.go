@@ -12,13 +12,6 @@ import (
 	"github.com/tidewell/quayside/internal/sys/disk"
 )
 
-const (
-	// readAhead is how many journals' files a cursor has open at most.
-	readAhead = 12
-	// pileBytes of journal change most pages of a busy state many times, so that they share the cost of reaching one.
-	pileBytes = 64 << 20
-)
-
 var errNoImage = fmt.Errorf("%w: no image leads", disk.ErrDamaged)
 
 // cursor is a whole state that moves through the sealed batches: the final state, or a probe.
@@ -102,11 +95,16 @@ func (e *Engine) readJournal(f file) <-chan journalRead {
 	done := make(chan journalRead, 1)
 	go func() {
 		r := journalRead{buffer: fileBuffers.Get().(*[]byte)}
-		r.err = e.scribe.read(f, r.buffer, func(body []byte) (ok bool) {
+		decode := func(body []byte) (ok bool) {
 			r.body = body
 			_, ok = decodeJournals(body, 0, 0)
 			return ok
-		})
+		}
+		if e.stride().uncached && !e.scribe.holds(f) {
+			r.err = f.readUncached(r.buffer, decode)
+		} else {
+			r.err = e.scribe.read(f, r.buffer, decode)
+		}
 		done <- r
 	}()
 	return done
@@ -115,7 +113,7 @@ func (e *Engine) readJournal(f file) <-chan journalRead {
 // spansAfter lists the first few that follow a position, from its own part on.
 func (e *Engine) spansAfter(at position) []span {
 	spans, _ := e.catalog.spans(at, endOf(min(at.batch+1, e.catalog.marks().sealed)))
-	return spans[:min(len(spans), readAhead)]
+	return spans[:min(len(spans), e.stride().files)]
 }
 
 // readOn starts to read the journals that follow a cursor, so that the disk works while a sweep hashes.
@@ -138,8 +136,8 @@ func (e *Engine) takeRead(c *cursor, s span) <-chan journalRead {
 }
 
 // keep saves a reading for the next [Engine.takeRead].
-func (c *cursor) keep(f file, r journalRead) {
-	if len(c.ahead) > readAhead { // it is going backward
+func (c *cursor) keep(f file, r journalRead, most int) {
+	if len(c.ahead) > most { // it is going backward
 		clear(c.ahead)
 	}
 	done := make(chan journalRead, 1)
@@ -155,13 +153,14 @@ func (e *Engine) cross(c *cursor, spans, onward []span) error {
 		journals []state.Journal
 		buffers  []*[]byte
 		bytes    int
+		stride   = e.stride()
 	)
 	for i := range spans {
-		for len(reads) < min(len(spans), i+readAhead) {
+		for len(reads) < min(len(spans), i+stride.files) {
 			reads = append(reads, e.takeRead(c, spans[len(reads)]))
 		}
 		last := spans[len(spans)-1]
-		for _, s := range onward[:min(len(onward), max(0, i+readAhead-len(spans)))] {
+		for _, s := range onward[:min(len(onward), max(0, i+stride.files-len(spans)))] {
 			if s.batch != last.batch || s.part != last.part {
 				c.ahead[e.disk.journalFile(s.batch, s.part)] = e.takeRead(c, s)
 			}
@@ -172,7 +171,7 @@ func (e *Engine) cross(c *cursor, spans, onward []span) error {
 		}
 		some, _ := decodeJournals(r.body, spans[i].first, spans[i].end) // it has been checked
 		journals, buffers, bytes = append(journals, some...), append(buffers, r.buffer), bytes+cap(*r.buffer)
-		if bytes < pileBytes && i < len(spans)-1 {
+		if bytes < stride.pileBytes && i < len(spans)-1 {
 			continue
 		}
 		c.at = position{}
@@ -180,7 +179,7 @@ func (e *Engine) cross(c *cursor, spans, onward []span) error {
 			return errors.Join(disk.ErrDamaged, err)
 		}
 		if i == len(spans)-1 && c.ahead != nil { // a sweep goes on from that file
-			c.keep(e.disk.journalFile(spans[i].batch, spans[i].part), r)
+			c.keep(e.disk.journalFile(spans[i].batch, spans[i].part), r, stride.files)
 			buffers = buffers[:len(buffers)-1]
 		}
 		for _, buffer := range buffers {

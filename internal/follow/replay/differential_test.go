@@ -77,6 +77,7 @@ func (c *hostileChain) judgeEngine(seen *tally) []*exchange.Recorder {
 	t := c.t
 	cfg := Config{Dir: t.TempDir(), Chain: testChain, partWeight: 1 << (14 + c.rng.IntN(8)), imageBatches: 1 + c.rng.Uint64N(4)}
 	cfg.stretchFrames, cfg.shelfBatches = pick[uint32](c.hostile, 0, 4), pick[uint64](c.hostile, 0, 2)
+	cfg.deepBytes = int64(cfg.imageBatches % 2) // so half of the chains read past the page cache
 	var current atomic.Pointer[Engine]
 	var e *Engine
 	use := func(next *Engine) {

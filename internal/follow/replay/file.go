@@ -104,6 +104,19 @@ func (f file) read(buffer *[]byte, decode func(body []byte) (ok bool)) error {
 	body, err := f.format.ReadInto(*buffer, f.path)
 	if err == nil {
 		*buffer = body
+	}
+	return f.accept(body, err, decode)
+}
+
+// readUncached is [file.read] past the page cache.
+func (f file) readUncached(buffer *[]byte, decode func(body []byte) (ok bool)) error {
+	body, err := f.format.ReadUncached(buffer, f.path)
+	return f.accept(body, err, decode)
+}
+
+// accept takes the result of reading the file.
+func (f file) accept(body []byte, err error, decode func([]byte) bool) error {
+	if err == nil {
 		body, err = f.checkLabel(body)
 	}
 	if err != nil {

@@ -230,7 +230,7 @@ func TestASweepHasReadItsNextJournalsBeforeItNeedsThem(t *testing.T) {
 	probe := e.probe.cursor.Load()
 	require.Greater(t, len(probe.ahead), 1)
 	for f, reading := range maps.Clone(probe.ahead) {
-		probe.keep(f, <-reading)
+		probe.keep(f, <-reading, e.stride().files)
 		check(t, os.Remove(f.path))
 	}
 	require.Equal(t, s.batches[1].roots, must(e.allRoots(1)))

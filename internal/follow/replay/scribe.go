@@ -75,6 +75,12 @@ func (s *scribe) read(f file, buffer *[]byte, decode func([]byte) bool) error {
 	return f.read(buffer, decode)
 }
 
+// holds reports whether a file has yet to be written.
+func (s *scribe) holds(f file) bool {
+	_, waits := s.unwritten.Load(f.path)
+	return waits
+}
+
 // work does the tasks that wait, until one fails or ctx ends.
 func (s *scribe) work(ctx context.Context) error {
 	defer stage.Start("files").Wait(stage.Disk).Stop()

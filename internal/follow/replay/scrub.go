@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// scrubBytesPerSecond reads a week at 40,000 transactions a second within a day.
+	// scrubBytesPerSecond reads a week at 40,000 transactions a second within a day. More than that is read faster, to take no longer.
 	scrubBytesPerSecond = 32 << 20
 	// scrubInterval is the rest between two readings of all the files.
 	scrubInterval = 24 * time.Hour
@@ -24,6 +24,7 @@ const (
 func (e *Engine) scrub() {
 	for e.Err() == nil {
 		m := e.catalog.marks()
+		rate := max(scrubBytesPerSecond, float64(e.catalog.bytes())/scrubInterval.Seconds())
 		e.scrubEach(m, func(b batch) bool { return b.Lean })
 		e.scrubEach(m, func(b batch) bool {
 			image, _ := e.catalog.imageBy(b.number)
@@ -31,7 +32,7 @@ func (e *Engine) scrub() {
 			if image.batch == b.number {
 				bytes += image.bytes
 			}
-			return clock.Sleep(e.stopped, time.Duration(bytes)*time.Second/scrubBytesPerSecond)
+			return clock.Sleep(e.stopped, time.Duration(float64(bytes)/rate*float64(time.Second)))
 		})
 		select {
 		case <-time.After(scrubInterval):
@@ -123,7 +124,7 @@ func (e *Engine) checkCheckpoint(number uint64) error {
 
 // check tests a file's checksum and label, with little memory.
 func (e *Engine) check(f file) error {
-	if _, waits := e.scribe.unwritten.Load(f.path); waits {
+	if e.scribe.holds(f) {
 		return nil
 	}
 	label := make([]byte, labelBytes)

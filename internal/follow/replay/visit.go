@@ -146,7 +146,7 @@ func (v *visit) addJournal(p *openPart) error {
 	*v.journalBuffer = append((*v.journalBuffer)[:0], r.body...)
 	p.journal = *v.journalBuffer
 	if v.probe.ahead != nil {
-		v.probe.keep(v.disk.journalFile(v.batch.number, p.number), r)
+		v.probe.keep(v.disk.journalFile(v.batch.number, p.number), r, v.stride().files)
 	}
 	return nil
 }

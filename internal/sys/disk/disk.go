@@ -90,8 +90,10 @@ func Unreadable(err error) error {
 	return err
 }
 
-func reading(path string, read func(*os.File) error) error {
-	file, err := os.Open(path)
+func reading(path string, read func(*os.File) error) error { return readingWith(0, path, read) }
+
+func readingWith(flags int, path string, read func(*os.File) error) error {
+	file, err := os.OpenFile(path, os.O_RDONLY|flags, 0)
 	if err != nil {
 		return Unreadable(err)
 	}
@@ -198,9 +200,13 @@ func (f Format) check(file *os.File, add func(sum io.Writer, body *io.SectionRea
 	if err != nil {
 		return nil, err
 	}
-	end := info.Size() - checksumBytes
+	return f.checkCopy(file, info.Size(), add)
+}
+
+func (f Format) checkCopy(file io.ReaderAt, size int64, add func(sum io.Writer, body *io.SectionReader) error) (*io.SectionReader, error) {
+	end := size - checksumBytes
 	if end < headerBytes {
-		return nil, fmt.Errorf("%w: it has only %d bytes", ErrDamaged, info.Size())
+		return nil, fmt.Errorf("%w: it has only %d bytes", ErrDamaged, size)
 	}
 	var header [headerBytes]byte
 	if _, err := file.ReadAt(header[:], 0); err != nil {

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"io"
 	"os"
@@ -38,7 +39,28 @@ func TestAnyChangedOrMissingByteIsNoticed(t *testing.T) {
 			if _, err := notes.ReadBytes(path); !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrVersion) {
 				t.Fatalf("reading %x: %v", content, err)
 			}
+			if _, err := notes.ReadUncached(new([]byte), path); !errors.Is(err, ErrDamaged) {
+				t.Fatalf("reading %x past the cache: %v", content, err)
+			}
 		}
+	}
+}
+
+func TestAFileOfAnySizeIsReadPastTheCacheIntoAnyBuffer(t *testing.T) {
+	const frame = headerBytes + checksumBytes
+	path, buffer := filepath.Join(t.TempDir(), "file"), make([]byte, 10)[3:]
+	for _, size := range []int{0, 1, 3<<20 + 7, sectorBytes - frame - 1, sectorBytes - frame, sectorBytes - frame + 1} {
+		want := bytes.Repeat([]byte("cargo"), size)[:size]
+		if err := notes.WriteBytes(path, want); err != nil {
+			t.Fatal(err)
+		}
+		if body, err := notes.ReadUncached(&buffer, path); err != nil || !bytes.Equal(body, want) {
+			t.Errorf("of %d bytes it read %d: %v", size, len(body), err)
+		}
+		buffer = buffer[1:1]
+	}
+	if _, err := notes.ReadUncached(&buffer, path+"2"); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("got %v, want %v", err, os.ErrNotExist)
 	}
 }
 

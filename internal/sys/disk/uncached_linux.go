@@ -1,0 +1,5 @@
+package disk
+
+import "syscall"
+
+const uncached = syscall.O_DIRECT
