@@ -44,7 +44,7 @@ func (c decreeGameCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 		assets := amount.Of(state.Genesis().Assets)
-		out.Progress("%s%s is in use. Each verifier's stake and balance must come to %s.", describeWindow(state.Genesis(), order.Terms),
+		out.Progress("%s%s is in use. Each verifier's stake and balance must come to %s.", describeWindow(dutyAfter(state, *order)),
 			assets.Format(genesis.BondAsset, state.InUse()), assets.Format(genesis.BondAsset, order.Terms.Game.MinBond))
 		return nil
 	})

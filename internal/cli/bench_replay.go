@@ -32,7 +32,7 @@ type benchReplayCmd struct {
 	hostileFlags
 	Swell   int               `group:"A hostile operator" placeholder:"PERCENT" help:"First use up this much of the state's room."`
 	Blocks  int               `group:"A hostile operator" default:"16" help:"Blocks to replay."`
-	Caps    string            `group:"A hostile operator" default:"floor" help:"Fill a new chain's floor, its high caps, or the floor of named caps: 110k, 400k or 1m."`
+	Caps    string            `group:"A hostile operator" default:"floor" help:"Fill a new chain's floor, its high caps, or the floor of named caps: 110k, 400k or 1m, or a long window's 100k or 200k."`
 	Set     map[string]uint64 `group:"A hostile operator" mapsep:"," placeholder:"NAME=N" help:"Change one of those limits, such as limits.floor.work=2800000."`
 	Vector  bool              `default:"true" negatable:"" help:"Use AVX-512 IFMA or AVX2 kernels if the processor can."`
 	Seed    *uint64           `help:"Seed of the keys and traffic. Without it, one is drawn."`
@@ -62,6 +62,9 @@ func useCaps(g *genesis.Genesis, name string) error {
 		return nil
 	}
 	size, err := genesis.SizeNamed(name)
+	if long, unknown := genesis.LongSizeNamed(exchange.Draft, name); err != nil && unknown == nil {
+		size, err = long, nil
+	}
 	if err != nil {
 		return usage(err)
 	}

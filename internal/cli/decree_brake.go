@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
+	"github.com/tidewell/quayside/internal/node/verifier/challenger"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/govern"
 	"github.com/tidewell/quayside/internal/user/amount"
@@ -19,7 +20,7 @@ type decreeCapsCmd struct {
 	draftFlags
 	At   uint64            `placeholder:"BLOCK" help:"The block in which it takes effect. By default, three windows from now."`
 	Caps string            `placeholder:"NAME" help:"Take the caps and safe limit of this name, such as 400k. docs/operators/sizing.md lists them."`
-	Set  map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Change a limit in force, such as limits.floor.work=3000000. With neither flag, the chain gets the largest named caps that are within its present ones, or else 110k."`
+	Set  map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Change a limit in force, such as limits.floor.work=3000000. With neither flag, the chain gets the largest named caps that are within its present ones, or else the smallest."`
 }
 
 func (decreeCapsCmd) Help() string {
@@ -37,13 +38,15 @@ func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
 			if state.Edition() == 0 {
 				return errors.New("a new chain's floor is not safe under this chain's rules; upgrade them first, with `quayside decree upgrade`")
 			}
-			size, err := state.Genesis().OfferedSize(cmp.Or(c.Caps, coveredSize(t.Limits).Name))
+			d := challenger.Duty{Genesis: state.Genesis(), Terms: t, Edition: state.Edition()}
+			name := cmp.Or(c.Caps, coveredSize(d).Name)
+			limits, err := namedCaps(d, name)
 			if err != nil {
-				return usage(err)
+				return err
 			}
-			t.UseSize(size)
+			t.Limits = limits
 			if near := ledger.Towards(state.Limits(), t.Limits); near != t.Limits {
-				out.Log().Warn("one decree can at most halve the safe limit, so this goes part of the way; draft it again once it is in force", "caps", size.Name)
+				out.Log().Warn("one decree can at most halve the safe limit, so this goes part of the way; draft it again once it is in force", "caps", name)
 				t.Limits = near
 			}
 		}
@@ -60,10 +63,30 @@ func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
 	})
 }
 
+// namedCaps returns a chain's limits with the caps of that name. A long window has names of its own.
+func namedCaps(d challenger.Duty, name string) (genesis.Limits, error) {
+	l := d.Terms.Limits
+	size, err := d.Genesis.OfferedSize(name)
+	use := l.UseSize
+	if d.Terms.Game.IsLong() {
+		size, err = genesis.LongSizeNamed(d.Edition, name)
+		use = l.UseLongSize
+	}
+	if err != nil {
+		return l, usage(err)
+	}
+	use(size)
+	return l, nil
+}
+
 // coveredSize asks no verifier to grow, unless the chain is below the smallest.
-func coveredSize(l genesis.Limits) genesis.Size {
-	covered, floor := genesis.Sizes()[0], l.AtFloor()
-	for _, size := range genesis.DrilledSizes() {
+func coveredSize(d challenger.Duty) genesis.Size {
+	l, sizes := d.Terms.Limits, genesis.DrilledSizes()
+	if d.Terms.Game.IsLong() {
+		sizes = genesis.LongSizes(d.Edition)
+	}
+	covered, floor := sizes[0], l.AtFloor()
+	for _, size := range sizes {
 		if size.Floor.Signatures <= floor.Signatures && size.Floor.Work <= l.AllWork() {
 			covered = size
 		}

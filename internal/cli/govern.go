@@ -13,7 +13,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/ledgerclient"
-	"github.com/tidewell/quayside/internal/node/verifier/challenger"
 	"github.com/tidewell/quayside/internal/ops/govern"
 	"github.com/tidewell/quayside/internal/ops/health"
 	"github.com/tidewell/quayside/internal/sys/clock"
@@ -123,7 +122,10 @@ func (f draftFlags) draft(ctx context.Context, out *Output, order govern.Order, 
 			err = fill(state, &order)
 		}
 		if err == nil && order.Action == govern.Amend {
-			err = cmp.Or(chain.Genesis.CheckNoWider(state.Limits(), order.Terms.Limits), challenger.CheckSweep(chain.Genesis, order.Terms))
+			err = chain.Genesis.CheckNoWider(state.Limits(), order.Terms.Limits)
+		}
+		if err == nil {
+			err = checkDuty(state, order)
 		}
 		if err != nil {
 			return err

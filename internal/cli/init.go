@@ -14,7 +14,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/lab/load"
 	"github.com/tidewell/quayside/internal/lab/workload"
-	"github.com/tidewell/quayside/internal/node/verifier/challenger"
 	"github.com/tidewell/quayside/internal/ops/deploy"
 	"github.com/tidewell/quayside/internal/ops/devnet"
 	"github.com/tidewell/quayside/internal/sys/keyfile"
@@ -43,7 +42,7 @@ type initCmd struct {
 	foundingFlags
 
 	BlockTime time.Duration     `default:"2s" help:"Time between ledger blocks."`
-	Caps      string            `placeholder:"NAME" help:"The caps and safe limit of this name, such as 110k. By default, 400k, or with a long window 110k. docs/operators/sizing.md lists them."`
+	Caps      string            `placeholder:"NAME" help:"The caps and safe limit of this name, such as 110k. By default, 400k, or with a long window 200k. docs/operators/sizing.md lists them."`
 	Set       map[string]uint64 `mapsep:"," placeholder:"NAME=N" help:"Set a parameter of the genesis, such as game.clock=200."`
 	Bonds     int               `default:"2" help:"Each challenger's money, in bonds. It stakes one, and another if that is put out."`
 	InUse     string            `placeholder:"AMOUNT" help:"How much of the first asset everyone may have together; the bond is 1/20,480 of it, or under a long window 1/2,048. The treasury's excess is reserved. By default, the whole supply."`
@@ -76,7 +75,7 @@ func (c *initCmd) Run(ctx context.Context, out *Output) error {
 		if n, err = c.found(ctx, plan); err != nil {
 			return err
 		}
-		if err := challenger.CheckSweep(n.Genesis, n.Genesis.Terms()); err != nil {
+		if err := foundingDuty(n.Genesis).CheckLongWindow(); err != nil {
 			return usage(err)
 		}
 		return c.listAccounts(out, c.Dir, plan.Accounts)
@@ -89,7 +88,7 @@ func (c *initCmd) Run(ctx context.Context, out *Output) error {
 	if c.sharesMachines() {
 		shared = "Each verifier's machine also runs a challenger, which needs as much again. --challengers gives those their own machines.\n"
 	}
-	challengerGB, ledgerGB := diskGB(g.Terms())
+	challengerGB, ledgerGB := diskGB(foundingDuty(g))
 	return out.Result(describeNetwork(n, map[string]any{
 		"dir": c.Dir, "devnet": g.Devnet, "accounts": g.Opening.Accounts, "bond": g.Game.MinBond, "memory_gb": g.MemoryNeeded(g.Terms()),
 		"window_blocks": g.Game.Window, "challenger_disk_gb": challengerGB, "ledger_disk_gb": ledgerGB,
@@ -98,7 +97,7 @@ func (c *initCmd) Run(ctx context.Context, out *Output) error {
 		"%sNodes that may be down at once: %d of the ledger's, and %d of the sequencers.\n"+
 		"Copy each node's folder to its machine. Keep this folder safe and off them: it holds every key.",
 		g.ID(), c.Dir, amount.Counted(g.Opening.Accounts, "account"), assets.Format(genesis.BondAsset, g.Game.MinBond), assets.Format(genesis.BondAsset, g.InUse()),
-		g.MemoryNeeded(g.Terms()), shared+describeWindow(g, g.Terms())+listHomes(plan.Nodes), len(n.Ledger)-g.Quorum(), (len(n.Sequencers)-1)/2)
+		g.MemoryNeeded(g.Terms()), shared+describeWindow(foundingDuty(g))+listHomes(plan.Nodes), len(n.Ledger)-g.Quorum(), (len(n.Sequencers)-1)/2)
 }
 
 func (c *initCmd) sharesMachines() bool { return len(c.Challengers) == 0 && !c.NoSplit }
@@ -135,13 +134,9 @@ func (c *initCmd) plan(out *Output) (plan deploy.Plan, err error) {
 		return plan, err
 	}
 	if c.Caps != "" {
-		size, err := g.OfferedSize(c.Caps)
-		if err != nil {
-			return plan, usage(err)
+		if g.Limits, err = namedCaps(foundingDuty(g), c.Caps); err != nil {
+			return plan, err
 		}
-		terms := g.Terms()
-		terms.UseSize(size)
-		g.Limits = terms.Limits
 	}
 	_, plan.FixedBond = c.Set["game.min_bond"]
 	for name, value := range c.Set {

@@ -85,6 +85,8 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | --- | --- | --- |
 | [GM902](GM902-a-forced-operation-could-end-a-hold-for-old-challengers.md) | one forced operation could stop every earlier challenger in a hold | fixed in edition 4 |
 | [GM901](GM901-a-width-kept-challengers-out.md) | a width kept challengers out | fixed |
+| [GM985](GM985-journals-were-larger-than-reckoned.md) | a hostile operator's journals were larger than the disk and the clock allowed for | fixed |
+| [GM986](GM986-one-core-crossed-a-busy-chunk.md) | one core crossed all the journals of a busy chunk | fixed |
 | [GM800](GM800-a-witness-held-the-prefetchers-guesses.md) | a witness held the prefetcher's guesses, and the challenger lost | fixed |
 | [CL82](CL82-json-clients-could-not-name-0.md) | generated JSON clients could not ask about account 0 or market 0 | fixed |
 | [RU800](RU800-a-missing-key-number-is-not-refused.md) | a cancel with a key number that does not exist is not refused | fixed |

@@ -83,16 +83,6 @@ func (l *Limits) fitInbox() {
 	}
 }
 
-// UseSize is [Limits.UseSize], but a long window takes half.
-func (t *Terms) UseSize(s Size) {
-	t.Limits.UseSize(s)
-	if intake := t.Limits.InboxWork; t.Game.IsLong() {
-		t.Limits = t.Limits.halved()
-		t.Limits.InboxWork = intake
-		t.Limits.fitInbox()
-	}
-}
-
 // Size returns the smallest that has l's floor of signatures and work, or else the largest.
 func (l Limits) Size() (size Size) {
 	floor := l.AtFloor()
@@ -109,7 +99,7 @@ func (l Limits) Size() (size Size) {
 func (g *Genesis) MemoryNeeded(t Terms) uint64 {
 	worst := g.WorstMemoryGB(g.RoomUnder(t))
 	if t.Game.IsLong() {
-		worst += uint64(math.Round(t.OverflowGB()))
+		worst += uint64(math.Round(t.OverflowGB())) + longSweepGB
 	}
 	return max(g.MemoryUnder(t), worst) + uint64(t.Limits.Size().MemoryGB-Sizes()[0].MemoryGB)
 }

@@ -8,13 +8,6 @@ import (
 	"github.com/tidewell/quayside/internal/sys/knownbug"
 )
 
-func TestNamedCapsAreHalvedUnderALongWindowAsANewChainsAre(t *testing.T) {
-	want := Default().Terms().WithWindow(302_400, 7)
-	got := want
-	got.UseSize(DefaultLimits().Size())
-	require.Equal(t, want, got)
-}
-
 func TestALongWindowAllowsNoMoreStakesThanOneVerifierCanDuel(t *testing.T) {
 	g, params := new(Genesis), Default().Terms().WithWindow(302_400, 7).Game
 	var p problems

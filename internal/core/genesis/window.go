@@ -3,6 +3,7 @@ package genesis
 import (
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/frame"
+	"github.com/tidewell/quayside/internal/core/machine/retired"
 )
 
 // longOutbox is the least room for unpaid withdrawals under a long window. Each waits for a
@@ -67,12 +68,13 @@ func LeastOutbox(p game.Params) uint32 {
 }
 
 // UseWindow gives a chain that is yet to be founded the terms that follow from a window. A long one
-// starts from the smallest caps in place of the default, since a challenger must sweep all of it within one clock.
+// has the largest of its own named caps in place of the default.
 func (g *Genesis) UseWindow(window uint64, validators int) {
-	if window > game.LongestShortWindow && g.Limits == DefaultLimits() {
-		g.Limits.UseSmallestCaps()
-	}
 	t := g.Terms().WithWindow(window, validators)
+	if t.Game.IsLong() && g.Limits == DefaultLimits() {
+		t.Limits = g.Limits
+		t.Limits.UseLongSize(LargestLongSize(retired.Edition(g.Image)))
+	}
 	g.Game, g.Limits = t.Game, t.Limits
 	g.Room.Outbox = max(g.Room.Outbox, LeastOutbox(g.Game))
 }

@@ -21,7 +21,7 @@ func TestTheDefaultCapsComeDownToTheSmallestInTwo(t *testing.T) {
 
 func requireSteps(t *testing.T, g *genesis.Genesis, size genesis.Size, steps int) {
 	now, goal := g.Terms(), g.Terms()
-	goal.UseSize(size)
+	goal.Limits.UseSize(size)
 	for range steps {
 		require.NotEqual(t, goal, now)
 		next := goal

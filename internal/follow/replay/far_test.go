@@ -18,7 +18,9 @@ func BenchmarkFarMoves(b *testing.B) {
 	}
 	gctune.Keep(b.Context())
 	must(0, os.RemoveAll(filepath.Join(*fullDir, "answers")))
-	e := must(Open(Config{Dir: *fullDir, Chain: testChain, Held: true}))
+	cfg := fullConfig()
+	cfg.Held = true
+	e := must(Open(cfg))
 	defer e.Close()
 	must(0, e.ReadFinal(func(Checkpoint, *state.Store) {}))
 	random, batches := rand.New(rand.NewPCG(1, 0)), e.Resumed().Batch

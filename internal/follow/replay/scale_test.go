@@ -36,9 +36,11 @@ var (
 	fullDuels    = flag.Int("duels", 216, "for BenchmarkFullWindow")
 	fullAttack   = flag.String("attack", "", "for BenchmarkFullWindow: fill each block as this hostile operator")
 	fullCaps     = flag.String("caps", "400k", "for BenchmarkFullWindow, with -attack")
+	fullEdition  = flag.Uint("edition", exchange.Edition, "for BenchmarkFullWindow: of the rules")
 	fullSwell    = flag.Int("swell", 0, "for BenchmarkFullWindow: the percentage of the state's room that is used first")
 	fullTurns    = flag.Int("turns", 0, "for BenchmarkFullWindow, with -attack: the span of its turns")
 	fullCold     = flag.Bool("cold", false, "for BenchmarkFullWindow: drop the files from the page cache before each step")
+	fullDeep     = flag.Bool("deep", false, "for BenchmarkFullWindow and BenchmarkFarMoves: cross journals as if there were terabytes of them")
 	fullDir      = flag.String("dir", "", "for BenchmarkFullWindow: keep the window here, and use the one that is there")
 )
 
@@ -47,9 +49,21 @@ const (
 	loneMoves  = 8
 )
 
+func fullConfig() Config {
+	cfg := Config{Dir: *fullDir, Chain: testChain}
+	if *fullDeep {
+		cfg.deepBytes = 1
+	}
+	return cfg
+}
+
 // traffic returns what gives each block's frames. A hostile operator first prepares the opening state.
 func traffic(population *workload.Population, setup exchange.Setup, opening *state.Store) func() [][]byte {
-	txs, size := *fullBlockTxs, must(genesis.SizeNamed(*fullCaps)).Floor
+	named, err := genesis.SizeNamed(*fullCaps)
+	if err != nil {
+		named = must(genesis.LongSizeNamed(setup.Edition, *fullCaps))
+	}
+	txs, size := *fullBlockTxs, named.Floor
 	operator := must(attacks.New(attacks.Config{
 		Chain: testChain, Population: population, Setup: setup, Attack: cmp.Or(attacks.Attack(*fullAttack), attacks.Cancels),
 		Resting: math.MaxInt, Swell: *fullSwell, ForgedEvery: 1, Turns: *fullTurns,
@@ -102,6 +116,7 @@ func (s *stopwatch) report(b *testing.B) {
 func fillWindow(b *testing.B, cfg Config) {
 	population, store := workload.NewPopulation(1, *fullAccounts), state.New()
 	setup := workload.Setup()
+	setup.Edition = uint32(*fullEdition)
 	must(exchange.Open(store, setup, population.Opening()))
 	next := traffic(population, setup, store)
 	store = store.CopyCells() // preparing may have given it lanes, and then every root would hash all of it
@@ -135,7 +150,7 @@ func fillWindow(b *testing.B, cfg Config) {
 // BenchmarkFullWindow takes a few minutes and several gigabytes of disk. Run it with -benchtime 1x.
 func BenchmarkFullWindow(b *testing.B) {
 	gctune.Keep(b.Context())
-	cfg := Config{Dir: *fullDir, Chain: testChain}
+	cfg := fullConfig()
 	if cfg.Dir == "" {
 		cfg.Dir = b.TempDir()
 	}

@@ -15,7 +15,8 @@ import (
 func TestTheDiskForADisputeCountsAllTheWorkOfTurns(t *testing.T) {
 	serial, wide := genesis.Default().Terms(), genesis.Default().Terms()
 	wide.Limits.BlockWork, wide.Limits.Width = serial.Limits.BlockWork/2, 2
-	require.Equal(t, DisputeDiskBytes(serial), DisputeDiskBytes(wide))
+	require.Equal(t, DisputeDiskBytes(serial, 3), DisputeDiskBytes(wide, 3))
+	require.Less(t, DisputeDiskBytes(wide, 4), DisputeDiskBytes(serial, 4), "edition 4 has none")
 }
 
 func TestHistoryLeavesRoomForAnImageOfTheStateAsItGrows(t *testing.T) {

@@ -32,7 +32,7 @@ func (n *node) keeping(homeDir string, key ed25519.PrivateKey) (k reads.Keeping,
 		Secret: func() ([]byte, error) { return archiveSecret(homeDir, key) },
 		DisputeBytes: func() (bytes int64) {
 			if key != nil && !n.Genesis.Devnet {
-				n.ReadLedger(func(base *ledger.State) { bytes = DisputeDiskBytes(base.Terms()) })
+				n.ReadLedger(func(base *ledger.State) { bytes = DisputeDiskBytes(base.Terms(), base.Edition()) })
 			}
 			return bytes
 		},

@@ -43,8 +43,9 @@ func TestAWideChainsAlertEndsOnceItsGasIsLoweredByDecree(t *testing.T) {
 	t.Parallel()
 	w := newWeek(t, shortDay, func(g *genesis.Genesis) { g.Devnet, g.Limits.Width = false, exchange.MaxWidth })
 	p, goal := w.challenger("honest").start(), w.g.Terms()
-	goal.UseSize(genesis.LargestDrilledSize())
-	undrilled := func(s *status) bool { return hasAlert(s, "decree caps caps.json --caps 400k") }
+	size := genesis.LargestLongSize(exchange.Edition)
+	goal.Limits.UseLongSize(size)
+	undrilled := func(s *status) bool { return hasAlert(s, "decree caps caps.json --caps "+size.Name) }
 	w.emptyBlocksTo(w.height + 2)
 	p.until("it names the decree", undrilled)
 	for now := w.g.Limits; now != goal.Limits; {

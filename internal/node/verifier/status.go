@@ -122,7 +122,7 @@ func (n *node) alerts(a replica.Assessment) (alerts []alert) {
 // It looks at least once a block, since a whole duel can take just eight.
 func (n *node) reportAlerts(ctx context.Context) error {
 	if n.defender != nil {
-		n.checkDiskForDisputes(n.defender.Terms)
+		n.checkDiskForDisputes(n.defender.Duty)
 	}
 	var raised []alert
 	for clock.Sleep(ctx, min(alertInterval, n.Genesis.BlockTime())) {

@@ -71,15 +71,18 @@ func quickest(sample func()) time.Duration {
 }
 
 // Shortfall says why a machine could not defend a chain, or nothing if it may. Only the drill shows that it can.
-func (s Speed) Shortfall(t genesis.Terms, blockTime time.Duration) string {
-	worth, need := float64(s.Cores)*s.Each, t.Limits.CoresNeeded(blockTime)
+func (s Speed) Shortfall(d Duty) string {
+	t := d.Terms
+	worth, need := float64(s.Cores)*s.Each, t.Limits.CoresNeeded(d.Genesis.BlockTime())
+	largest := genesis.LargestDrilledSize()
 	if t.Game.IsLong() {
-		need = max(need, LongCores)
+		m, _ := d.LongMachine()
+		need, largest = max(need, float64(m.Cores)), genesis.LargestLongSize(d.Edition)
 	}
 	switch {
 	case !t.Limits.Size().Drilled:
 		return fmt.Sprintf("%s: no machine has passed the drill at their safe limit, so a hostile operator may outrun any challenger. "+
-			"Lower them with `quayside decree caps caps.json --caps %s`", TooSlow, genesis.LargestDrilledSize().Name)
+			"Lower them with `quayside decree caps caps.json --caps %s`", TooSlow, largest.Name)
 	case worth < need*slowMargin:
 		return fmt.Sprintf("%s: its %d cores do the work of %.1f Zen 5 cores, and it needs %.1f. A hostile operator could outrun it, so give it more, or lower the caps",
 			TooSlow, s.Cores, worth, need)

@@ -6,20 +6,27 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
+
+func shortDuty(l genesis.Limits, blockTime time.Duration) Duty {
+	g := genesis.Default()
+	g.Limits, g.BlockMillis = l, int(blockTime.Milliseconds())
+	return Duty{g, g.Terms(), exchange.Edition}
+}
 
 func TestAMachineIsTooSlowByItsCoresTheirSpeedTheCapsAndTheBlockTime(t *testing.T) {
 	const usual = 2 * time.Second
 	for _, size := range genesis.DrilledSizes() {
 		l := genesis.DefaultLimits()
 		l.UseSize(size)
-		require.Empty(t, Speed{size.Cores, 1}.Shortfall(genesis.Terms{Limits: l}, usual))
-		require.Contains(t, Speed{size.Cores / 2, 1}.Shortfall(genesis.Terms{Limits: l}, usual), TooSlow)
-		require.Contains(t, Speed{size.Cores, 0.5}.Shortfall(genesis.Terms{Limits: l}, usual), TooSlow)
-		require.Contains(t, Speed{size.Cores, 1}.Shortfall(genesis.Terms{Limits: l}, usual/2), TooSlow)
+		require.Empty(t, Speed{size.Cores, 1}.Shortfall(shortDuty(l, usual)))
+		require.Contains(t, Speed{size.Cores / 2, 1}.Shortfall(shortDuty(l, usual)), TooSlow)
+		require.Contains(t, Speed{size.Cores, 0.5}.Shortfall(shortDuty(l, usual)), TooSlow)
+		require.Contains(t, Speed{size.Cores, 1}.Shortfall(shortDuty(l, usual/2)), TooSlow)
 		l.BlockWork, l.Floor.Work = 2*l.BlockWork, 2*l.BlockWork
-		require.Contains(t, Speed{size.Cores * 7 / 8, 1}.Shortfall(genesis.Terms{Limits: l}, usual), TooSlow)
+		require.Contains(t, Speed{size.Cores * 7 / 8, 1}.Shortfall(shortDuty(l, usual)), TooSlow)
 	}
 }
 
@@ -27,7 +34,7 @@ func TestNoMachineIsEnoughForCapsThatHaveNotPassedTheDrill(t *testing.T) {
 	l, largest := genesis.DefaultLimits(), genesis.LargestDrilledSize()
 	l.UseSize(largest)
 	l.Floor.Work++
-	require.Contains(t, Speed{1000, 1}.Shortfall(genesis.Terms{Limits: l}, 2*time.Second), "decree caps caps.json --caps "+largest.Name)
+	require.Contains(t, Speed{1000, 1}.Shortfall(shortDuty(l, 2*time.Second)), "decree caps caps.json --caps "+largest.Name)
 }
 
 func TestAMachineCanTimeItself(t *testing.T) {
@@ -37,16 +44,17 @@ func TestAMachineCanTimeItself(t *testing.T) {
 }
 
 func TestALongWindowNeedsTheCoresForItsSweeps(t *testing.T) {
-	terms := genesis.Terms{Limits: genesis.DefaultLimits()}.WithWindow(302_400, 7)
-	require.Contains(t, Speed{8, 1}.Shortfall(terms, 2*time.Second), TooSlow)
-	require.Empty(t, Speed{LongCores, 1}.Shortfall(terms, 2*time.Second))
+	for d, cores := range map[Duty]int{aWeek(t, 3, "55k"): 16, aWeek(t, 4, "100k"): 16, aWeek(t, 4, "200k"): 32} {
+		require.Contains(t, Speed{cores / 2, 1}.Shortfall(d), TooSlow)
+		require.Empty(t, Speed{cores, 1}.Shortfall(d))
+	}
 }
 
 func TestAWidthRaisesTheAlertOnlyWhereTurnsPassTheDrilledGas(t *testing.T) {
 	l := genesis.DefaultLimits()
 	l.Width = 4
 	l.UseSize(genesis.LargestDrilledSize())
-	require.Empty(t, Speed{1000, 1}.Shortfall(genesis.Terms{Limits: l}, 2*time.Second))
+	require.Empty(t, Speed{1000, 1}.Shortfall(shortDuty(l, 2*time.Second)))
 	l.Floor.Work++
-	require.Contains(t, Speed{1000, 1}.Shortfall(genesis.Terms{Limits: l}, 2*time.Second), TooSlow)
+	require.Contains(t, Speed{1000, 1}.Shortfall(shortDuty(l, 2*time.Second)), TooSlow)
 }

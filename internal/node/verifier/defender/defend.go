@@ -12,7 +12,6 @@ import (
 	"github.com/tidewell/quayside/internal/core/dispute/game"
 	"github.com/tidewell/quayside/internal/core/dispute/player"
 	"github.com/tidewell/quayside/internal/core/frame"
-	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/follow/replay"
 	"github.com/tidewell/quayside/internal/node/verifier/challenger"
@@ -37,7 +36,7 @@ type Defender struct {
 	// These are set by Resume.
 	challenger *challenger.Challenger
 	trace      *trace.Trace
-	Terms      genesis.Terms
+	Duty       challenger.Duty
 	// resumed stands for the status until the first block. A restored ledger makes none before it sees a challenger.
 	resumed challenger.Status
 
@@ -88,7 +87,7 @@ func (d *Defender) Resume(base *ledger.State) {
 		Genesis: d.Genesis, Ledger: d.Up, Log: d.Log, Metrics: d.moves,
 		Answer: d.answer, OnPressure: func(p challenger.Pressure) { d.Pressure.Set(&p) },
 	})
-	d.trace, d.Terms, d.resumed = trace.New(d.Engine, d.ID), base.Terms(), d.challenger.Status(base)
+	d.trace, d.Duty, d.resumed = trace.New(d.Engine, d.ID), challenger.DutyUnder(base), d.challenger.Status(base)
 	d.played = played{base.Height(), base.SigningID(), 0, d.resumed}
 	d.traceSealed(base)
 }
@@ -126,8 +125,8 @@ func (d *Defender) Act(ctx context.Context, base *ledger.State, effects *ledger.
 	d.play(ctx, base, effects)
 	status := d.lastPlayed().status
 	status.Shortage = d.memory.review(d.Replica, status.Duels)
-	if g := d.Genesis; !g.Devnet && d.cfg.MayBack == nil { // a devnet's short blocks would outrun any machine
-		status.Slowness = challenger.MachineSpeed().Shortfall(base.Terms(), g.BlockTime())
+	if !d.Genesis.Devnet && d.cfg.MayBack == nil { // a devnet's short blocks would outrun any machine
+		status.Slowness = challenger.MachineSpeed().Shortfall(challenger.DutyUnder(base))
 	}
 	d.current.Store(&status)
 }
