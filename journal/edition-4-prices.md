@@ -156,6 +156,5 @@ All but the one on turns guard against designs that were never built here, so th
 ## Before the edition is frozen
 
 - Drill it. At the same caps a hostile block dirties more cells, so hashing may limit a verifier before the thread does.
-- A unit can now write 26 bytes of journal, where it wrote 17. `DisputeDiskBytes` allows 20 and `SlowestSweep` 13, and neither knows the edition.
 - Name caps for it. The devnet's `1m` has 16 million gas for edition 3, and edition 4 needs about 5.5 for that rate.
 - Refit on the processor that the sizing guide names, while it is idle.

@@ -107,6 +107,74 @@ It had priority on 16 cores, at a load average of 130 to 550, so the times are u
 So the clock and the caps stand. The duels still shared batches, 8 or 9 to each, and ordinary trade changes less between two stops than an attack does. A week of those stays scaled.
 The disk gave 0.66 GB/s, a third of what the formula asks for.
 
+## 200,000 a second
+
+The window allowed 55,000. Edition 4's prices let 1,120,000 gas serve 200,000, with the hot skew too. No rule changed for what follows.
+All was measured on a 2.6 GHz Zen 4 virtual machine, at a load average of 40 to 480 on 32 threads, whose host withheld up to 40%. So processor time and bytes count, and seconds do not.
+
+### The two limits
+
+| | the work | the hardware's limit | at `200k` |
+| --- | --- | --- | --- |
+| catching up | the slowest block, in 0.67 s | one thread at 0.5 µs a unit: 1.33 million gas, or 245,000 a second | 0.56 s |
+| a sweep | 518,400 blocks of journal and 2,047 stops, in 90 minutes | the stops take 23, and 8 GB/s then crosses 32 TB: 1.8 million gas | 65 minutes |
+
+So the thread is the nearer limit, and no larger machine moves it. 8 GB/s is about 600 million cells a second, or 80 GB/s of memory traffic, so much more disk would not help either.
+
+### Bytes
+
+`BenchmarkAttack`, at 1,050,000 gas and 420,000 signatures. The first two rows' attacks had 3 million accounts, and the rest 500,000.
+
+| attack | bytes of journal a unit: edition 4; edition 3 |
+| --- | --- |
+| **`bales`** | **29.6, or 30.3 on a swollen state; 16.9** |
+| `stubs`, `tines`, `prongs`, `snipes`, `tips` | 25.7, 20.4, 19.4, 17.6, 6.2 |
+| `combs`, while it builds | 28.3 |
+| `queues`, `singles`, `cancels` | 22.1, 21.4, 15.2; 15.4, 8.1, 7.7 |
+| `depths`, `lanes` | 20.3, 17.5 |
+| `references`, `transfers` | 10.8, 6.8; 12.6, 4.5 |
+
+The slowest attacks are not the largest. Their frames are light, so a frame group has one journal, in which a price's changes cancel out.
+`bales` has the fewest orders to a signature that make a frame heavy. By hand, richer makers would add 2.5 bytes, and mixing light frames with the heaviest 2 more.
+So the formulas allow 35. That was [GM985](bugs/GM985-journals-were-larger-than-reckoned.md).
+
+### Crossing
+
+`BenchmarkPatch` applies 256 MiB of frames' journals on two cores. Each cell has two runs: processor ns for a byte, and in brackets the GB/s that the longest chain of tasks allows.
+
+| | one chunk | 256 chunks | 1,024 chunks |
+| --- | --- | --- | --- |
+| before | 0.72, 0.62 (1.4, 1.8) | 5.4, 5.3 (11, 12) | 9.6, 7.6 (6.4, 5.8) |
+| [blanks for a busy chunk](bugs/GM986-one-core-crossed-a-busy-chunk.md), and fetching cells ahead | 1.4, 1.3 (9.4, 12) | 3.5, 3.5 (18, 14) | 9.3, 9.7 (6.7, 5.9) |
+| **and gathering short sections** | **0.92, 0.83 (13, 11)** | **2.3, 2.5 (24, 19)** | **4.4, 4.0 (9.6, 8.9)** |
+
+Fetching cells did nothing for short sections, where the misses were on the journal's own pages. Gathering copies each chunk's entries together while they are still in the cache from sorting.
+The last column passes the 3.5 ns that the formula allows. We know no attack that reaches it at 35 bytes a unit: payments spread that widely, but write a fifth as much.
+
+A window of 150 blocks of `bales` had 4.8 GB of journals, 3.2 of frames and an image of 2.5. A state at half of its limits was all that the memory allowed. `BenchmarkFarMoves` went to eight places in it, from a cold cache:
+
+| processor seconds for a move, one run each | before | after, with `-deep` |
+| --- | --- | --- |
+| crossing 1,923 MB | 11.0, or 5.7 ns a byte | 6.5, or 3.4 ns |
+| of which in the kernel's reads | 2.5 | 0.15 |
+| hashing there | 1.0 | 1.0 |
+| the roots and the witness | 3.0 | 2.2 |
+
+A block of it took 4.4 processor seconds. The formula's 8 GB/s is **scaled** from those 3.4 ns: this disk gave under 1.
+
+### Not built
+
+These were only worked out.
+
+| option | why not |
+| --- | --- |
+| Leap by images | The stops are 10 GB of journal apart, and the largest image is up to 11.7 GB. The route takes an image already wherever that is less. |
+| A net journal for each block or hour | It shrinks attacks that come back to the same cells, as `bales` does. But an operator with 162 million cells need not come back between two stops, so the worst case keeps most of its bytes, and the disk grows. |
+| Keep each batch's page hashes, and cross only the pages that a move needs | The third split needs a frame group's roots, and a heavy group changes most pages. |
+| A first splitter that keeps a whole group's witness, to end GM74 | It is up to 64 witnesses at each stop. At `200k` two sweeps now pass the clock by 10 minutes, and not by 52. |
+
+So a move's time still grows with the window's bytes. Only a game with fewer distinct stops would end that.
+
 ## Withdrawals at a week
 
 200 a second for 8 days are 138 million cells and deeds: 32 GB in a verifier, and 7.7 GB of the ledger's state. The aim that only disk grows is **missed** here. We bounded both instead, at 12 a second. Two redesigns were worked out, and [neither was built](outbox.md):

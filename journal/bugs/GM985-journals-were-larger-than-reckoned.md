@@ -2,7 +2,7 @@
 Status: fixed
 
 **How it showed.** Edition 4's prices let a unit write more, and neither formula knew the edition. A challenger's disk allowed 15 bytes of journal a unit, and a long window's clock 13. An attack that aims at bytes, `bales`, writes 30.3.
-It writes 16.9 under edition 3, where a week's slowest move was then 101 minutes on the stated machine, and not 86.
+It writes 16.9 under edition 3, where a week's slowest move was then 100 minutes on the stated machine, and not 86.
 
 **Cause.** Both figures came from attacks that aim at the rules' thread, and each had its own constant.
 

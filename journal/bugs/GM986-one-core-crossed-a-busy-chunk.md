@@ -2,7 +2,7 @@
 Status: fixed
 
 **How it showed.** By asking what bounds a sweep on 32 cores. Journals that all changed one chunk of 65,536 cells were applied at 1.4 to 1.9 GB/s, however many cores there were. A dealer in one small book makes such journals.
-A week at `200k` would then have taken three hours or more of a two-hour clock.
+A week at `200k` could then have taken three hours of a two-hour clock.
 
 **Cause.** A patch gave each chunk to one task. Every attack spread its changes, since that is what makes the rules' thread slow.
 
