@@ -5,7 +5,7 @@ import { createKeyFile } from "@tidewell/quayside/node";
 import { eventually } from "../../sdk/typescript/test/devnet.js";
 import { openStage } from "./stage.js";
 
-const small = ["--draft", "--ledger", "1"];
+const small = ["--ledger", "1"];
 const { devnet, client, open, see, look } = await openStage("250ms", small);
 
 test("a guarded account shows its owners, what its clerk has spent, and who approved each payment", async () => {

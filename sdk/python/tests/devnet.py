@@ -60,9 +60,8 @@ async def balance(client, account, asset=0):
 
 
 class Devnet:
-    def __init__(self, folder, *flags):
+    def __init__(self, folder):
         self.folder = folder
-        self.flags = flags
         self.network = folder / ".quayside"
         self.faucet = self.network / "faucet.key"
         self.addresses = {}
@@ -120,18 +119,7 @@ class Devnet:
     async def _found(self, block_time):
         """`quayside devnet` stops when a node dies, so it only founds the chain."""
         shutil.rmtree(self.network, ignore_errors=True)
-        flags = [
-            "--json",
-            "--block-time",
-            block_time,
-            "--ledger",
-            "1",
-            "--challengers",
-            "0",
-            "--relays",
-            "2",
-            *self.flags,
-        ]
+        flags = ["--json", "--block-time", block_time, "--ledger", "1", "--challengers", "0", "--relays", "2"]
         async with running(self.folder / "quayside", "devnet", *flags, cwd=self.folder, stdout=PIPE) as founder:
             told = json.loads(await founder.stdout.readline())
             assert "verifiers" in told, told

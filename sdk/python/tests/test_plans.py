@@ -2,7 +2,7 @@ import pytest
 from devnet import Bank, Devnet, load
 
 import quayside as q
-from quayside.v1.verifier_pb2 import Earmark
+from quayside.v1 import verifier_pb2 as v
 
 KEY = q.PrivateKey(b"\1" * 32).public_key
 KINDS = {
@@ -31,13 +31,16 @@ def test_a_plan_is_that_of_the_other_clients(case):
         assert (len(plan.steps), plan.code) == (case["steps"], case["code"])
 
 
-async def test_before_edition_4_no_plan_is_made(bank):
+async def test_before_edition_4_no_plan_is_made(stage):
+    node = await stage.node(FindReferences=lambda _: v.FindReferencesResponse(rules_edition=3))
+    node.chain.rules_edition = 3
+    signer = await stage.signer(node)
     with pytest.raises(q.OldRulesError, match="needs edition 4"):
-        await bank.signer.propose(q.unguard())
+        await signer.propose(q.unguard())
 
 
 async def test_a_program_guards_its_account_has_its_plans_approved_and_gives_a_clerk_a_limit(tmp_path):
-    async with Devnet(tmp_path, "--draft").started("200ms") as devnet, await q.Client.open(devnet.network) as client:
+    async with Devnet(tmp_path).started("200ms") as devnet, await q.Client.open(devnet.network) as client:
         b, c, d = (q.create_key_file(tmp_path / f"{name}.key") for name in ("bob", "cy", "clerk"))
         a, ann = await (await Bank.found(devnet, client)).open("100 USD")
         await ann.execute(q.add_key(b.public_key, trade_only=False))
@@ -77,7 +80,7 @@ async def test_a_program_guards_its_account_has_its_plans_approved_and_gives_a_c
 
 
 async def test_a_guarded_shipper_earmarks_an_invoice_which_is_released_once_and_split_by_its_arbiter(tmp_path):
-    async with Devnet(tmp_path, "--draft").started("200ms") as devnet, await q.Client.open(devnet.network) as client:
+    async with Devnet(tmp_path).started("200ms") as devnet, await q.Client.open(devnet.network) as client:
         bank = await Bank.found(devnet, client)
         (_, shipper), (_, carrier), (_, arbiter) = await bank.open("100 USD"), await bank.open(), await bank.open()
         b, c = (q.create_key_file(tmp_path / f"{name}.key") for name in ("second", "third"))

@@ -7,7 +7,7 @@ import { createKeyFile, openNetwork } from "../src/node.js";
 import { table } from "./cases.js";
 import { Devnet, eventually } from "./devnet.js";
 
-const devnet = await Devnet.start("100ms", 0, ["--draft", "--ledger", "1"]);
+const devnet = await Devnet.start("100ms", 0, ["--ledger", "1"]);
 const client = await openNetwork(devnet.network);
 after(async () => {
   client.close();
