@@ -11,8 +11,8 @@ KINDS = {
     "g": lambda _: q.guard(KEY),
     "u": lambda _: q.unguard(),
     "e": lambda n: q.earmark(n, q.Amount(0, 100), reference=f"INV-{n}", last_block=800),
-    "r": lambda n: q.release_earmark(Earmark(payer=3, reference=f"INV-{n}", remaining=100), q.Amount(0, 40)),
-    "b": lambda n: q.return_earmark(Earmark(payer=3, reference=f"INV-{n}", remaining=100)),
+    "r": lambda n: q.release_earmark(v.Earmark(payer=3, reference=f"INV-{n}", remaining=100), q.Amount(0, 40)),
+    "b": lambda n: q.return_earmark(v.Earmark(payer=3, reference=f"INV-{n}", remaining=100)),
 }
 
 
