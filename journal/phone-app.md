@@ -50,6 +50,19 @@ phone take later withdrawals. The send costs one ledger fee, in asset 0, which i
 A purse cannot be revoked, and a paper can be replaced while its money is on its way.
 [AP901](bugs/AP901-a-purse-went-to-the-wrong-account-or-to-nobody.md) has what follows from that, and the designs that lost.
 
+## Earmarks
+
+A release names the remainder, so the same bytes or the same review act once. That does not stop a person who loses the answer, sees a
+smaller remainder and types the same part again. So an equal release within the hour needs a tick too, whether this phone, another or the
+arbiter made the first.
+
+| option | why not |
+| --- | --- |
+| A client's `release(reference, part)`, which reads and then signs | A program that runs twice reads the new remainder, and pays twice. The operations take the earmark as it was read. |
+| A form of its own for setting money aside | It would repeat all that the payment form knows of parts, retyped numbers and links. It is a choice on that form. |
+| "Funded" for any earmark under a request's number | Anybody can earmark a cent. The five largest must cover what is owed, and each shows its payer, arbiter and end. |
+| Listing the newest first, as the verifier does | Cents would push a load off the screen. The app reads five pages, and lists its own and then the largest. Enough of them still hide an older one, which then reads as not funded. |
+
 ## Wrong guesses
 
 - Any `RestoredError` reloaded the page. A sequencer that has seen a restore before the verifiers would have kept it reloading, and a
@@ -60,6 +73,8 @@ A purse cannot be revoked, and a paper can be replaced while its money is on its
 
 ## Loading
 
-The welcome page needs no node, and the trading screens load when they are opened. Most of the first download is the client and its
+The welcome page needs no node, and the trading screens load when they are opened. Earmarks took the first download to 145 kB, against a
+limit of 140. So one later file has requests, keys, statements, an earmark's page and the QR encoder. With a file for each of most, the
+shared code fell into seven pieces that compressed worse, and came to 139.8 kB. Most of the first download is the client and its
 protobuf runtime. A returning user's balance waits for four more round trips, two of which are CORS preflights. Connect's GET requests
 would save those two, and were not tried. [Its page](../docs/operators/app-hosting.md#speed) has the figures.

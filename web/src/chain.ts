@@ -3,6 +3,8 @@ import { createContext } from "preact";
 import { useContext } from "preact/hooks";
 import { counted, duration, minute } from "./format.js";
 
+export const EARMARKS_EDITION = 4;
+
 /** How long a block's time, or the failure to get it, is remembered. */
 const SHARED_MS = 5000;
 

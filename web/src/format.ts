@@ -57,6 +57,9 @@ export function countdown(ms: number): string {
 /** Turns an API word such as insufficient_funds into "insufficient funds". */
 export const spaced = (word: string) => word.toLowerCase().replaceAll("_", " ");
 
+/** What happened to an earmark's money, by the reason of a statement's line. */
+export const stepOf = (reason: string) => ({ earmark: "set aside", return: "returned" })[reason] ?? "released";
+
 /** Drops the symbol from an amount, for a column whose heading has it. */
 export const bare = (amount: string) => amount.slice(0, amount.indexOf(" "));
 

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { aliasesOf, invoiceOf, referenceOf } from "@tidewell/quayside";
 import { table } from "../../sdk/typescript/test/cases.js";
-import { likenessTo, readInvoice, type Received, referencesOf } from "../app/src/invoice.js";
+import { likenessTo, readInvoice, referencesOf } from "../app/src/invoice.js";
 
 // A request's number is read on the payee's phone, and again on the payer's.
 test("an invoice number reads the same a second time, and as the command line reads it", () => {
@@ -32,7 +32,7 @@ test("invoices are those of the shared cases", () => {
 
 test("a payment whose number differs in a vowel sign does not make a request paid", () => {
   const likeness = (asked: string, paid: string) =>
-    likenessTo(asked, 1n)({ reference: referenceOf(paid), aliases: aliasesOf(paid) } as Received);
+    likenessTo(asked, 1n)({ reference: referenceOf(paid), aliases: aliasesOf(paid) });
   assert.equal(likeness("มี.ค. 2570", "ม.ค. 2570"), "loose");
   assert.equal(likeness("जन 2027", "जून 2027"), "loose");
   assert.equal(likeness("INV-7", "inv/07"), "retyped");

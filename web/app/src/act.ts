@@ -39,10 +39,15 @@ export const failureOf = ({ posted }: Action) => posted?.operations.find(({ outc
 export const mayHaveRun = (action: Action) =>
   action.stage !== "dropped" && action.stage !== "undone" && [undefined, "cut_short"].includes(failureOf(action));
 
+export const isPayment = (op: Operation) => op.kind === "transfer" || op.kind === "earmark";
+
 /** What two equal movements of money share. */
 function likeness([op]: Operation[]): string | undefined {
-  if (op?.kind === "transfer") {
+  if (op && isPayment(op)) {
     return `pay ${op.amount} of ${op.asset} to ${op.account}`;
+  }
+  if (op?.kind === "release_earmark") {
+    return `release ${op.amount} of ${op.payer}’s ${op.reference}`;
   }
   if (op?.kind === "place_order") {
     // A market order's worst price moves with the book.
@@ -55,7 +60,7 @@ function likeness([op]: Operation[]): string | undefined {
 export const isRecent = (client: Client, height: bigint) =>
   (client.verifiedHeight - height) * client.chain.blockTimeMs < TWIN_MS;
 
-const referenceIn = ([op]: Operation[]) => (op?.kind === "transfer" ? op.reference : undefined);
+const referenceIn = ([op]: Operation[]) => (op && isPayment(op) ? op.reference : undefined);
 
 /** The payment to an account under one of these references that is not yet posted, so that no verifier knows of it. */
 export const beingPaid = (actions: Action[], payee: bigint, references: string[]) =>
@@ -63,9 +68,17 @@ export const beingPaid = (actions: Action[], payee: bigint, references: string[]
     (action) =>
       isUnderWay(action) &&
       action.operations.some(
-        (op) => op.kind === "transfer" && BigInt(op.account) === payee && references.includes(op.reference ?? ""),
+        (op) => isPayment(op) && BigInt(op.account) === payee && references.includes(op.reference ?? ""),
       ),
   );
+
+/** A release that has been posted is a payment too, which one with no invoice number may repeat. */
+function likenessAsPayment({ posted }: Action): string | undefined {
+  const { kind, earmark, amount = 0n } = posted?.operations[0] ?? {};
+  return kind === "release_earmark" && earmark && earmark.payer === posted?.account
+    ? likeness([{ kind: "transfer", account: earmark.payee, asset: earmark.asset, amount }])
+    : undefined;
+}
 
 /** The newest action that these operations seem to repeat. The chain itself tells two invoices apart. */
 function twinOf(client: Client, actions: Action[], operations: Operation[]): Action | undefined {
@@ -73,7 +86,7 @@ function twinOf(client: Client, actions: Action[], operations: Operation[]): Act
   return actions.find(
     (other) =>
       like !== undefined &&
-      likeness(other.operations) === like &&
+      (likeness(other.operations) === like || (reference === undefined && likenessAsPayment(other) === like)) &&
       (reference === undefined ||
         [undefined, isUnderWay(other) && reference].includes(referenceIn(other.operations))) &&
       mayHaveRun(other) &&

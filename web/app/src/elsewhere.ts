@@ -60,11 +60,25 @@ async function placedElsewhere(session: Session, op: Placing): Promise<bigint | 
   return undefined;
 }
 
-/** The latest payment, withdrawal or order that equals an operation, and has no receipt on this phone. */
+/** The latest payment, release, withdrawal or order that equals an operation, and has no receipt on this phone. */
 export async function doneElsewhere(session: Session, op?: Operation): Promise<Repeated | undefined> {
   if (op?.kind === "place_order") {
     const timeMs = await placedElsewhere(session, op);
     return timeMs === undefined ? undefined : { what: "placed the same order", timeMs };
+  }
+  const isUnknown = (line: Line) => !session.actions.some(({ transactionId }) => transactionId === line.transactionId);
+  if (op?.kind === "release_earmark") {
+    const line = (await recentLines(session)).find(
+      (line) =>
+        line.earmark?.payer === BigInt(op.payer) &&
+        line.earmark.reference === op.reference &&
+        ["transfer", "release"].includes(line.reason) &&
+        line.earmarkStep === BigInt(op.amount) &&
+        isUnknown(line),
+    );
+    const other =
+      line?.earmark?.arbiter === undefined ? "" : line.reason === "release" ? "or the payer " : "or the arbiter ";
+    return line && { what: `${other}released the same amount`, timeMs: line.timeMs };
   }
   if (op?.kind !== "transfer" && op?.kind !== "withdraw") {
     return undefined;
@@ -75,11 +89,7 @@ export async function doneElsewhere(session: Session, op?: Operation): Promise<R
       ? reason === "withdrawal"
       : reason === "transfer" && counterparty === BigInt(op.account) && !(op.reference && reference);
   const line = (await recentLines(session)).find(
-    (line) =>
-      alike(line) &&
-      line.asset === op.asset &&
-      line.debit === BigInt(op.amount) &&
-      !session.actions.some(({ transactionId }) => transactionId === line.transactionId),
+    (line) => alike(line) && line.asset === op.asset && line.debit === BigInt(op.amount) && isUnknown(line),
   );
   const what = op.kind === "withdraw" ? "withdrew the same amount" : "paid this account the same amount";
   return line && { what, timeMs: line.timeMs };

@@ -51,7 +51,10 @@ export function withAliases(client: Client, payee: bigint, lines: verifier.State
 export type Likeness = "exact" | "retyped" | "loose" | undefined;
 
 /** Returns what compares a payment with an invoice. */
-export function likenessTo(invoice: string, payee: bigint): (payment: Received) => Likeness {
+export function likenessTo(
+  invoice: string,
+  payee: bigint,
+): (payment: Pick<Received, "reference" | "aliases">) => Likeness {
   const bare = invoiceOf(invoice, payee);
   const exact = referencesOf(bare, payee).all.map(referenceOf);
   const own = aliasesOf(bare.replace(/\p{Cn}/gu, "")); // an earlier release saved requests with any character

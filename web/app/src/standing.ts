@@ -1,5 +1,5 @@
 /** Where this phone stands on the chain. */
-import { Client, isNotFound, RestoredError, type verifier } from "@tidewell/quayside";
+import { Client, isNotFound, RestoredError, type verifier, parseAccount } from "@tidewell/quayside";
 import { settings } from "./settings.js";
 import { changeDevice, type Device, load } from "./store.js";
 
@@ -91,4 +91,11 @@ export function signerOn(state: verifier.GetAccountResponse, { phone, spare, suc
   const key = [phone, successor].find((one) => one && hasHad(state, one.publicKey)) ?? spare;
   const entry = liveKey(state, key?.publicKey);
   return key && entry && { key, entry };
+}
+
+export function readTypedAccount(text: string): bigint {
+  if (!/[a-z]$/i.test(text)) {
+    throw new Error("enter the account number with its last letter, such as 1234Y. The letter catches typing errors");
+  }
+  return parseAccount(text);
 }

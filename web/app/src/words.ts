@@ -25,7 +25,12 @@ const OUTCOMES = new Map(
     duplicate_reference: "This invoice had been paid already, so it was not paid again.",
     reference_conflict: "You had used this invoice number for another payee or amount, so nothing was paid.",
     similar_reference:
-      "You had paid this account the same amount under a very similar invoice number, or by a program, so nothing was paid.",
+      "You had paid or set aside the same amount for this account under a very similar invoice number, or by a program, so this had no effect.",
+    earmarked:
+      "You had set money aside under this invoice number, so this had no effect. Review it again to see what became of that.",
+    earmark_changed:
+      "Some of the money had been released or returned meanwhile. Look at what remains before you do more.",
+    no_such_earmark: "No money is set aside under this invoice number.",
     expired: "It reached the ledger too late, and had no effect.",
     no_such_account: "There is no such account.",
     key_revoked: "This phone’s key had been revoked.",
@@ -36,6 +41,8 @@ const OUTCOMES = new Map(
     market_closed: "This market has closed.",
     switch_tripped:
       "The account’s dead man’s switch has tripped, so no order can stay open. Turn it off under Account.",
+    still_cancelling:
+      "Your earlier orders are still being cancelled, so no new one can stay open yet. Try again shortly.",
     reopening: "Trading was reopening after a pause. Try again shortly.",
     cut_short: "Only a part could be traded at once. That part stands, and the rest was dropped.",
     more: "There were too many orders to remove at once, so some remain.",

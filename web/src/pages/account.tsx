@@ -1,7 +1,8 @@
 import { type CallOptions, formatAccount, type Reader, type verifier } from "@tidewell/quayside";
 import { useState } from "preact/hooks";
-import { useChain } from "../chain.js";
-import { bare, counted, moment, number, spaced } from "../format.js";
+import { EARMARKS_EDITION, useChain } from "../chain.js";
+import { bare, counted, moment, number, spaced, stepOf } from "../format.js";
+import { Earmarks } from "../parts/earmarks.js";
 import { Address, Badge, Card, Pager, Table, Title } from "../parts/layout.js";
 import { Loaded } from "../parts/states.js";
 import { AccountLink, Side, TransactionLink } from "../parts/terms.js";
@@ -16,6 +17,7 @@ const MOST_LINES = 50_000;
 export function Account({ account }: { account: bigint }) {
   const chain = useChain();
   const { reader, catalog } = chain;
+  const hasEarmarks = chain.params.rulesEdition >= EARMARKS_EDITION;
   const polled = usePoll(
     (call) => reader.account(account, call),
     [],
@@ -41,7 +43,7 @@ export function Account({ account }: { account: bigint }) {
                       cell: ({ asset, available }) => bare(chain.amount(asset, available)),
                     },
                     {
-                      head: "Held for orders",
+                      head: hasEarmarks ? "In orders or earmarks" : "Held for orders",
                       kind: "number",
                       cell: ({ asset, held }) => bare(chain.amount(asset, held)),
                     },
@@ -62,6 +64,7 @@ export function Account({ account }: { account: bigint }) {
               </Card>
             </div>
             <Orders account={account} count={Number(openOrders)} />
+            {hasEarmarks && <Earmarks account={account} />}
             <Statement account={account} />
           </>
         )}
@@ -186,7 +189,17 @@ function Statement({ account }: { account: bigint }) {
   const page = polled.data?.before === before ? polled.data : undefined;
   const oldest = page?.more ? page.lines[0]?.transaction : undefined;
   const change = ({ asset, credit, debit }: verifier.StatementLine) =>
-    credit > 0n ? <span class="ink good">+{chain.amount(asset, credit)}</span> : `−${chain.amount(asset, debit)}`;
+    credit > 0n ? (
+      <span class="ink good">+{chain.amount(asset, credit)}</span>
+    ) : (
+      debit > 0n && `−${chain.amount(asset, debit)}`
+    );
+  const why = ({ reason, asset, earmark, earmarkStep }: verifier.StatementLine) =>
+    earmark ? `${chain.amount(asset, earmarkStep)} ${stepOf(reason)}` : spaced(reason);
+  const other = ({ earmark, counterparty }: verifier.StatementLine) => {
+    const to = earmark ? (earmark.payer === account ? earmark.payee : earmark.payer) : counterparty;
+    return to !== undefined && <AccountLink to={to} />;
+  };
   return (
     <Card title="Statement" note="newest first">
       <Loaded from={{ ...polled, data: page }}>
@@ -197,12 +210,9 @@ function Statement({ account }: { account: bigint }) {
             columns={[
               { head: "Time", cell: ({ timeMs }) => moment(timeMs) },
               { head: "Transaction", cell: ({ transaction }) => <TransactionLink to={transaction} /> },
-              { head: "Reason", cell: ({ reason }) => spaced(reason) },
-              { head: "Reference", kind: "prose", cell: ({ reference }) => reference || undefined },
-              {
-                head: "With",
-                cell: ({ counterparty }) => counterparty !== undefined && <AccountLink to={counterparty} />,
-              },
+              { head: "Reason", cell: why },
+              { head: "Reference", kind: "prose", cell: (line) => (line.earmark ?? line).reference || undefined },
+              { head: "With", cell: other },
               { head: "Signed by", kind: "prose", cell: signedBy },
               { head: "Change", kind: "number", cell: change },
               { head: "Balance", kind: "number", cell: ({ asset, balance }) => chain.amount(asset, balance) },

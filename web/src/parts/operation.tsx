@@ -24,6 +24,35 @@ export function OperationText({ op }: { op: verifier.Operation }) {
           {op.reference && `, for “${op.reference}”`}
         </>
       );
+    case "earmark":
+      return (
+        <>
+          set {amount()} aside for <AccountLink to={op.to} />, for “{op.reference}”, until block {op.lastBlock}
+          {op.arbiter !== undefined && (
+            <>
+              , with <AccountLink to={op.arbiter} /> as arbiter
+            </>
+          )}
+        </>
+      );
+    case "release_earmark":
+    case "return_earmark": {
+      // Only one that has worked tells its asset.
+      const { asset, returned = 0n } = op.earmark ?? {};
+      const sum = (units: bigint) => (asset === undefined ? counted(units, "unit") : chain.amount(asset, units));
+      return (
+        <>
+          {op.kind === "release_earmark" ? `release ${sum(op.amount)}` : `return ${sum(returned || op.remaining)}`} of
+          earmark “{op.reference}” of <AccountLink to={op.payer ?? 0n} />
+          {op.kind === "release_earmark" && op.earmark && (
+            <>
+              {" "}
+              to <AccountLink to={op.earmark.payee} />
+            </>
+          )}
+        </>
+      );
+    }
     case "place_order":
       return (
         <>

@@ -112,8 +112,8 @@ function phoneOf(page: Page, origin: string) {
 export type Phone = ReturnType<typeof phoneOf>;
 export type App = Awaited<ReturnType<typeof openApp>>;
 
-export async function openApp(blockTime = "100ms") {
-  const devnet = await Devnet.start(blockTime, 1);
+export async function openApp(blockTime = "100ms", flags?: string[]) {
+  const devnet = await Devnet.start(blockTime, 1, flags);
   const client = await openNetwork(devnet.network);
   const browser = await launchChromium();
   after(async () => {

@@ -8,10 +8,12 @@ export interface PaymentFees {
   crowdFee: bigint;
 }
 
+export const isListed = ({ chain }: Client, asset: number) =>
+  asset >= (JSON.parse(chain.genesisJson) as { assets: unknown[] }).assets.length;
+
 /** What a payee's first balance of a listed asset may cost. No node says whether their room is half full. */
 export async function crowdFeeFor(client: Client, asset: number): Promise<bigint> {
-  const { assets } = JSON.parse(client.chain.genesisJson) as { assets: unknown[] };
-  if (asset < assets.length) {
+  if (!isListed(client, asset)) {
     return 0n;
   }
   await client.refreshFees();

@@ -1,3 +1,4 @@
+import type { Catalog } from "@tidewell/quayside";
 import type { ComponentChildren } from "preact";
 import { useEffect, useId, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { useChain } from "../../../src/chain.js";
@@ -142,6 +143,18 @@ export function Choice<T>({ label, value, options, onInput }: ChoiceProps<T>) {
   );
 }
 
+export function readAmount(catalog: Catalog, text: string, symbol: string) {
+  const number = typedNumber(text);
+  if (!/^\S+$/.test(number)) {
+    throw new Error("enter the amount as one number, such as 1250.50");
+  }
+  const amount = catalog.parseAmount(`${number} ${symbol}`);
+  if (amount.units === 0n) {
+    throw new Error("the amount must be more than zero");
+  }
+  return amount;
+}
+
 /** An amount and its asset as typed: the field, and a reader that throws unless they are sound. */
 export function useAmount(assets: readonly number[], start: { text?: string; symbol?: string } = {}) {
   const { catalog } = useChain();
@@ -158,15 +171,7 @@ export function useAmount(assets: readonly number[], start: { text?: string; sym
       if (!symbol) {
         throw new Error("the link names no asset of this exchange. Ask its sender for a new one");
       }
-      const number = typedNumber(text);
-      if (!/^\S+$/.test(number)) {
-        throw new Error("enter the amount as one number, such as 1250.50");
-      }
-      const amount = catalog.parseAmount(`${number} ${symbol}`);
-      if (amount.units === 0n) {
-        throw new Error("the amount must be more than zero");
-      }
-      return amount;
+      return readAmount(catalog, text, symbol);
     },
     field: (hint?: string) => (
       <Field label="Amount" value={text} onInput={setText} inputMode="decimal" hint={hint}>

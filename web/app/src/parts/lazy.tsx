@@ -2,23 +2,21 @@ import type { FunctionComponent } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { Loaded, Nothing } from "../../../src/parts/states.js";
 
-type Section = FunctionComponent<{ route: string[] }>;
-
 /** A section whose code is fetched when it is first shown. */
-export function lazy(load: () => Promise<Section>): Section {
-  let Found: Section | undefined;
-  return function Lazy({ route }) {
+export function lazy<Props extends object>(load: () => Promise<FunctionComponent<Props>>): FunctionComponent<Props> {
+  let Found: FunctionComponent<Props> | undefined;
+  return function Lazy(props) {
     const [settled, setSettled] = useState(false);
     useEffect(() => {
       void Promise.allSettled([load().then((section) => (Found = section))]).then(() => setSettled(true));
     }, []);
     if (Found) {
-      return <Found route={route} />;
+      return <Found {...props} />;
     }
     // A browser remembers a failed import until the page is loaded again.
     return settled ? (
       <>
-        <Nothing title="This screen could not be loaded">Check your connection.</Nothing>
+        <Nothing title="This could not be loaded">Check your connection.</Nothing>
         <button class="button" onClick={() => location.reload()}>
           Try again
         </button>

@@ -1,17 +1,8 @@
-import { useMemo, useState } from "preact/hooks";
-import { encode } from "uqr";
+import { useState } from "preact/hooks";
+import { lazy } from "./lazy.js";
 
-export function QrCode({ text, label }: { text: string; label: string }) {
-  const { size, path } = useMemo(() => {
-    const { size, data } = encode(text, { border: 4, ecc: "M" });
-    return { size, path: data.flatMap((row, y) => row.map((dark, x) => (dark ? `M${x} ${y}h1v1h-1z` : ""))).join("") };
-  }, [text]);
-  return (
-    <svg class="qr" role="img" aria-label={label} viewBox={`0 0 ${size} ${size}`}>
-      <path d={path} />
-    </svg>
-  );
-}
+/** Its encoder is kept out of the first download. */
+export const QrCode = lazy(async () => (await import("../later.js")).QrCode);
 
 /** Buttons that copy a text, and that hand it to another app where the browser can. */
 export function Share({ text, what }: { text: string; what: string }) {

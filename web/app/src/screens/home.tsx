@@ -6,6 +6,8 @@ import { Loaded, Nothing, Notice } from "../../../src/parts/states.js";
 import { usePoll } from "../../../src/poll.js";
 import { href } from "../../../src/route.js";
 import { isUnderWay } from "../act.js";
+import { useOpenEarmarks } from "../earmarks/open.js";
+import { EarmarkList, useHeld } from "../earmarks/parts.js";
 import { awaitsPayout } from "../follow.js";
 import { Screen } from "../parts/form.js";
 import { Icon } from "../parts/icon.js";
@@ -113,7 +115,9 @@ function SpareEnded() {
 export function Home() {
   const chain = useChain();
   const { state, device, actions, available } = useSession();
-  const held = state.balances.find(({ asset }) => asset === 0)?.held;
+  const open = useOpenEarmarks();
+  const heldIn = useHeld(open.data);
+  const cash = state.balances.find(({ asset }) => asset === 0);
   const credits = state.balances.filter(({ asset }) => asset !== 0);
   return (
     <div class="home">
@@ -122,7 +126,7 @@ export function Home() {
         <section class="balance" aria-label="Balance">
           <span>Available</span>
           <strong>{chain.amount(0, available(0))}</strong>
-          {held ? <span>and {chain.amount(0, held)} in open orders</span> : null}
+          {cash && cash.held > 0n && <span>{heldIn(cash)}</span>}
           <div>
             {(["Pay", "Request", "Withdraw"] as const).map((label) => {
               const name = label.toLowerCase() as Lowercase<typeof label>;
@@ -136,6 +140,7 @@ export function Home() {
           </div>
         </section>
         <Leftovers />
+        <EarmarkList from={open} />
         {credits.length > 0 && (
           <Card title="Credits">
             <ul class="rows">
@@ -143,7 +148,7 @@ export function Home() {
                 <li>
                   <span>
                     {chain.catalog.asset(balance.asset).symbol}
-                    {balance.held > 0n && <small>and {chain.amount(balance.asset, balance.held)} in open orders</small>}
+                    {balance.held > 0n && <small>{heldIn(balance)}</small>}
                   </span>
                   <b>{chain.amount(balance.asset, balance.available)}</b>
                 </li>

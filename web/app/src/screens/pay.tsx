@@ -4,21 +4,27 @@ import {
   formatAccount,
   invoiceOf,
   type Operation,
-  parseAccount,
   transfer,
   transferUnlessSimilar,
+  type verifier,
 } from "@tidewell/quayside";
 import { useState } from "preact/hooks";
 import { useChain } from "../../../src/chain.js";
 import { Notice } from "../../../src/parts/states.js";
 import { href } from "../../../src/route.js";
 import { beingPaid } from "../act.js";
+import { type Delivery, DeliveryFacts, useDelivery } from "../earmarks/delivery.js";
+import { readOpen } from "../earmarks/open.js";
+import { pageOf } from "../earmarks/parts.js";
 import { countedFor, readInvoice, referencesOf } from "../invoice.js";
 import { Confirm } from "../parts/confirm.js";
 import { crowdFeeFor, PaymentFacts, type PaymentFees } from "../parts/fee.js";
 import { Field, Form, Screen, useAmount } from "../parts/form.js";
+import { useInvoices } from "../parts/invoices.js";
 import { type Session, useSession } from "../session.js";
-import { readAccount } from "../standing.js";
+import { readAccount, readTypedAccount } from "../standing.js";
+
+const SHOWN_EARMARKS = 3;
 
 interface Payment {
   payee: bigint;
@@ -28,36 +34,40 @@ interface Payment {
   received?: bigint;
   /** How many payments of the invoice the user has been shown, and said that this one follows. */
   follows?: number;
+  /** Set if the money is only to be set aside. */
+  delivery?: Delivery;
 }
 
+/** The invoice is paid or funded, at least in part. */
 class PaidError extends Error {
   constructor(
     readonly payments: number,
-    sum: string,
-    payee: bigint,
+    message: string,
+    readonly funds: verifier.Earmark[] = [],
   ) {
-    super(`you have paid this invoice already: ${sum} to ${formatAccount(payee)}`);
+    super(message);
   }
 }
 
 interface Plan extends Payment, PaymentFees {
   operation: Operation;
-  /** Another account that has been paid under this invoice number. */
-  namesake?: bigint;
+  /** A payment or an earmark to another account under this invoice number. */
+  namesake?: verifier.UsedReference;
+  /** Open earmarks for the payee that may be for the same thing. */
+  funds?: verifier.Earmark[];
   /** What has been paid of the invoice, and under another spelling of its number. */
   paid?: string;
   similar?: string;
 }
 
-function readPayee(text: string): bigint {
-  if (!/[a-z]$/i.test(text)) {
-    throw new Error("enter the account number with its last letter, such as 1234Y. The letter catches typing errors");
-  }
-  return parseAccount(text);
-}
+type Use = Pick<verifier.UsedReference, "amount" | "earmark">;
+
+/** An earmark that was returned whole has used its reference, and has paid nothing. */
+const stands = ({ amount, earmark }: Use) => amount > 0n || Boolean(earmark?.remaining);
+const fundsIn = (uses: Use[]) => uses.flatMap(({ earmark }) => (earmark?.remaining ? [earmark] : []));
 
 async function planInvoice({ client, account, actions }: Session, payment: Payment) {
-  const { payee, received, follows } = payment;
+  const { payee, received, follows, delivery } = payment;
   const invoice = invoiceOf(payment.invoice, payee);
   const { shared, parts, all } = referencesOf(invoice, payee);
   const { used, fee, rulesEdition, nextNumber } = await client.references(account, all);
@@ -66,48 +76,86 @@ async function planInvoice({ client, account, actions }: Session, payment: Payme
   if (sending) {
     throw new Error(`this invoice is being paid already: “${sending.title}” is on its way. Wait for its receipt`);
   }
-  const paid = used.filter(({ to }) => to === payee);
+  const earlier = used.filter(({ to }) => to === payee);
+  const paid = earlier.filter(stands);
   const sumOf = (payments: { asset: number; amount: bigint }[]) =>
-    payments.map(({ asset, amount }) => client.catalog.formatAmount(asset, amount)).join(" and ");
+    payments
+      .flatMap(({ asset, amount }) => (amount > 0n ? client.catalog.formatAmount(asset, amount) : []))
+      .join(" and ");
   // Release 0.3.0 left the payee's number in its aliases.
   const looks = [invoice, `${invoice} @${payee}`].map((text) => aliasesOf(text)[0]);
-  const remembered = await client.remembered(account, payee);
+  const remembered = (await client.remembered(account, payee)).filter(stands);
   const retyped = remembered.filter(({ aliases }) => looks.includes(aliases[0]));
   for (const part of paid) {
-    const at = retyped.findIndex(({ asset, amount }) => asset === part.asset && amount === part.amount);
+    const at = retyped.findIndex(
+      ({ asset, amount, earmark }) =>
+        asset === part.asset && amount === part.amount && earmark?.reference === part.earmark?.reference,
+    );
     retyped.splice(at, at < 0 ? 0 : 1);
   }
   const amount = { ...payment.amount };
   if (paid.length > 0 && follows !== paid.length) {
+    if (fundsIn(paid).length > 0) {
+      throw new PaidError(
+        paid.length,
+        "you have set money aside for this invoice. Release that to pay it",
+        fundsIn(paid),
+      );
+    }
     const unseen = paid.reduce((sum, part) => sum + part.amount, -(received ?? 0n));
     amount.units -= unseen;
     const isRestKnown = received !== undefined && unseen >= 0n && retyped.length === 0;
     if (!isRestKnown || amount.units <= 0n || paid.some(({ asset }) => asset !== amount.asset)) {
-      throw new PaidError(paid.length, sumOf([...paid, ...retyped]), payee);
+      const sum = sumOf([...paid, ...retyped]);
+      const what = paid.some(({ earmark }) => earmark?.returned) ? "a part of this invoice" : "this invoice";
+      throw new PaidError(paid.length, `you have paid ${what} already: ${sum} to ${formatAccount(payee)}`);
     }
   }
   // Two phones that have seen the same payments choose the same reference, so the chain makes only one of theirs.
-  const reference = (paid.length > 0 ? parts : [invoice, shared]).find((one) => unused.includes(one));
+  const reference = (earlier.length > 0 ? parts : [invoice, shared]).find((one) => unused.includes(one));
   if (reference === undefined) {
     throw new Error("this invoice number has been used too often. Agree on another with the payee");
   }
   // The chain stops it for an equal payment that is spelt alike, or that a program made, whose spelling is unknown.
   const own = aliasesOf(invoice);
-  const equal = remembered.filter((one) => one.asset === amount.asset && one.amount === amount.units);
+  const equal = remembered.filter((one) => one.asset === amount.asset && (one.earmark ?? one).amount === amount.units);
   const doubtful = equal.some(({ aliases }) => aliases.length === 0 || aliases.some((alias) => own.includes(alias)));
   const after = doubtful && paid.length === 0 ? 0n : nextNumber;
   const operation =
     rulesEdition >= 2 ? transferUnlessSimilar(payee, amount, { reference: invoice, after }) : transfer(payee, amount);
-  const namesake = paid.length > 0 ? undefined : used[0]?.to;
+  const namesake = paid.length > 0 ? undefined : used.find((one) => one.to !== payee && stands(one));
+  const maxFee = delivery ? 2n * fee : fee;
   return {
     ...payment,
     amount,
-    operation: { ...operation, reference, ...(rulesEdition >= 3 && { maxFee: fee, checked: true }) },
-    fee,
+    operation: {
+      ...operation,
+      reference,
+      ...(rulesEdition >= 3 && { maxFee, checked: true }),
+      ...(delivery && { kind: "earmark", ...delivery }),
+    } as Operation,
+    fee: maxFee,
+    funds: fundsIn([...paid, ...retyped]),
     namesake,
     paid: sumOf(paid),
     similar: sumOf(retyped),
   };
+}
+
+async function fundsFor({ client, account, state }: Session, payee: bigint): Promise<verifier.Earmark[]> {
+  const { earmarks = [] } = state.balances.some(({ held }) => held > 0n) ? await readOpen(client, account) : {};
+  return earmarks.filter((one) => one.payer === account && one.payee === payee);
+}
+
+function Funds({ funds }: { funds: verifier.Earmark[] }) {
+  const chain = useChain();
+  const invoiceIn = useInvoices();
+  return funds.slice(0, SHOWN_EARMARKS).map((one) => (
+    <Notice tone="warn" title={`You have ${chain.amount(one.asset, one.remaining)} set aside for this account.`}>
+      That is for <bdi>{invoiceIn(one)}</bdi>, and a new payment comes on top of it.{" "}
+      <a href={pageOf(one)}>Release it instead</a>
+    </Notice>
+  ));
 }
 
 async function planPayment(session: Session, payment: Payment): Promise<Plan> {
@@ -122,7 +170,7 @@ async function planPayment(session: Session, payment: Payment): Promise<Plan> {
   }
   const plan = invoice
     ? await planInvoice(session, payment)
-    : { ...payment, operation: transfer(payee, amount), fee: 0n };
+    : { ...payment, operation: transfer(payee, amount), fee: 0n, funds: await fundsFor(session, payee) };
   if (plan.amount.units > available(amount.asset)) {
     throw new Error(`you have only ${client.catalog.formatAmount(amount.asset, available(amount.asset))} available`);
   }
@@ -140,26 +188,34 @@ export function Pay({ route: [account = "", text, symbol, reference = "", counte
     { text, symbol },
   );
   const [plan, setPlan] = useState<Plan>();
-  const [payments, setPayments] = useState<number>();
+  const delivery = useDelivery();
+  const [refused, setRefused] = useState<PaidError>();
+  const payments = refused?.payments;
   const [follows, setFollows] = useState<number>();
   const retype = (set: (text: string) => void) => (text: string) => {
     set(text);
-    setPayments(undefined);
+    setRefused(undefined);
     setFollows(undefined);
   };
   if (plan) {
     const sum = chain.amount(plan.amount.asset, plan.amount.units);
+    const label = plan.delivery ? `Set ${sum} aside` : `Pay ${sum}`;
     return (
       <Confirm
-        title={`Pay ${sum} to ${formatAccount(plan.payee)}`}
+        title={`${label} ${plan.delivery ? "for" : "to"} ${formatAccount(plan.payee)}`}
         operations={[plan.operation]}
         invoice={plan.invoice}
-        label={`Pay ${sum}`}
+        label={label}
         onBack={() => setPlan(undefined)}
       >
         <PaymentFacts {...plan} asset={plan.amount.asset} />
-        {plan.namesake !== undefined && (
-          <Notice tone="warn" title={`You paid ${formatAccount(plan.namesake)} under this invoice number.`}>
+        {plan.delivery && <DeliveryFacts {...plan.delivery} />}
+        <Funds funds={plan.funds ?? []} />
+        {plan.namesake && (
+          <Notice
+            tone="warn"
+            title={`You ${plan.namesake.earmark ? "set money aside for" : "paid"} ${formatAccount(plan.namesake.to)} under this invoice number.`}
+          >
             Go on only if this is another company’s invoice.
           </Notice>
         )}
@@ -173,12 +229,15 @@ export function Pay({ route: [account = "", text, symbol, reference = "", counte
             Go on only if you owe this as well.
           </Notice>
         )}
-        <p class="quiet">Check the account number with the payee. You cannot take a payment back.</p>
+        {!plan.delivery && (
+          <p class="quiet">Check the account number with the payee. You cannot take a payment back.</p>
+        )}
       </Confirm>
     );
   }
   const review = async () => {
-    const payment = { payee: readPayee(to.trim()), amount: amount.read(), invoice: readInvoice(invoice), follows };
+    const typed = { payee: readTypedAccount(to.trim()), amount: amount.read(), invoice: readInvoice(invoice), follows };
+    const payment = { ...typed, delivery: await delivery.read(typed.payee, typed.amount.asset, typed.invoice) };
     const sum = chain.amount(payment.amount.asset, payment.amount.units).replaceAll(",", "").split(/\s/);
     const asked = to === account && invoice === reference && sum[0] === text && sum[1] === symbol;
     try {
@@ -186,7 +245,7 @@ export function Pay({ route: [account = "", text, symbol, reference = "", counte
         await planPayment(session, { ...payment, received: asked ? countedFor(counted, session.account) : undefined }),
       );
     } catch (error) {
-      setPayments(error instanceof PaidError ? error.payments : payments);
+      setRefused(error instanceof PaidError ? error : refused);
       throw error;
     }
   };
@@ -199,8 +258,10 @@ export function Pay({ route: [account = "", text, symbol, reference = "", counte
           label="Invoice number"
           value={invoice}
           onInput={retype(setInvoice)}
-          hint="Optional, and public. It keeps an invoice from being paid twice, from any phone."
+          hint={`${delivery.later ? "Public" : "Optional, and public"}. It keeps an invoice from being paid twice, from any phone.`}
         />
+        {delivery.fields}
+        <Funds funds={refused?.funds ?? []} />
         {payments !== undefined && (
           <label class="tick">
             <input

@@ -5,7 +5,9 @@ import { moment } from "../../../src/format.js";
 import { Card, Facts, Hash } from "../../../src/parts/layout.js";
 import { Nothing } from "../../../src/parts/states.js";
 import { href } from "../../../src/route.js";
-import { failureOf } from "../act.js";
+import { failureOf, isPayment } from "../act.js";
+import { DeliveryFacts } from "../earmarks/delivery.js";
+import { pageOf } from "../earmarks/parts.js";
 import { withdrawalOf } from "../fast.js";
 import { Confirm } from "../parts/confirm.js";
 import { crowdFeeFor, PaymentFacts, type PaymentFees } from "../parts/fee.js";
@@ -19,7 +21,7 @@ import { TradingResult } from "../trade/since.js";
 import { feeForSpeed, Payout, WithdrawalFee } from "./payout.js";
 import { destinationOf } from "./withdraw.js";
 
-type Transfer = Operation & { kind: "transfer" };
+type Transfer = Operation & { kind: "transfer" | "earmark" };
 
 function Shown({ action }: { action: Action }) {
   const chain = useChain();
@@ -35,11 +37,12 @@ function Shown({ action }: { action: Action }) {
         title={action.title}
         operations={[operation]}
         invoice={invoice}
-        label="Pay it as well"
+        label={operation.kind === "earmark" ? "Set it aside as well" : "Pay it as well"}
         onBack={() => setAnyway(undefined)}
       >
         <PaymentFacts {...anyway} invoice={invoice} asset={operation.asset} />
-        <p>Go on only if this is not the invoice that you paid before.</p>
+        {operation.kind === "earmark" && <DeliveryFacts {...operation} />}
+        <p>Go on only if this is not the invoice that you paid or funded before.</p>
       </Confirm>
     );
   }
@@ -48,12 +51,14 @@ function Shown({ action }: { action: Action }) {
       client.references(account, []),
       crowdFeeFor(client, refused.asset),
     ]);
+    const maxFee = refused.kind === "earmark" ? 2n * fee : fee;
     setAnyway({
-      operation: { ...refused, after: nextNumber, ...(rulesEdition >= 3 && { maxFee: fee }) },
-      fee,
+      operation: { ...refused, after: nextNumber, ...(rulesEdition >= 3 && { maxFee }) },
+      fee: maxFee,
       crowdFee,
     });
   };
+  const earmark = op && "payer" in op ? { ...op, payer: BigInt(op.payer) } : action.posted?.operations[0]?.earmark;
   const payout = withdrawalOf(action);
   const to = destinationOf(action);
   const onward = tradingPage(chain, action) ?? href();
@@ -70,7 +75,7 @@ function Shown({ action }: { action: Action }) {
         <TradingResult action={action} />
         {payout && !why && <Payout action={action} payout={payout} />}
         <Progress action={action} />
-        {op?.kind === "transfer" && failureOf(action) === "similar_reference" && (
+        {op && isPayment(op) && failureOf(action) === "similar_reference" && (
           <Form label="It is another invoice" kind="secondary" onSubmit={() => reviewAnyway(op)} />
         )}
       </section>
@@ -87,6 +92,11 @@ function Shown({ action }: { action: Action }) {
           }}
         />
       </Card>
+      {earmark && (
+        <a class="button" href={pageOf(earmark)}>
+          See how it stands
+        </a>
+      )}
       <a class="button" href={onward}>
         Done
       </a>

@@ -1,7 +1,7 @@
 /** Asking for a payment, and seeing it come. Whether one is paid is read from the chain each time, and never stored. */
 import { randomBytes } from "@noble/hashes/utils.js";
 import { base32crockford } from "@scure/base";
-import { formatAccount, isDropped, verifier } from "@tidewell/quayside";
+import { aliasesOf, formatAccount, invoiceOf, isDropped, verifier } from "@tidewell/quayside";
 import { useMemo, useState } from "preact/hooks";
 import { useChain } from "../../../src/chain.js";
 import { bare, moment } from "../../../src/format.js";
@@ -9,6 +9,8 @@ import { Badge, Card, Facts } from "../../../src/parts/layout.js";
 import { Nothing, Notice, type Tone } from "../../../src/parts/states.js";
 import { usePoll } from "../../../src/poll.js";
 import { href } from "../../../src/route.js";
+import { type OpenEarmarks, remainingOf, useOpenEarmarks } from "../earmarks/open.js";
+import { pageOf, Terms } from "../earmarks/parts.js";
 import { countedIn, likenessTo, type Received as Line, readInvoice, withAliases } from "../invoice.js";
 import { Field, Form, Screen, useAmount } from "../parts/form.js";
 import { useInvoices } from "../parts/invoices.js";
@@ -19,6 +21,7 @@ import { change, type PaymentRequest } from "../store.js";
 import { plainly } from "../words.js";
 
 const LISTED = 30;
+const SHOWN_EARMARKS = 5;
 /** A payment that came before its request is looked for among so many entries, of the days for which the chain knows its number. */
 const SEARCHED_LINES = 5000;
 const SEARCHED_MS = 90 * 86_400_000;
@@ -67,11 +70,15 @@ function useIncome(requests: PaymentRequest[]) {
 }
 
 /** The payments under a request's number, and those that only may be. One that names another request exactly is that one's. */
-function paymentsOf({ reference, account, asset, units }: PaymentRequest, requests: PaymentRequest[], lines: Line[]) {
+function paymentsOf<T extends Pick<Line, "reference" | "aliases" | "asset" | "credit">>(
+  { reference, account, asset, units }: PaymentRequest,
+  requests: PaymentRequest[],
+  lines: T[],
+) {
   const likeness = likenessTo(reference, account);
-  const isAnothers = (line: Line) => requests.some((other) => likenessTo(other.reference, account)(line) === "exact");
-  const sure: Line[] = [];
-  const unsure: Line[] = [];
+  const isAnothers = (line: T) => requests.some((other) => likenessTo(other.reference, account)(line) === "exact");
+  const sure: T[] = [];
+  const unsure: T[] = [];
   for (const line of lines) {
     const like = likeness(line);
     if (like === "exact" || (like === "retyped" && !isAnothers(line))) {
@@ -81,6 +88,14 @@ function paymentsOf({ reference, account, asset, units }: PaymentRequest, reques
     }
   }
   return { sure, unsure };
+}
+
+/** The largest open earmarks for this account that would count as a request's payments once they are released. */
+function fundsOf(request: PaymentRequest, requests: PaymentRequest[], open?: OpenEarmarks): verifier.Earmark[] {
+  const funds = (open?.earmarks ?? [])
+    .filter(({ payee, asset, status }) => payee === request.account && asset === request.asset && status === "open")
+    .map((one) => ({ ...one, credit: 0n, aliases: aliasesOf(invoiceOf(one.reference, one.payee)) }));
+  return paymentsOf(request, requests, funds).sure.slice(0, SHOWN_EARMARKS);
 }
 
 const sumOf = (lines: Line[], asset: number) =>
@@ -93,7 +108,12 @@ interface Standing {
   payments?: Line[];
 }
 
-function standingOf(request: PaymentRequest, requests: PaymentRequest[], income?: Income): Standing {
+function standingOf(
+  request: PaymentRequest,
+  requests: PaymentRequest[],
+  funds: verifier.Earmark[],
+  income?: Income,
+): Standing {
   if (!income) {
     return { label: "Checking", tone: "plain" };
   }
@@ -111,6 +131,9 @@ function standingOf(request: PaymentRequest, requests: PaymentRequest[], income?
   }
   if (request.madeMs < income.sinceMs) {
     return { ...found, label: "Too old to check", tone: "plain" };
+  }
+  if (found.received + remainingOf(funds, request.asset) >= request.units) {
+    return { ...found, label: "Funded, not paid", tone: "info" };
   }
   return sure.length > 0
     ? { ...found, label: "Not paid in full", tone: "warn" }
@@ -142,7 +165,9 @@ function Shown({ request }: { request: PaymentRequest }) {
   const chain = useChain();
   const { data, error } = useIncome([request]);
   const requests = useRequests();
-  const { label, tone, received = 0n, payments = [] } = standingOf(request, requests, data);
+  const open = useOpenEarmarks();
+  const funds = fundsOf(request, requests, open.error ? undefined : open.data);
+  const { label, tone, received = 0n, payments = [] } = standingOf(request, requests, funds, data);
   const rest = chain.amount(request.asset, received < request.units ? request.units - received : 0n);
   const sum = chain.amount(request.asset, request.units);
   const account = formatAccount(request.account);
@@ -160,7 +185,7 @@ function Shown({ request }: { request: PaymentRequest }) {
         <span role="status">
           <Badge tone={tone}>{label}</Badge>
         </span>
-        {tone !== "good" && <QrCode text={link} label="The link to pay, to scan" />}
+        {tone !== "good" && tone !== "info" && <QrCode text={link} label="The link to pay, to scan" />}
         <Facts
           of={{
             "To account": account,
@@ -176,6 +201,15 @@ function Shown({ request }: { request: PaymentRequest }) {
           {plainly(error)}
         </Notice>
       )}
+      {funds.map((one) => (
+        <Card
+          key={pageOf(one)}
+          title={`${formatAccount(one.payer)} has set ${chain.amount(one.asset, one.remaining)} aside`}
+          note={<a href={pageOf(one)}>Open</a>}
+        >
+          <Terms of={one} height={open.data?.height ?? 0n} />
+        </Card>
+      ))}
       {payments.map((line) => (
         <Payment key={`${line.transaction}/${line.operation}`} line={line} />
       ))}
@@ -204,11 +238,17 @@ function Earlier({ requests }: { requests: PaymentRequest[] }) {
   const [count, setCount] = useState(LISTED);
   const listed = requests.slice(0, count);
   const { data } = useIncome(listed);
+  const open = useOpenEarmarks();
   return (
     <Card title="Your requests">
       <ul class="rows">
         {listed.map((request) => {
-          const { label, tone } = standingOf(request, requests, data);
+          const { label, tone } = standingOf(
+            request,
+            requests,
+            fundsOf(request, requests, open.error ? undefined : open.data),
+            data,
+          );
           return (
             <li>
               <a href={href("request", request.reference)}>

@@ -1,10 +1,11 @@
 import { formatAccount, verifier } from "@tidewell/quayside";
 import { useState } from "preact/hooks";
 import { type Chain, useChain } from "../../../src/chain.js";
-import { minute, spaced } from "../../../src/format.js";
+import { minute, spaced, stepOf } from "../../../src/format.js";
 import { Card } from "../../../src/parts/layout.js";
 import { Loaded } from "../../../src/parts/states.js";
 import { usePoll } from "../../../src/poll.js";
+import { pageOf, partiesOf } from "../earmarks/parts.js";
 import { useFinality } from "../parts/finality.js";
 import { Screen } from "../parts/form.js";
 import { useInvoices } from "../parts/invoices.js";
@@ -41,11 +42,21 @@ export function Statement() {
     [limit],
     (page) => (chain.blockMs * Math.max(page?.lines.length ?? 0, FIRST_LINES)) / FIRST_LINES,
   );
+  const noteOf = ({ reason, asset, earmarkStep }: verifier.StatementLine, earmark: verifier.Earmark) => {
+    const to = reason === "return" ? earmark.payer : earmark.payee;
+    const whose =
+      reason === "earmark" ? partiesOf(earmark, account) : `to ${to === account ? "you" : formatAccount(to)}`;
+    return `${chain.amount(asset, earmarkStep)} ${stepOf(reason)} ${whose}`;
+  };
   const row = (line: verifier.StatementLine) => (
     <li>
       <span>
-        {describe(chain, line)}
-        {line.reference && (
+        {line.earmark && line.reason !== "transfer" ? (
+          <a href={pageOf(line.earmark)}>{noteOf(line, line.earmark)}</a>
+        ) : (
+          describe(chain, line)
+        )}
+        {(line.earmark ?? line).reference && (
           <small>
             <bdi>{invoiceIn(line)}</bdi>
           </small>
@@ -56,7 +67,7 @@ export function Statement() {
         {line.debit > 0n ? (
           <b>−{chain.amount(line.asset, line.debit)}</b>
         ) : (
-          <b class="ink good">+{chain.amount(line.asset, line.credit)}</b>
+          line.credit > 0n && <b class="ink good">+{chain.amount(line.asset, line.credit)}</b>
         )}
         {finality(line.transaction)}
       </span>
