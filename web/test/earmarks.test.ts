@@ -8,7 +8,7 @@ import { signerOf, Spare } from "../app/src/keys.js";
 import { debits, review, SUBMIT } from "./app/payments.js";
 import { openApp, type Phone } from "./app/stage.js";
 
-const { devnet, client, newPhone } = await openApp("100ms", ["--draft", "--ledger", "1"]);
+const { devnet, client, newPhone } = await openApp("100ms", ["--ledger", "1"]);
 const [shipper, carrier, arbiter] = await Promise.all([newPhone(), newPhone(), newPhone()]);
 const [payer, payee, third] = await Promise.all([shipper.signUp(), carrier.signUp(), arbiter.signUp()]);
 const usd = (text: string) => client.catalog.parseAmount(`${text} USD`);
