@@ -120,6 +120,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [end-states](end-states.md) | How does an owner end keys and grants, whatever has happened since it looked? |
 | | [spending-controls](spending-controls.md) | How do two keys agree on a whole file, once, when a transaction has one signature? |
 | | [earmarks](earmarks.md) | How can money wait for a delivery, and be listed by its payee, with no more memory for a challenger? |
+| | [earmark-commands](earmark-commands.md) | How does a repeated command release only once, and `pay` tell an earmark from a payment? |
 | | [phone-app](phone-app.md) | How does a phone pay once through reloads, and outlive its own loss? |
 | | [explorer](explorer.md) | How are 200 rivals shown at a glance? |
 | | [phone-trading](phone-trading.md) | Where does a phone's book come from, and who writes its statement? |

@@ -19,7 +19,7 @@ const shipperKey = " --key shipper.key"
 
 func shippers(t *testing.T) *world {
 	w := chainWith(t, frame.EarmarksEdition, 100, func(*devnet.Options) {})
-	for name, account := range map[string]int{"shipper": house, "carrier": carrier, "arbiter": taker} {
+	for name, account := range map[string]int{"shipper": house, "carrier": maker, "arbiter": taker} {
 		check(t, keyfile.Write(filepath.Join(w.dir, name+".key"), keyOf(account)))
 	}
 	return w
@@ -46,7 +46,7 @@ func TestAShipperPaysOnDelivery(t *testing.T) {
 }
 
 func (w *world) earmarksAgain(t *testing.T) {
-	w.run(t, 2, "earmark new --to 4 900 USD --reference LOAD-7"+shipperKey, "already paid")
+	w.run(t, 2, "earmark new --to 1 900 USD --reference LOAD-7"+shipperKey, "already paid")
 	w.run(t, 0, "earmark release LOAD-7"+shipperKey, "Released already")
 	w.run(t, 0, "earmark return --key carrier.key --payer 3 LOAD-8", "Returned already")
 	w.run(t, 2, "earmark release --key arbiter.key --payer 3 LOAD-9 600 USD --return-rest", "none of it remains")
@@ -71,7 +71,7 @@ func (w *world) earmarksAgain(t *testing.T) {
 }
 
 func (w *world) earmarkStatements(t *testing.T) {
-	w.run(t, 0, "statement --account 4 --out s.csv", "adds up")
+	w.run(t, 0, "statement --account 1 --out s.csv", "adds up")
 	var steps []string
 	for _, row := range must(csv.NewReader(strings.NewReader(w.read(t, "s.csv"))).ReadAll())(t) {
 		if row[19] == "LOAD-8" {
@@ -80,7 +80,7 @@ func (w *world) earmarkStatements(t *testing.T) {
 		}
 	}
 	require.Equal(t, []string{
-		"earmark,,,,3,4,900.00,900.00", "transfer,300.00,,LOAD-8,3,4,300.00,600.00", "transfer,300.00,,LOAD-8,3,4,300.00,300.00", "return,,,,3,4,300.00,0.00",
+		"earmark,,,,3,1,900.00,900.00", "transfer,300.00,,LOAD-8,3,1,300.00,600.00", "transfer,300.00,,LOAD-8,3,1,300.00,300.00", "return,,,,3,1,300.00,0.00",
 	}, steps)
 }
 
@@ -92,11 +92,11 @@ func (w *world) earmarkedInvoices(t *testing.T) {
 		w.write(t, name, heading+row+"\n")
 		w.run(t, code, "pay "+name+shipperKey, wants...)
 	}
-	pay(0, "4,900.00,USD,LOAD-7", "1 of them before")
-	pay(2, "4,900.00,USD,LOAD-8", "it is not paid", `"LOAD-8 @4/2"`)
-	pay(2, "4,600.00,USD,load-8", "it is not paid")
-	pay(2, "4,600.00,USD,load 8", "or rather earmarked")
-	pay(2, "4,900.00,USD,load 8", "or rather earmarked")
+	pay(0, "1,900.00,USD,LOAD-7", "1 of them before")
+	pay(2, "1,900.00,USD,LOAD-8", "it is not paid", `"LOAD-8 @1/2"`)
+	pay(2, "1,600.00,USD,load-8", "it is not paid")
+	pay(2, "1,600.00,USD,load 8", "or rather earmarked")
+	pay(2, "1,900.00,USD,load 8", "or rather earmarked")
 	pay(2, "21,50.00,USD,INV-2027-07", "it is not paid", "earmark release")
 	pay(2, "21,50.00,USD,inv 2027/7", `earmarked, under "INV-2027-07"`)
 	pay(2, "21,50.00,USD,", "or rather earmarked")
@@ -112,25 +112,25 @@ func (w *world) earmarkedInvoices(t *testing.T) {
 }
 
 func (w *world) earmarkMistakes(t *testing.T) {
-	w.run(t, 0, "earmark new --to 4 10 USD --reference 1001"+shipperKey)
+	w.run(t, 0, "earmark new --to 1 10 USD --reference 1001"+shipperKey)
 	w.run(t, 5, "earmark new --to 24 11 USD --reference 1001"+shipperKey, "earmarked", "1001 @42")
 	w.shell(t, 0, "quayside earmark new --to 24 11 USD --reference '1001 @24'"+shipperKey)
 	for line, want := range map[string]string{
 		"new --to 3 1 USD --reference X":              "different accounts",
-		"new --to 4 --arbiter 4 1 USD --reference X":  "different accounts",
-		"new --to 4 1 USD --reference X --for 91d":    "at most 90d",
-		"new --to 4 1 USD --reference X --for 1ms":    "run out at once",
-		"new --to 4 1 USD --reference X --for always": "such as 36h",
-		"release 1001":                            "add --to 4",
+		"new --to 1 --arbiter 1 1 USD --reference X":  "different accounts",
+		"new --to 1 1 USD --reference X --for 91d":    "at most 90d",
+		"new --to 1 1 USD --reference X --for 1ms":    "run out at once",
+		"new --to 1 1 USD --reference X --for always": "such as 36h",
+		"release 1001":                            "add --to 1",
 		"release 1001 --to 24":                    "its payee is not",
-		"release 1001 11 USD --to 4":              "only 10.00 USD",
-		"release 1001 1 LAX --to 4":               "not in LAX",
-		"release 1001 1 USD --to 4 --return-rest": "only its payee or its arbiter",
-		"return 1001 --to 4":                      "only its payee or its arbiter",
+		"release 1001 11 USD --to 1":              "only 10.00 USD",
+		"release 1001 1 LAX --to 1":               "not in LAX",
+		"release 1001 1 USD --to 1 --return-rest": "only its payee or its arbiter",
+		"return 1001 --to 1":                      "only its payee or its arbiter",
 	} {
 		w.run(t, 2, "earmark "+line+shipperKey, want)
 	}
-	w.run(t, 8, "earmark new --to 4 --arbiter 999 1 USD --reference X"+shipperKey, "999")
+	w.run(t, 8, "earmark new --to 1 --arbiter 999 1 USD --reference X"+shipperKey, "999")
 	w.run(t, 8, "earmark show --key carrier.key 1001", `There is "1001" with --payer 3`)
 	w.run(t, 0, "earmark show --account 24 --payer 3 1001", "NOT for account 24")
 	w.run(t, 2, "earmark release --key carrier.key --payer 3 1001", "only its payer or its arbiter")
@@ -167,7 +167,7 @@ func (w *world) earmarkPlans(t *testing.T) {
 }
 
 func (w *world) manyEarmarks(t *testing.T) {
-	payer, made := w.signer(t, maker), 0
+	payer, made := w.signer(t, 31), 0
 	terms := client.EarmarkTerms{LastBlock: must(w.Position(w.ctx))(t).Height + 1_000_000}
 	for _, count := range []int{10, sized(1010, 100_010)} {
 		var sent *client.Sent
@@ -185,7 +185,7 @@ func (w *world) manyEarmarks(t *testing.T) {
 		done()
 		require.Equal(t, count, strings.Count(listed, "0.01 USD set aside"))
 		done = timed(t, fmt.Sprint("balance with ", count, " earmarks"))
-		w.run(t, 0, "balance --account 1", w.FormatAmount(usd, uint64(count))+" held for earmarks")
+		w.run(t, 0, "balance --account 31", w.FormatAmount(usd, uint64(count))+" held for earmarks")
 		done()
 	}
 }
@@ -193,6 +193,6 @@ func (w *world) manyEarmarks(t *testing.T) {
 func TestLeavingGoesRoundAnOpenEarmark(t *testing.T) {
 	t.Parallel()
 	w := shippers(t)
-	w.run(t, 0, "earmark new --to 4 900 USD --reference LOAD-7"+shipperKey)
-	w.run(t, 0, "leave --from .quayside/faucet.key"+shipperKey, `900.00 USD is earmarked for account 4`, "and 900.00 USD is left in it")
+	w.run(t, 0, "earmark new --to 1 900 USD --reference LOAD-7"+shipperKey)
+	w.run(t, 0, "leave --from .quayside/faucet.key"+shipperKey, `900.00 USD is earmarked for account 1`, "and 900.00 USD is left in it")
 }
