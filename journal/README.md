@@ -35,6 +35,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [snipes](snipes.md) | Why did an honest challenger lose at the default caps, and which caps pass now? |
 | | [slower-blocks](slower-blocks.md) | Can someone who did not write the engine build a slower block than the drill's? |
 | | [against-the-new-scout](against-the-new-scout.md) | Do the merged rules, the lean thread and the exact witness keep every root, and what is slowest now? |
+| | [against-edition-4s-prices](against-edition-4s-prices.md) | What did a search find against edition 4's prices, and what stands in the way of two million a second? |
 | | [edition-4-prices](edition-4-prices.md) | What does edition 4 charge a block for each step, why with one meter, and what bounds a frame? |
 | exchange | [exchange-cells](exchange-cells.md) | How are accounts and books laid out in 64-byte cells? |
 | | [references](references.md) | How does the chain refuse a repeated invoice, in bounded work and state? |

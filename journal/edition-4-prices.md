@@ -6,7 +6,7 @@ A block's cap counts gas, and the slowest gas takes three times as long as ordin
 of a verifier's thread stood idle under honest load. And a legal frame could [run out of the machine's steps](bugs/GM900-a-legal-frame-runs-out-of-steps.md).
 
 **Now the slowest known block takes 1.5 to 1.7 times as long as an ordinary one at the same cap, where it took 3. No frame can take over 12.5 million
-steps of 16.8.** [The manual](../docs/contributors/prices.md) has the rules. No drill has run on them.
+steps of 16.8.** [The manual](../docs/contributors/prices.md) has the rules. [A later search](against-edition-4s-prices.md) found slower blocks, and raised a fill to 4 and a removal to 3.
 
 ## One meter
 
