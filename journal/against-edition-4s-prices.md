@@ -53,15 +53,21 @@ A maker of `reaps` uses 19 cells. Lone prices, shared roots and a quote in the w
 | `prongs` | the same | 2.5 | 1.8; 1.7; 1.7 before; 1.5; 1.4; 1.8 |
 | `harrows` | its makers' sweeps are under way | 4 | 1.5; 1.8 |
 | `alms` | paying keys, with both balances in wallets | 1 | 1.6; 1.8 |
-| `picks` | as `harrows`, and the asset is in the wallet | 4.5 | 1.5, with a fill at 3 |
+| `rakes`, `misses` | as `harrows`, and the asset is in the wallet | 3; 2 | 1.6 for both |
+| `reaps` | one taker for 383 such makers | | 1.1 |
+| `depths` | nothing | | 1.0 |
+| `earmarks`, `releases` | the operations on earmarks | | 0.3 for both |
+| `picks` | as `rakes` | 4.5 | 1.5, with a fill at 3 |
 
-The last figure of the first five rows is with a fill at 4, which makes the mix's unit 5% shorter, and on the busiest machine.
+The last figure of each row but that of `picks` is with a fill at 4, which makes the mix's unit 5% shorter, and on the busiest machine.
 
 - **A mixture is slower than any one attack.** At 2.86 units for each signature, `duds` on 57% of the signatures and `harrows` on the rest
-  fill both caps. By those last figures that takes 1.25 times as long as `prongs`, and 1.15 at 2.5 units. It is worked out, and not built.
+  fill both caps. By those last figures that takes 1.25 times as long as `prongs`, and 1.15 at 2.5 units. That one is not built.
+  But `duds` now spends the rest of the gas on orders that rest, and their cancels. At 2.86 its block took 1.13 times as long as that of
+  `prongs`, and that of `harrows` 1.07.
 - **These attacks left no signatures to the fillers, so nothing was forged,** and every joint check passed. `--splinters` spreads them over
   all frames, with forged ones between. All of replay then took 12.7 µs for a transaction of `prongs`, and 9.4 without, in one run each.
-  `duds` writes a tenth as much, so the drill's default is `prongs --splinters`.
+  `duds` writes two thirds as much journal, and has not been timed in a whole replay. So the drill's default is `prongs --splinters`.
 - **Journal.** `tines` writes 27 bytes a unit, and `prongs` and `alms` 21, as the mix does.
 
 | mend, with no change of roots | without | with |

@@ -155,7 +155,7 @@ func (o *Operator) tineTx() tx {
 		t := o.tine(m.without[o.rng.IntN(len(m.without))], number, 0)
 		t.ops[0].Kind, t.counted = []frame.OpKind{frame.PlaceOrder, frame.Cancel}[o.rng.IntN(2)], counted{}
 		return t
-	case o.Attack == Duds:
+	case o.Attack == Duds && o.fails():
 		t := o.tine(m.without[o.rng.IntN(len(m.without))], number, 0)
 		t.counted = counted{}
 		return t
@@ -170,6 +170,16 @@ func (o *Operator) tineTx() tx {
 	}
 	key := o.move(&m.with, &m.without)
 	return tx{key: key, ops: []frame.Op{{Kind: frame.Cancel, Market: uint16(o.marketOf(key, number))}}}
+}
+
+// fails reports whether [Duds] goes on failing. Once the work that is left would outlast the signatures even so, its orders rest and
+// are cancelled. Those have frames of their own, or a dud would use their spare.
+func (o *Operator) fails() bool {
+	const each = 4 // units, on average, for such an order and its cancel
+	if !o.resting && o.left.Work/each >= uint64(o.left.Signatures) {
+		o.resting, o.ended = true, true
+	}
+	return !o.resting
 }
 
 // offer places the order 0 of one of a market's makers. One that is to be bought is the best.
