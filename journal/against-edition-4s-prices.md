@@ -68,6 +68,7 @@ The last figure of each row but that of `picks` is with a fill at 4, which makes
 - **These attacks left no signatures to the fillers, so nothing was forged,** and every joint check passed. `--splinters` spreads them over
   all frames, with forged ones between. All of replay then took 12.7 µs for a transaction of `prongs`, and 9.4 without, in one run each.
   `duds` writes two thirds as much journal, and has not been timed in a whole replay. So the drill's default is `prongs --splinters`.
+- **Accounts that share a root,** four to each, changed `duds` by +4% and `prongs` by -3%, which is noise.
 - **Journal.** `tines` writes 27 bytes a unit, and `prongs` and `alms` 21, as the mix does.
 
 | mend, with no change of roots | without | with |
@@ -95,7 +96,8 @@ The last figure of each row but that of `picks` is with a fill at 4, which makes
 - **A forced `cancel_all` with no work left** makes one search for its one unit. A forced frame has at most 256, so they add 0.4 million steps.
 - **Cold near prices.** A near price is within 1,024 ticks of the best. The best can only recede as prices are emptied, which was paid for.
 - **Stock.** An order pays for its depth and its grant when it rests. So a few blocks of nothing but cancels can be slower than the average.
-- Not tried: 16 founding markets, accounts chosen to share a root, young keys, and these ratios on a swollen state.
+- **Young keys.** A block has at most one first frame, so a key that a block makes is free to name two blocks later at the earliest.
+- Not tried: 16 founding markets, and these ratios on a swollen state.
 
 ## What stands in the way of two million
 
