@@ -145,6 +145,7 @@ func TestAFollowerThatLacksABlockForeseesTheRemovalsThatFollowIt(t *testing.T) {
 	t.Parallel()
 	g, population := roomyGenesis(), workload.NewPopulation(1, doubtAccounts)
 	g.BlockMillis = 100
+	onEdition(lastWithoutClock)(g)
 	r := startRig(t, g, population, true)
 	follower := r.nodes[(slices.Index(r.nodes, r.leader)+1)%len(r.nodes)]
 	last := r.stop(t) + 3

@@ -20,16 +20,16 @@ func (r *rig) post(t *testing.T, txs ...[]byte) (headers []frame.Header) {
 		next.data = append(next.data, data...)
 		next.txs = append(next.txs, requestTx{tx.Key, tx.Sequence, len(next.data)})
 	}
-	start := r.leader.replica.Log().End()
-	r.offer(t, []request{next}, 0)
-	log := r.leader.replica.Log()
-	for ; start < log.End(); start++ {
-		if data := log.At(start)[0].Frame; data != nil {
-			header, _ := frame.ReadHeader(data)
-			headers = append(headers, header)
+	r.inOneBlock(t, 0, func(uint64) { // or a busy machine could make its chunk late for its stamp
+		start := r.leader.replica.Log().End()
+		r.offer(t, []request{next}, 0)
+		for log := r.leader.replica.Log(); start < log.End(); start++ {
+			if data := log.At(start)[0].Frame; data != nil {
+				header, _ := frame.ReadHeader(data)
+				headers = append(headers, header)
+			}
 		}
-	}
-	r.awaitPosted(log.Tickets)
+	})
 	return headers
 }
 

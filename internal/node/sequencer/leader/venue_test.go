@@ -279,7 +279,7 @@ func TestTradersWithNoSpareFundsGetTheSerialOutcomes(t *testing.T) {
 }
 
 func TestSmallBatchesArePostedInFewFramesAndInTheirOrder(t *testing.T) {
-	v := startVenue(t)
+	v := startVenue(t, onEdition(lastWithoutClock))
 	var feeds []func() map[uint64][]byte
 	for _, n := range v.nodes {
 		feeds = append(feeds, v.openFeed(n))
