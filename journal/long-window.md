@@ -121,6 +121,15 @@ All was measured on a 2.6 GHz Zen 4 virtual machine, at a load average of 40 to 
 
 So the thread is the nearer limit, and no larger machine moves it. 8 GB/s is about 600 million cells a second, or 80 GB/s of memory traffic, so much more disk would not help either.
 
+**The 0.5 µs is not confirmed.** [The search for slow blocks](against-edition-4s-prices.md) had 0.39 in its best rounds. We had no idle cores. `bench replay --caps 200k --splinters --forged-every 16`, on 8 threads at a load average of 165 to 230, gave:
+
+| 10 blocks, one run each | processor seconds for a block: the rules' thread; all | the formula allows |
+| --- | --- | --- |
+| `prongs` | 0.78; 5.2 | 0.56; 5.5 |
+| `duds` | 0.81; 4.5 | |
+
+There each thread shared its core and its memory. At 0.4 of a block time, 3 days take 1.2 to replay, and A7 takes the excess from the newest period's allowance. So the default stands.
+
 ### Bytes
 
 `BenchmarkAttack`, at 1,050,000 gas and 420,000 signatures. The first two rows' attacks had 3 million accounts, and the rest 500,000.
@@ -160,7 +169,14 @@ A window of 150 blocks of `bales` had 4.8 GB of journals, 3.2 of frames and an i
 | hashing there | 1.0 | 1.0 |
 | the roots and the witness | 3.0 | 2.2 |
 
-A block of it took 4.4 processor seconds. The formula's 8 GB/s is **scaled** from those 3.4 ns: this disk gave under 1.
+A block of it took 4.4 processor seconds. A later run on 8 quieter cores crossed at 3.2 ns a byte and 1.6 GB/s. On 16 threads, `BenchmarkPatch`'s three columns ran at 6.8, 4.0 and 1.8 GB/s.
+So the formula's 8 GB/s on 29 cores is **scaled**, from 4.0 on 16. Nothing has read a disk that fast, and `BenchmarkWholeDuels` has not run on this window.
+
+### Whether the gas is enough
+
+A sequencer counts on the cap less twice the inbox's intake, which is 858,000 gas, and 400,000 hot transactions declare 1,080,000. But the ledger gives chunks whatever the inbox leaves.
+`bench cluster --caps 200k --skew hot --rate 40000 --block-time 10s --set limits.inbox_work=131072` offered those 400,000 a block for 10 blocks. None was refused, and none whose block was seen waited over 11.1 s.
+The run as a whole failed, since its verifier had too little of 8 shared cores to report the last 449,069 in time. No cluster has run at 2 s blocks. While the inbox is full, about 160,000 a second fit.
 
 ### Not built
 
