@@ -238,7 +238,7 @@ func TestProvisionalFeedForeseesTheLedger(t *testing.T) {
 // The ledger can be quicker than Raft. The follower here runs blocks, one with a deposit, before its log has their chunks.
 func TestAFollowerThatLagsItsLedgerKeepsItsFeed(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startCluster(t, onEdition3) // where no late chunk resets a feed
 	leader, follower, _ := c.roles()
 	f, term := c.openFeed(follower, &api.WatchProvisionalRequest{}), c.status(follower).Term
 	c.link(leader, follower, frozen)

@@ -289,7 +289,7 @@ func TestNoClientCanSendATransactionOfTheOperators(t *testing.T) {
 
 func TestTheProvisionalFeedTellsOfARemovalAndOpensAfterOne(t *testing.T) {
 	t.Parallel()
-	c := startSteadyCluster(t)
+	c := startSteadyCluster(t, onEdition3) // where no late chunk resets a feed
 	var sequence uint64
 	expire := func() {
 		var order frame.Op
