@@ -23,6 +23,10 @@ For progress: the honest voters' reports reach the node. Liars can leave an hone
 
 Step 1 had a gap. A node that had kept its record and its mark, and lost its blocks, could end its doubt far below its last vote. It now stays in doubt until it is within two blocks of that.
 
+A second reading found another. A report read the height before the doubt, so a peer on an old disk that stalled between the two, and caught up meanwhile, called its old height certain.
+It now reads the doubt first (`TestAReportInNoDoubtHasNoHeightFromBeforeTheDoubtEnded`). That reading found nothing in leaps, eras or late reports. A disk that was copied
+between signing an act and its first vote is vouched for wrongly, and so counts as a faulty validator, as it did before.
+
 | weighed on paper | why not |
 | --- | --- |
 | Vote once the ledger has moved without this key | The liars can show the blocks that an old disk has forgotten one by one, and have the peers that lack them sign those again. They cannot put those new votes inside an old block, which is the difference that the fix uses. |

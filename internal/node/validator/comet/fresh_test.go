@@ -1,8 +1,13 @@
 package comet
 
 import (
+	"bytes"
+	"encoding/json"
 	"math/bits"
+	"regexp"
+	"runtime/pprof"
 	"testing"
+	"time"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/p2p"
@@ -120,4 +125,22 @@ func TestForgottenBlocksThatLiarsShowOneByOneLetNoKeySign(t *testing.T) {
 	show(forgotten+1, now)
 	require.False(t, m.engine.signer.allowed(forgotten+1), "it may have voted at that height")
 	require.True(t, m.engine.signer.allowed(forgotten+2))
+}
+
+// A peer on an old disk may stall after it has read its height for a report, and meanwhile catch up and end its doubt.
+func TestAReportInNoDoubtHasNoHeightFromBeforeTheDoubtEnded(t *testing.T) {
+	r := &rollCall{store: new(blockStore), signer: newSigner(t), now: time.Now, receiving: func() bool { return false }}
+	composed := make(chan []byte)
+	r.mu.Lock()
+	go func() { composed <- r.compose("", report{SignsFrom: 1}) }()
+	stalled := regexp.MustCompile(`\.tipCommit\(.*\n.*\n.*\.compose\(.*\n.*\n.*` + t.Name())
+	for stacks := new(bytes.Buffer); !stalled.Match(stacks.Bytes()); time.Sleep(time.Millisecond) {
+		stacks.Reset()
+		require.NoError(t, pprof.Lookup("goroutine").WriteTo(stacks, 2))
+	}
+	r.signer.setFence(0)
+	r.mu.Unlock()
+	var told report
+	require.NoError(t, json.Unmarshal(<-composed, &told))
+	require.True(t, told.InDoubt)
 }

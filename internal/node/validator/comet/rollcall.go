@@ -165,6 +165,7 @@ func (r *rollCall) compose(to p2p.ID, theirs report) []byte {
 	if !theirs.voting() && !r.isHeld() {
 		ours.Memory = r.remember(to) // first, so that it is never ahead of the commit
 	}
+	fence := r.signer.fence.Load() // before the height, or one from while it was in doubt could go out as certain
 	ours.Height = r.store.before
 	if b := r.store.last(); b != nil {
 		ours.Height, ours.Commit = b.commit.Height, signed.EncodeCommit(b.commit)
@@ -172,7 +173,7 @@ func (r *rollCall) compose(to p2p.ID, theirs report) []byte {
 	if tip := r.tipCommit(); tip != nil && tip.Height > max(ours.Height, theirs.Height) {
 		ours.Ahead = signed.EncodeCommit(tip)
 	}
-	ours.InDoubt, ours.Kept, ours.Stuck = r.signer.inDoubtAt(ours.Height+1), !r.signer.forgot() && !r.isHeld(), r.stuck()
+	ours.InDoubt, ours.Kept, ours.Stuck = ours.Height < fence, !r.signer.forgot() && !r.isHeld(), r.stuck()
 	if r.signer.pausedAt(ours.Height + 1) {
 		ours.SignsFrom = math.MaxInt64
 	}
