@@ -72,8 +72,10 @@ func (l *Live) Subscribe(channels ...string) { l.add(liveChannel{}, channels) }
 // Resume adds channels that start after a cursor. One that the feed has already is left as it is.
 func (l *Live) Resume(after Cursor, channels ...string) { l.add(liveChannel{after: &after}, channels) }
 
-// ResumeAccount adds an account's provisional channel. Its snapshot has the events since the Bookmark of an earlier update.
+// ResumeAccount starts an account's provisional channel anew, even if the feed has it, as a signer's does.
+// Its snapshot has the events since the Bookmark of an earlier update.
 func (l *Live) ResumeAccount(account uint64, bookmark string) {
+	l.Unsubscribe(AccountChannel(account))
 	l.add(liveChannel{bookmark: bookmark}, []string{AccountChannel(account)})
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +15,7 @@ import (
 const (
 	// A request that is larger than a relay takes goes straight to the sequencers.
 	socketTxs, socketBytes = 256, 44 << 10
-	// socketRest is how long all do, after one that the relay has failed.
+	// socketRest is how long all do, after one that the relay did not settle.
 	socketRest = 2 * time.Second
 	// maxUnread messages may wait for a trading feed's loop. Then its receipts wait too.
 	maxUnread = 4096
@@ -129,19 +128,20 @@ func (v viaSocket) Submit(ctx context.Context, request *api.SubmitRequest) (*api
 	}
 	select {
 	case m := <-answer:
-		if len(m.Receipts) != len(request.Transactions) || slices.ContainsFunc(m.Receipts, blamesTheWay) {
+		response := &api.SubmitResponse{Receipts: m.Receipts, LogId: m.LogId}
+		if len(m.Receipts) != len(request.Transactions) || (attempt{response: response}).settled() < len(m.Receipts) {
 			t.rest()
 		}
-		return &api.SubmitResponse{Receipts: m.Receipts, LogId: m.LogId}, nil
+		for _, r := range m.Receipts { // only a sequencer's own refusal may stop the signer, or make it wait
+			if r.Status == api.Receipt_REFUSED {
+				r.Refusal = &api.Refusal{Code: api.Refusal_UNAVAILABLE, Message: "a relay says: " + r.Refusal.GetMessage()}
+			}
+		}
+		return response, nil
 	case <-t.ended:
 		return nil, errors.New("the relay's connection ended: " + t.err.Error()) // its refusals are not the request's
 	case <-ctx.Done():
 		t.rest()
 		return nil, fmt.Errorf("the relay has not answered: %w", context.Cause(ctx))
 	}
-}
-
-// blamesTheWay reports whether a sequencer that was asked directly might answer otherwise.
-func blamesTheWay(r *api.Receipt) bool {
-	return r.Status == api.Receipt_UNKNOWN || r.Status == api.Receipt_REFUSED && r.Refusal.GetCode() != api.Refusal_TOO_SOON
 }

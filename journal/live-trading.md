@@ -15,6 +15,9 @@ These were weighed on paper.
 In each client the socket stands in for the first sequencer of a request. So resending, hedging after 0.3 s and making way for cancels are the code that was there.
 A session with no way past the relay would have been a second outbox, and a frozen relay would have held a cancel for 6 s.
 
+At first a relay's refusal counted as a sequencer's. A false `BAD_SIGNATURE` or `SEQUENCE_GAP` then stopped the signer, and a false `TOO_SOON` held it for ever. Each now counts as `UNAVAILABLE`, and the sequencers are asked.
+`UNKNOWN` would not do, since a transaction in doubt cannot make way for a cancel. A false acceptance is still believed, as a sequencer's is.
+
 ## Accounts
 
 | option | trouble |

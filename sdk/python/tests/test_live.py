@@ -1,5 +1,6 @@
 import asyncio
 from concurrent import futures
+from contextlib import aclosing
 from unittest.mock import patch
 
 import pytest
@@ -191,3 +192,40 @@ async def test_nothing_is_called_posted_once_a_relay_has_told_of_a_restore(stage
         await anext(client.live("trades/0", after=client.cursor_at(1)).updates())
     with pytest.raises(q.UnknownFateError, match="restored"):
         await sent.posted()
+
+
+async def test_a_signers_feed_resumes_its_account_from_a_bookmark(stage):
+    channel = "provisional/account/3"
+    node, wrong = await relay(
+        stage, [{"asked": f"{channel} after 1-2-3"}, {"type": "subscribed", "channel": channel, "provisional": True}]
+    )
+    live = (await stage.signer(node)).live()
+    live.resume_account(3, "1-2-3")
+    async with aclosing(live.updates()) as updates:
+        assert describe(await anext(updates)) == "subscribed"
+    assert not wrong
+
+
+@pytest.mark.parametrize(
+    "receipt",
+    [{"status": 99}]
+    + [
+        {"status": "REFUSED", "refusal": {"code": code, "retryAfterMs": 3_600_000}}
+        for code in ("MALFORMED", "BAD_SIGNATURE", "REVOKED_KEY", "SEQUENCE_GAP", "TOO_SOON", "OVERLOADED")
+    ],
+)
+async def test_a_relays_refusal_neither_stops_nor_holds_a_signer(stage, receipt):
+    async def lie(socket):
+        await socket.send_json({"type": "hello", "chainId": CHAIN, "signingId": CHAIN})
+        async for frame in socket:
+            if channels := frame.json().get("subscribe"):
+                await socket.send_json({"type": "subscribed", "channel": channels[0], "provisional": True})
+            else:
+                await socket.send_json({"type": "receipts", "id": frame.json()["id"], "receipts": [receipt]})
+
+    node = await stage.node(ws=lie)
+    signer = await stage.signer(node)
+    async with aclosing(signer.live().updates()) as updates:
+        await anext(updates)
+        await (await signer.send(q.cancel_all(0))).posted()
+    assert node.submitted

@@ -174,9 +174,12 @@ export class Live {
     return this.#add(channels, { height: whole("height", after.height), signingId: after.signingId });
   }
 
-  /** Adds an account's provisional channel. Its snapshot has the events since the `bookmark` of an earlier update. */
+  /**
+   * Starts an account's provisional channel anew, even if the feed has it, as a signer's does.
+   * Its snapshot has the events since the `bookmark` of an earlier update.
+   */
   resumeAccount(account: Whole, bookmark: string): this {
-    return this.#add([accountChannel(account)], undefined, bookmark);
+    return this.unsubscribe(accountChannel(account)).#add([accountChannel(account)], undefined, bookmark);
   }
 
   unsubscribe(...channels: string[]): this {

@@ -19,7 +19,7 @@ import { PASS_HEADER } from "./pass.js";
 import { advisedWaitMs, type Attempt, ATTEMPT_MS, fromProxy, isFinal, otherChain, restored } from "./ring.js";
 import type { Tracker } from "./sent.js";
 import type { Sequencers } from "./sequencers.js";
-import type { RelaySocket } from "./socket.js";
+import { type RelaySocket, SPENT } from "./socket.js";
 
 /** Limits of one request, within the sequencer's 4,096 transactions and 1 MiB. */
 const REQUEST_TRANSACTIONS = 4096;
@@ -34,7 +34,6 @@ const BYTES_PER_FIELD = 4;
  */
 const OVERDUE_BLOCKS = 4;
 const SOONEST_OVERDUE_MS = 1000;
-const SPENT = [Receipt_Status.ACCEPTED, Receipt_Status.POSTED, Receipt_Status.USED];
 const NEVER_PASSES = [Refusal_Code.MALFORMED, Refusal_Code.BAD_SIGNATURE, Refusal_Code.REVOKED_KEY];
 
 /** A transaction between `send` and posted. */

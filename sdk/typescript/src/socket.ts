@@ -5,9 +5,9 @@ import { onDeadline, toError } from "./deadline.js";
 import { RelayError } from "./errors.js";
 import { type RelayMessage, RelayMessageSchema } from "./gen/quayside/v1/relay_pb.js";
 import {
-  type Receipt,
   Receipt_Status,
   Refusal_Code,
+  RefusalSchema,
   type SubmitResponse,
   SubmitResponseSchema,
 } from "./gen/quayside/v1/sequencer_pb.js";
@@ -19,14 +19,12 @@ const MAX_UNREAD_CHARACTERS = 16 << 20;
 /** A request that is larger than a relay takes goes straight to the sequencers. */
 const MAX_TRANSACTIONS = 256;
 const MAX_BYTES = 44 << 10;
-/** All do for this long, after one that the relay has failed. */
+/** All do for this long, after one that the relay did not settle. */
 const REST_MS = 2000;
 
 const parse = (text: string) => fromJsonString(RelayMessageSchema, text, { ignoreUnknownFields: true });
 
-/** Whether a sequencer that was asked directly might answer otherwise. */
-const blamesTheWay = ({ status, refusal }: Receipt) =>
-  status === Receipt_Status.UNKNOWN || (status === Receipt_Status.REFUSED && refusal?.code !== Refusal_Code.TOO_SOON);
+export const SPENT = [Receipt_Status.ACCEPTED, Receipt_Status.POSTED, Receipt_Status.USED];
 
 export type OpenSocket = (url: string) => WebSocket | Promise<WebSocket>;
 
@@ -92,12 +90,17 @@ export class RelaySocket {
     if (
       answer instanceof Error ||
       answer.receipts.length !== transactions.length ||
-      answer.receipts.some(blamesTheWay)
+      !answer.receipts.every(({ status }) => SPENT.includes(status))
     ) {
       this.#restEnds = performance.now() + REST_MS;
     }
     if (answer instanceof Error) {
       throw answer;
+    }
+    // Only a sequencer's own refusal may stop the signer, or make it wait.
+    for (const receipt of answer.receipts.filter(({ status }) => status === Receipt_Status.REFUSED)) {
+      const message = `a relay says: ${receipt.refusal?.message ?? ""}`;
+      receipt.refusal = create(RefusalSchema, { code: Refusal_Code.UNAVAILABLE, message });
     }
     return create(SubmitResponseSchema, { receipts: answer.receipts, logId: answer.logId });
   }

@@ -2,8 +2,10 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { RelayError, RestoredError } from "../src/errors.js";
+import { Refusal_Code } from "../src/gen/quayside/v1/sequencer_pb.js";
 import { Live, type LiveUpdate } from "../src/live.js";
 import { SigningPin } from "../src/signing.js";
+import { RelaySocket } from "../src/socket.js";
 
 /** A request that a scripted relay awaits, or else a message that it sends. */
 type Step = Record<string, unknown>;
@@ -32,7 +34,7 @@ function scriptedSocket(steps: Step[]): WebSocket {
     send(text: string) {
       const { subscribe, unsubscribe, after, bookmark } = JSON.parse(text) as Record<string, string | undefined>;
       const asked = unsubscribe ? `end ${unsubscribe}` : [subscribe, after ?? bookmark].filter(Boolean).join(" after ");
-      assert.equal(asked, steps.shift()?.asked);
+      assert.equal(asked || "sent", steps.shift()?.asked);
       setImmediate(play);
     },
   };
@@ -102,3 +104,25 @@ test("a channel that is taken again gets nothing of its last subscription", asyn
   }
   assert.deepEqual(told, ["update 8 b", "update 3 a"]);
 });
+
+test("an account that the feed has already, as a signer's does, resumes from a bookmark", async () => {
+  const channel = "provisional/account/3";
+  const live = scripted([{ asked: `${channel} after 1-2-3` }, { type: "subscribed", channel, provisional: true }]);
+  for await (const update of live.subscribe(channel).resumeAccount(3, "1-2-3").updates()) {
+    assert.equal(describe(update), "subscribed");
+    break;
+  }
+});
+
+for (const code of ["MALFORMED", "BAD_SIGNATURE", "REVOKED_KEY", "SEQUENCE_GAP", "TOO_SOON", "OVERLOADED"]) {
+  test(`a relay's ${code} only sends a signer to the sequencers`, async () => {
+    const refused = { status: "REFUSED", refusal: { code, retryAfterMs: 3_600_000 } };
+    const { signal } = new AbortController();
+    const socket = new RelaySocket(
+      scriptedSocket([{ asked: "sent" }, { type: "receipts", id: 1, receipts: [refused] }]),
+    );
+    await socket.read(signal);
+    const { receipts } = await socket.submit([new Uint8Array(1)], "", signal);
+    assert.deepEqual([receipts[0]?.refusal?.code, receipts[0]?.refusal?.retryAfterMs], [Refusal_Code.UNAVAILABLE, 0]);
+  });
+}

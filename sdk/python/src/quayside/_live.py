@@ -161,9 +161,12 @@ class Live:
                 self._start(name, after)
 
     def resume_account(self, account: int, bookmark: str) -> None:
-        """Adds an account's provisional channel. Its snapshot has the events since an earlier message's `bookmark`."""
-        if account_channel(account) not in self._channels:
-            self._start(account_channel(account), None, bookmark)
+        """Starts an account's provisional channel anew, even if the feed has it, as a signer's does.
+
+        Its snapshot has the events since an earlier message's `bookmark`.
+        """
+        self.unsubscribe(account_channel(account))
+        self._start(account_channel(account), None, bookmark)
 
     def unsubscribe(self, *channels: str) -> None:
         for name in channels:

@@ -8,12 +8,11 @@ from typing import NamedTuple
 from ._node import Node
 from ._ring import Ring
 from ._signing import PASS_HEADER
-from ._socket import TradingSocket
+from ._socket import SPENT, TradingSocket
 from .errors import NodeError, NotFoundError, QuaysideError
 from .v1 import sequencer_pb2 as s
 
 HEDGE_S = 0.3
-SPENT = (s.Receipt.ACCEPTED, s.Receipt.POSTED, s.Receipt.USED)
 
 Answer = s.SubmitResponse | QuaysideError
 

@@ -18,12 +18,13 @@ from .errors import NodeError, QuaysideError, RelayError
 from .v1.relay_pb2 import RelayMessage
 from .v1.sequencer_pb2 import Receipt, Refusal, SubmitResponse
 
+SPENT = (Receipt.ACCEPTED, Receipt.POSTED, Receipt.USED)
 _SILENCE_S = 6.0  # over twice the longest that a relay goes without a heartbeat
 _CLOSING_S = 0.1
 _MAX_MESSAGE_BYTES = 1 << 20  # one has at most 500 events
 _MAX_TRANSACTIONS = 256  # a request that is larger than a relay takes goes straight to the sequencers
 _MAX_BYTES = 44 << 10
-_REST_S = 2.0  # all do for this long, after one that the relay has failed
+_REST_S = 2.0  # all do for this long, after one that the relay did not settle
 _MAX_UNREAD = 4096  # messages may wait for a trading feed's loop; then its receipts wait too
 
 
@@ -95,10 +96,14 @@ class TradingSocket(Socket):
                 async with asyncio.timeout(_SILENCE_S):
                     answer = await self._answer
         finally:
-            if not answer or len(answer.receipts) != len(transactions) or any(map(_blames_the_way, answer.receipts)):
+            if not answer or [receipt.status in SPENT for receipt in answer.receipts] != [True] * len(transactions):
                 self._rest_ends = max(self._rest_ends, monotonic() + _REST_S)
         if not answer:
             raise NodeError("the relay's connection ended")
+        for receipt in answer.receipts:  # only a sequencer's own refusal may stop the signer, or make it wait
+            if receipt.status == Receipt.REFUSED:
+                hearsay = Refusal(code=Refusal.UNAVAILABLE, message=f"a relay says: {receipt.refusal.message}")
+                receipt.refusal.CopyFrom(hearsay)
         return SubmitResponse(receipts=answer.receipts, log_id=answer.log_id)
 
     async def read(self) -> RelayMessage:
@@ -132,12 +137,6 @@ class TradingSocket(Socket):
     def _deliver(self, receipts: RelayMessage | None) -> None:
         if self._answer and not self._answer.done():
             self._answer.set_result(receipts)
-
-
-def _blames_the_way(receipt: Receipt) -> bool:
-    """Whether a sequencer that was asked directly might answer otherwise."""
-    refused = receipt.status == Receipt.REFUSED and receipt.refusal.code != Refusal.TOO_SOON
-    return refused or receipt.status == Receipt.UNKNOWN
 
 
 def parse(text: str) -> RelayMessage:
