@@ -170,7 +170,10 @@ A window of 150 blocks of `bales` had 4.8 GB of journals, 3.2 of frames and an i
 | the roots and the witness | 3.0 | 2.2 |
 
 A block of it took 4.4 processor seconds. A later run on 8 quieter cores crossed at 3.2 ns a byte and 1.6 GB/s. On 16 threads, `BenchmarkPatch`'s three columns ran at 6.8, 4.0 and 1.8 GB/s.
-So the formula's 8 GB/s on 29 cores is **scaled**, from 4.0 on 16. Nothing has read a disk that fast, and `BenchmarkWholeDuels` has not run on this window.
+So the formula's 8 GB/s on 29 cores is **scaled**, from 4.0 on 16. Nothing has read a disk that fast.
+
+`BenchmarkWholeDuels -duels 48` played the last three turns all over that window, from a cold cache, in 120 processor seconds and 20.7 GB. That is 2.5 for a stop, where the formula allows 19.
+But those stops were 3 blocks apart, and not 253, and the state was a third of the largest.
 
 ### Whether the gas is enough
 
