@@ -120,6 +120,7 @@ func (sequencerCmd) Help() string {
 
 func (c sequencerCmd) Run(ctx context.Context, out *Output) error {
 	gctune.Keep(ctx)
+	gctune.KeepWarm(ctx)
 	return runNode(ctx, out, c.nodeFlags, sequencer.Run)
 }
 
@@ -131,6 +132,7 @@ func (gatewayCmd) Help() string {
 
 func (c gatewayCmd) Run(ctx context.Context, out *Output) error {
 	// It has no large state, so the collector is left at its default.
+	gctune.KeepWarm(ctx)
 	return runNode(ctx, out, c.nodeFlags, gateway.Run)
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/parallel"
 	"github.com/tidewell/quayside/internal/lab/workload"
 	"github.com/tidewell/quayside/internal/sys/clock"
+	"github.com/tidewell/quayside/internal/sys/gctune"
 	"github.com/tidewell/quayside/internal/sys/net/call"
 )
 
@@ -120,6 +121,7 @@ func (r *run) signAhead(ctx context.Context, senders []*sender, requests int64) 
 		count := s.schedule.total/s.schedule.stride + 1
 		s.tape.record(ctx, count, int64(float64(r.SignAhead)*float64(count)/float64(requests)))
 	})
+	gctune.Warm()
 }
 
 // dialAhead opens the connections for single requests. Thousands at once would measure the kernel's queue of new ones.

@@ -22,6 +22,8 @@ const (
 	perScanned  = 4
 
 	reviewEvery = 200 * time.Millisecond
+
+	liveBytes, allocated = "/gc/heap/live:bytes", "/gc/heap/allocs:bytes"
 )
 
 // Keep tunes the garbage collector until ctx ends, unless GOGC is set. It returns at once.
@@ -34,7 +36,7 @@ func Keep(ctx context.Context) {
 }
 
 func review(ctx context.Context) {
-	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: liveBytes}, {Name: "/gc/scan/total:bytes"}}
 	set, reviewed := maxPercent, uint64(0)
 	for tick := time.Tick(reviewEvery); ; {
 		select {
