@@ -28,7 +28,7 @@ type benchClusterCmd struct {
 
 func (benchClusterCmd) Help() string {
 	return "Every ledger node keeps all posted data: about 1 GB a minute in all at the default rate.\n" +
-		"Verifiers run under nice, since they share the machine with the nodes whose waits are measured.\n\n" +
+		"Verifiers run at the lowest priority, since they share the machine with the nodes whose waits are measured.\n\n" +
 		"Example:\n\n  quayside bench cluster --accounts 3000000 --rate 40000 --duration 2m"
 }
 

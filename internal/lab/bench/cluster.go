@@ -95,6 +95,9 @@ func Cluster(ctx context.Context, c ClusterConfig) (*ClusterResult, error) {
 
 	options := devnet.Options{Dir: dir, Binary: c.Binary, Ledgers: c.Ledgers, Verifiers: c.Verifiers, Gateways: c.Gateways, Provider: c.FastRate > 0}
 	options.Genesis, options.Command = c.Genesis, lowerVerifiers
+	if c.Rate >= idleFromRate && exec.CommandContext(ctx, "chrt", "-i", "0", "true").Run() == nil {
+		options.Command = idleVerifiers
+	}
 	attack, err := c.planAttack(&options)
 	if err != nil {
 		return nil, err
@@ -119,9 +122,19 @@ func Cluster(ctx context.Context, c ClusterConfig) (*ClusterResult, error) {
 // lowerVerifiers runs them at a low priority. Each takes every core when a block
 // arrives, and on a machine of its own that would delay no sequencer.
 func lowerVerifiers(node *devnet.Node, cmd *exec.Cmd) {
+	runVerifiersUnder(node, cmd, "nice", "-n", "15")
+}
+
+// From idleFromRate a block's run outlasts the time slices for which even a nice thread keeps a woken one waiting.
+const idleFromRate = 20_000
+
+// idleVerifiers runs them in Linux's idle class, which gives way at once.
+func idleVerifiers(node *devnet.Node, cmd *exec.Cmd) { runVerifiersUnder(node, cmd, "chrt", "-i", "0") }
+
+func runVerifiersUnder(node *devnet.Node, cmd *exec.Cmd, wrapper ...string) {
 	if node.Role == deploy.Verifier {
-		cmd.Args = append([]string{"nice", "-n", "15"}, cmd.Args...)
-		cmd.Path, cmd.Err = exec.LookPath("nice")
+		cmd.Args = append(wrapper, cmd.Args...)
+		cmd.Path, cmd.Err = exec.LookPath(wrapper[0])
 	}
 }
 
