@@ -75,6 +75,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [spreading-clients](spreading-clients.md) | How does a busy node pass clients on, and why did one hot account stop the cluster? |
 | | [staged-leader](staged-leader.md) | What does a leader gain if its serial thread runs only the rules? |
 | | [leader-tail](leader-tail.md) | What did answers wait for inside the leader, and how do followers keep up? |
+| | [cold-start](cold-start.md) | Why was a load's first second slow, and what is left of the tail? |
 | | [leader-with-turns](leader-with-turns.md) | How does a leader choose turns on several cores? |
 | | [log-id](log-id.md) | When must the log take a new id, so that `posted` is never false? |
 | | [fence](fence.md) | How does a new log shut out a lost one's chunks, and outrank it with no clock? |

@@ -37,7 +37,7 @@ If the caps are over 1.5 times the safe limit, the leader admits less than four 
 
 ## What it costs
 
-A last block ends things two blocks early, and one more for each whole block of backlog. A four-block switch still lets a quote trade, but with a block of backlog only if it was read from the leader's own last block.
+A last block ends things two blocks early, and one more for each whole block of backlog [after the first](bugs/SQ950-load-alone-could-cause-a-miss.md).
 
 ## Outcomes in receipts
 
@@ -55,6 +55,17 @@ So a receipt names the last block that the leader's preview had been compared wi
 | and with outcomes | 592, 556 | 1,520, 1,412 | 6,324, 5,549 |
 
 A stage's time includes its waits for a core, so only the first column shows a difference that is above the noise. A third round shared its cores with tests, and is left out. The rules' thread records only fills and their fees.
+
+### A second attempt
+
+A transaction that was sent again got its ticket and no outcomes. Now the leader writes each frame's into the log, and the stage that answers looks them up by ticket.
+A lone `ok` takes one byte there, and a fill what it does in a receipt. These lost by argument:
+
+| option | why not |
+| --- | --- |
+| a table in the leader | A failover is when it is needed. |
+| each follower records its own | Its rules' thread would copy every outcome and fill, and it cannot tell which the leader had withheld. |
+| giving them after a rebuild too | The client may have seen that reset already, and would wait for no other. |
 
 ## Checks
 

@@ -653,6 +653,7 @@ One entry for each: how it showed, its cause, the fix, the test, the cost and wh
 | [ER764](ER764-a-drafter-whose-clock-was-ahead.md) | a drafter whose clock was ahead can sign no other act | fixed |
 | [SQ940](SQ940-a-crowd-that-gave-up-kept-a-sequencer-at-zero.md) | a crowd that gave up and connected again kept a sequencer at zero | fixed |
 | [SQ941](SQ941-cancels-were-refused-while-takers-traded.md) | under overload, cancels were refused while takers traded | fixed |
+| [SQ950](SQ950-load-alone-could-cause-a-miss.md) | load alone could cause a miss, and receipts gave outcomes while one was likely | fixed |
 | [SQ860](SQ860-an-abandoned-log-is-searched-entry-by-entry.md) | an abandoned log is searched entry by entry, so its node rejoins slowly | fixed |
 | [SQ870](SQ870-a-paid-number-showed-as-unspent.md) | a payment that was made could be refused as `REVOKED_KEY` | fixed |
 | [SQ871](SQ871-seals-outlived-a-replaced-key.md) | whoever had held a sequencer's key could make vouchers after it was replaced | fixed |

@@ -153,3 +153,25 @@ func TestASecondAttemptGetsNoOutcomesThatAMissHasWithdrawn(t *testing.T) {
 		require.Zero(t, again())
 	}
 }
+
+// Late frames run on another state than their gas was measured on, with next to no margin.
+func TestLateChunksStarveNoPaymentOrCancel(t *testing.T) {
+	s := startStepped(t, 1, asItIs)
+	for block := range 36 { // forced transactions fall due, and overtake them
+		s.deal(15)
+		s.force(3)
+		s.step(func(stamps []backlog.Stamp) int { return len(stamps) * (block / 33) })
+	}
+	require.Positive(t, s.leader.preview.Misses())
+	fixed := 0
+	for _, did := range s.did {
+		tx := must(frame.ParseTx(slices.Concat(did.body, make([]byte, frame.SignatureSize))))
+		for i, op := range tx.AppendOps(nil)[:len(did.outcomes)] {
+			if op.Kind == frame.Transfer || op.Kind == frame.Cancel {
+				require.NotEqual(t, exchange.CutShort, did.outcomes[i])
+				fixed++
+			}
+		}
+	}
+	require.Positive(t, fixed)
+}
