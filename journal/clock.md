@@ -67,6 +67,9 @@ A lone `ok` takes one byte there, and a fill what it does in a receipt. These lo
 | each follower records its own | Its rules' thread would copy every outcome and fill, and it cannot tell which the leader had withheld. |
 | giving them after a rebuild too | The client may have seen that reset already, and would wait for no other. |
 
+`bench cluster --rate 100000 --duration 45s --faults --gateways 2 --verifiers 1 --ledger 4` then killed the leader, on 32 cores from which the host withheld 4 s. All 4.5 million requests had outcomes,
+none changed, and the longest wait was 222 ms. What the larger entries cost at a million a second was not measured.
+
 ## Checks
 
 - Three scripts that had reversed fills, with release 0.4.0's Python client, ran on a devnet of the draft with 2 s blocks. None of 332 orders' outcomes changed, and no node had a miss or a reset.

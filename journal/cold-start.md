@@ -10,7 +10,7 @@ waited for their host's. [Probes](cold-start/probes.patch), on top of [the earli
 
 ## The cause
 
-It showed on one machine too, in the first run after that had started. Two such runs gave up 2.7% and 2.2%, and no later run gave up any.
+It showed on one machine too, in the first run after that had started. Three such runs gave up 2.7%, 2.2% and 6%. No later run gave up any on a quiet host.
 
 | the leader | page faults a second | cores in the kernel | µs for each | thousands accepted a second |
 | --- | --- | --- | --- | --- |
@@ -31,7 +31,7 @@ Each figure is one run of 9 to 20 s. Rows were run on different machines, so com
 | change | measure, ms | before | after | kept |
 | --- | --- | --- | --- | --- |
 | room of half the live heap | p99 | 152 | 28; 42; 29 | |
-| the same, in a machine's first run | p99 | never served, twice | 179 | |
+| the same, in a machine's first run | p99 | never served, in other runs | 179 | |
 | room of the whole live heap | the same | 179 | 73, and no faults from 0.1 to 5 s | yes |
 | warming gives way to a load | the longest wait, at 40,000, in a first run | 553 | 73 | yes |
 | signatures are gathered for 1 ms, not 2 | median; p99 | 14.2; 39, with 6 s stolen | 10.8; 29, with 2 | for 0.5 to 2 ms, by how busy the node is |
@@ -50,11 +50,12 @@ All that was kept, in turn with the build before, and with no probes:
 | 400,000 for 20 s | 19.6; 283 (39) | 36.7; 928 (219) |
 | | 26.0; 180 (42) | 11.9; 311 (40) |
 | | 13.4; 135 (0.4) | **9.4; 27.5** (0.4) |
-MORE
+| | 192; never served (129), a machine's first run, which gave up 6% | 17.2; 81 (70) |
+| | 29.8; 261 (52) | 17.0; 156 (76) |
 | 40,000 for 12 s | 3.8; 157 (10) | 3.8; 15.0 (1), a machine's first run |
 | | 3.1; 13.5 (0.3) | 3.2; 12.7 (0.2) |
 
-The run with 219 s stolen refused 0.06%, and its verifiers fell 9 blocks behind. No run had a miss.
+The run with 219 s stolen refused 0.06%. No run had a miss. At 400,000 verifiers fell 1 to 7 blocks behind before, and 2 to 9 after, in the order of the time stolen. So the idle class may cost them one or two.
 
 ## Wrong guesses
 
