@@ -29,3 +29,16 @@ func TestOnlyALaterResetExcusesAReceiptThatPostingChanged(t *testing.T) {
 		}
 	}
 }
+
+func TestAResetComesTooLateOnceTheFeedHasGoneFarPastTheBlock(t *testing.T) {
+	for asOf, late := range map[Num]bool{22: false, 23: true} { // 10 s and 5 blocks after block 12
+		receipts := []Receipt{{Status: "ACCEPTED", Ticket: 1, Outcomes: []string{"expired"}, AsOf: 10}, {Status: "ACCEPTED", Ticket: 2, AsOf: asOf}}
+		j := judgeOf(Event{At: 1, End: 2, Submit: &Submit{LogID: 1, Sent: []Signed{{ID: "a"}, {ID: "b"}}, Receipts: receipts}},
+			Event{At: 3, End: 3, Provisional: &Provisional{Transactions: []Foreseen{{Ticket: 2}}}},
+			Event{At: 4, End: 4, Provisional: &Provisional{Reset: &Reset{LogID: 1, Height: 30}}})
+		j.byID["a"] = &Tx{Height: 12, Operations: []Op{{Outcome: "ok"}}}
+		if j.judgeOutcomes(); broken(j, "POST-10") != late {
+			t.Errorf("as of block %d, POST-10 has %+v", asOf, j.Tallies["POST-10"])
+		}
+	}
+}

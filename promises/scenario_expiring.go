@@ -51,7 +51,12 @@ func (r *Run) sweepPastExpiredCancel() {
 			{Kind: "transfer", To: taker, Amount: 1}, {Kind: "withdraw", Amount: 1, PublicKey: r.payees[0]}, {Kind: "cancel", OrderID: 1}}})
 	}
 	r.cut(r.sequencers(), r.ledgers())
-	sent := r.handIn(request...)
+	var sent []*attempt
+	if r.chain.RulesEdition >= clockEdition { // a fill is so cheap that, in one frame, the gas that the cancel leaves would pay for them all
+		sent = r.handIn(request[0])
+		time.Sleep(r.blocks(1))
+	}
+	sent = append(sent, r.handIn(request[len(sent):]...)...)
 	r.within(50, func() bool { return r.ledger("GetCursors", "").Height > last })
 	r.heal()
 	for _, a := range sent[2:] {

@@ -25,7 +25,8 @@ func playHalt(r *Run) {
 	each(halted, (*Node).pause)
 	time.Sleep(3 * time.Second)
 	height := r.ledger("GetStatus", "").Height
-	for i, soon := range []bool{false, true, true, false} {
+	for i, near := range []bool{false, true, true, false} {
+		soon := near && r.chain.RulesEdition < clockEdition
 		last, order := height-1+Num(i), quote
 		order.LastBlock = last
 		for j, tx := range []Signed{{LastBlock: last, Orders: payment}, {Orders: []Order{order}}} {

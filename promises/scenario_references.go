@@ -98,6 +98,21 @@ func tryReferences(r *Run) {
 	}
 }
 
+// clockOf is the height at which a transaction ran. RULE-1 holds that to its bounds.
+func (r *Run) clockOf(tx *Tx) Num {
+	list := r.ask("", r.verifiers()[0], "ListBlocks", Query{From: &tx.Height, Limit: 1})
+	if list == nil || len(list.Blocks) == 0 {
+		abort("no verifier listed block %d", tx.Height)
+	}
+	clock := tx.Height
+	for _, c := range list.Blocks[0].Clocks {
+		if c.Transaction <= tx.Number {
+			clock = c.Clock
+		}
+	}
+	return clock
+}
+
 // tryExpiry names last blocks on both sides of the one that will take the payment, and holds some up.
 func tryExpiry(r *Run) {
 	const payer, payee = 63, 64
@@ -110,11 +125,12 @@ func tryExpiry(r *Run) {
 		last, cents := r.ledger("GetCursors", "").Height+ahead, Num(1+sequence)
 		tx := r.outcome(payer, Num(sequence), last, Order{Kind: "transfer", To: payee, Amount: cents}, meanwhile)
 		want, times := "ok", 1
-		if tx.Height > last {
+		clock := r.clockOf(tx)
+		if clock > last {
 			want, times = "expired", 0
 		}
 		seen[want] = true
-		story := fmt.Sprintf("a payment with the last block %d, posted in %d, comes out as %s", last, tx.Height, want)
+		story := fmt.Sprintf("a payment with the last block %d, posted in %d and run as in %d, comes out as %s", last, tx.Height, clock, want)
 		r.check("EXPIRY-1", story, tx.Operations[0].Outcome == want, tx.Operations[0].Outcome)
 		r.owe("EXPIRY-1", story, times, times, Payment{"transfer", payer, payee, cents})
 	}

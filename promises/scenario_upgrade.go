@@ -20,9 +20,13 @@ var newForms = map[Num][]Order{
 		{Kind: "replace", Price: 1, Lots: 1}, {Kind: "sweep"}, {Kind: "grant", Price: 1},
 	},
 	3: {{Kind: "revoke_public_key", PublicKey: address(deriveKey(0, "nobody"))}, {Kind: "revoke_grants"}, {Kind: "revoke_other_keys"}},
+	4: {
+		{Kind: "earmark", To: 81, Amount: 1, Reference: "LOAD-7", LastBlock: 1 << 20}, {Kind: "return_earmark", Payer: 81, Reference: "LOAD-7", Remaining: 1},
+		{Kind: "add_paying_key", PublicKey: address(deriveKey(0, "nobody")), Amount: 1}, {Kind: "unguard"},
+	},
 }
 
-const latestEdition = 3
+const latestEdition = 4
 
 func playUpgrade(r *Run)      { r.upgradeFrom("-released", r.options.Released) }
 func playUpgradeTwice(r *Run) { r.upgradeFrom("-older", r.options.Older) }

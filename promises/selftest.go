@@ -76,7 +76,8 @@ func inject(event Event) func(*Event) bool {
 }
 
 // selfTested names the scenarios whose records are damaged, and how.
-var selfTested = map[string]func([]Event) []damage{"calm": calmDamages, "early-200": contestDamages, "sales": saleDamages, "lane": laneDamages, "relays": feedDamages}
+var selfTested = map[string]func([]Event) []damage{"calm": calmDamages, "early-200": contestDamages, "sales": saleDamages, "lane": laneDamages, "relays": feedDamages,
+	"earmarks": earmarkDamages}
 
 func contestDamages(events []Event) []damage {
 	var opened Num
