@@ -68,7 +68,7 @@ func TestARunningChainTakesTheLargestCapsByDecreeAndStillBeatsALiar(t *testing.T
 	devnettest.Parallel(t)
 	s := found(t, 1)
 	traffic := s.pay()
-	require.Contains(t, s.run("decree", "caps", "caps.json", "--caps", "1m"), "every challenger needs 24 cores and 58 GB")
+	require.Contains(t, s.run("decree", "caps", "caps.json", "--caps", "1m"), "every challenger needs 16 cores and 42 GB")
 	s.decree("caps.json")
 	largest, err := genesis.SizeNamed("1m")
 	require.NoError(t, err)

@@ -12,7 +12,7 @@ import (
 
 func TestInitStatesMoreMemoryForTheLargestCaps(t *testing.T) {
 	require.Contains(t, succeed(t, found(filepath.Join(t.TempDir(), "c"))...), "with 29 GB of memory")
-	require.Contains(t, succeed(t, found(filepath.Join(t.TempDir(), "c"), "--caps", "1m", "--devnet")...), "with 57 GB of memory")
+	require.Contains(t, succeed(t, found(filepath.Join(t.TempDir(), "c"), "--caps", "1m", "--devnet")...), "with 41 GB of memory")
 }
 
 func TestInitTakesCapsByName(t *testing.T) {

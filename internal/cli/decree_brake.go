@@ -39,7 +39,7 @@ func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
 				return errors.New("a new chain's floor is not safe under this chain's rules; upgrade them first, with `quayside decree upgrade`")
 			}
 			d := challenger.Duty{Genesis: state.Genesis(), Terms: t, Edition: state.Edition()}
-			name := cmp.Or(c.Caps, coveredSize(d).Name)
+			name := cmp.Or(c.Caps, d.CoveredSize().Name)
 			limits, err := namedCaps(d, name)
 			if err != nil {
 				return err
@@ -66,7 +66,7 @@ func (c decreeCapsCmd) Run(ctx context.Context, out *Output) error {
 // namedCaps returns a chain's limits with the caps of that name. A long window has names of its own.
 func namedCaps(d challenger.Duty, name string) (genesis.Limits, error) {
 	l := d.Terms.Limits
-	size, err := d.Genesis.OfferedSize(name)
+	size, err := d.Genesis.OfferedSize(d.Edition, name)
 	use := l.UseSize
 	if d.Terms.Game.IsLong() {
 		size, err = genesis.LongSizeNamed(d.Edition, name)
@@ -77,21 +77,6 @@ func namedCaps(d challenger.Duty, name string) (genesis.Limits, error) {
 	}
 	use(size)
 	return l, nil
-}
-
-// coveredSize asks no verifier to grow, unless the chain is below the smallest.
-func coveredSize(d challenger.Duty) genesis.Size {
-	l, sizes := d.Terms.Limits, genesis.DrilledSizes()
-	if d.Terms.Game.IsLong() {
-		sizes = genesis.LongSizes(d.Edition)
-	}
-	covered, floor := sizes[0], l.AtFloor()
-	for _, size := range sizes {
-		if size.Floor.Signatures <= floor.Signatures && size.Floor.Work <= l.AllWork() {
-			covered = size
-		}
-	}
-	return covered
 }
 
 type decreeDebtsCmd struct{ clusterFlags }

@@ -23,9 +23,8 @@ func Default() *Genesis {
 // DefaultLimits returns the limits of docs/operators/parameters.md. One verifier must pass the drill of
 // docs/watchers/drill.md at them.
 //
-// The cap of work is a little above its floor, since a verifier gains nothing on the slowest blocks at the cap: see journal/snipes.md.
-// Higher caps are off. They raised the ceiling to 1.15 million a second, but one verifier then failed the drill, 164 blocks behind.
-// Raise them only to caps at which the chain's own verifiers pass it. See journal/bugs/S1-caps-too-high-for-one-verifier.md and journal/brake.md.
+// The floor's work is what 400,000 ordinary transactions a second declare. The cap's is for dearer ones, such as those of listed markets.
+// Higher caps are off, since they need a larger challenger. Raise them only to caps at which the chain's own pass the drill. See journal/edition-4-caps.md.
 func DefaultLimits() Limits {
 	return Limits{
 		BlockTxs:   300,
@@ -40,7 +39,7 @@ func DefaultLimits() Limits {
 		BlockFrames:     1 << 14,
 		BlockSignatures: 840_000,
 		BlockWork:       4_850_000,
-		Floor:           Floor{Frames: 9216, Signatures: 840_000, Work: 3_800_000, Bytes: 38 << 20},
+		Floor:           Floor{Frames: 9216, Signatures: 840_000, Work: 2_700_000, Bytes: 38 << 20},
 
 		BatchBlocks: 15,
 		InboxBlocks: 30,

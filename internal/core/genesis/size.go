@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"time"
 )
@@ -13,25 +12,54 @@ import (
 type Size struct {
 	Name     string // the transactions a second that it serves, in 2 s blocks
 	Floor    Floor
-	Work     uint64 // in a block, if that is above the floor's
-	Cores    int    // of AMD Zen 5
-	MemoryGB int    // for the largest state of 3 million accounts, 13 assets and the default room
+	High     Floor // those of a block's signatures, work and bytes that are above the floor's
+	Cores    int   // of AMD Zen 4 or 5
+	MemoryGB int   // for the largest state of 3 million accounts, 13 assets and the default room
 	// Drilled says that such a verifier has passed with the slowest known attack. Otherwise the caps are only for measuring.
 	Drilled bool
+	// OldCores passed before edition 4, whose frames are heavier. It is 0 if none did.
+	OldCores int
 }
 
 // Sizes lists them, the smallest first.
 func Sizes() []Size {
 	return []Size{
-		{Name: "110k", Floor: Floor{Frames: 9216, Signatures: 220_000, Work: 1_700_000, Bytes: 12 << 20}, Cores: 8, MemoryGB: 36, Drilled: true},
-		{Name: "400k", Floor: DefaultLimits().Floor, Work: DefaultLimits().BlockWork, Cores: 12, MemoryGB: 36, Drilled: true},
-		{Name: "1m", Floor: Floor{Frames: 16_384, Signatures: 2_600_000, Work: 16_000_000, Bytes: 120 << 20}, Cores: 24, MemoryGB: 64},
+		{Name: "110k", Floor: Floor{Frames: 9216, Signatures: 220_000, Work: 1_700_000, Bytes: 12 << 20}, Cores: 8, MemoryGB: 36, Drilled: true, OldCores: 8},
+		{Name: "400k", Floor: DefaultLimits().Floor, High: Floor{Work: DefaultLimits().BlockWork}, Cores: 8, MemoryGB: 36, Drilled: true, OldCores: 12},
+		{
+			Name: "1m", Floor: Floor{Frames: 9216, Signatures: 1_300_000, Work: 3_300_000, Bytes: 64 << 20},
+			High: Floor{Signatures: 2_200_000, Work: 6_000_000, Bytes: 104 << 20}, Cores: 16, MemoryGB: 48,
+		},
 	}
 }
 
-// DrilledSizes lists those that a chain with real money is offered, the smallest first.
-func DrilledSizes() []Size {
-	return slices.DeleteFunc(Sizes(), func(s Size) bool { return !s.Drilled })
+// DrilledSizes lists those that a chain with real money is offered under an edition, the smallest first.
+func DrilledSizes(edition uint32) (drilled []Size) {
+	for _, size := range Sizes() {
+		if edition < pricedEdition {
+			size.Cores = size.OldCores
+		}
+		if size.Drilled && size.Cores > 0 {
+			drilled = append(drilled, size)
+		}
+	}
+	return drilled
+}
+
+// Holds reports whether l's floor of signatures and work is within the size's.
+func (s Size) Holds(l Limits) bool {
+	return l.AtFloor().Signatures <= s.Floor.Signatures && l.AllWork() <= s.Floor.Work
+}
+
+// LargestWithin returns the last of some sizes that asks no verifier to grow, or else the first.
+func (l Limits) LargestWithin(sizes []Size) Size {
+	within := sizes[0]
+	for _, size := range sizes {
+		if size.Floor.Signatures <= l.AtFloor().Signatures && size.Floor.Work <= l.AllWork() {
+			within = size
+		}
+	}
+	return within
 }
 
 // AllWork returns the most gas that a block at the floor can use, in turns.
@@ -49,19 +77,19 @@ func SizeNamed(name string) (Size, error) {
 	return Size{}, fmt.Errorf("no caps are named %q; choose from %s", name, strings.Join(names, ", "))
 }
 
-// OfferedSize is [SizeNamed] for the chain's own caps. Only a devnet may have any that have not passed the drill.
-func (g *Genesis) OfferedSize(name string) (Size, error) {
+// OfferedSize is [SizeNamed] for the chain's own caps. Only a devnet may have any that have not passed the drill under its edition.
+func (g *Genesis) OfferedSize(edition uint32, name string) (Size, error) {
 	size, err := SizeNamed(name)
-	if err == nil && !size.Drilled && !g.Devnet {
-		return Size{}, fmt.Errorf("no challenger has passed the drill at the caps %s, so only a devnet can have them; the largest that have passed are %s",
-			size.Name, LargestDrilledSize().Name)
+	if largest := LargestDrilledSize(edition); err == nil && size.Floor.Work > largest.Floor.Work && !g.Devnet {
+		return Size{}, fmt.Errorf("no challenger has passed the drill at the caps %s under edition %d, so only a devnet can have them; the largest that have passed are %s",
+			size.Name, edition, largest.Name)
 	}
 	return size, err
 }
 
 // LargestDrilledSize returns the last of [DrilledSizes].
-func LargestDrilledSize() Size {
-	sizes := DrilledSizes()
+func LargestDrilledSize(edition uint32) Size {
+	sizes := DrilledSizes(edition)
 	return sizes[len(sizes)-1]
 }
 
@@ -69,10 +97,10 @@ func LargestDrilledSize() Size {
 // cannot fall before edition 4, so if l has one it gets less work, and its worst block is no heavier.
 func (l *Limits) UseSize(s Size) {
 	narrowed := func(work uint64) uint64 { return work / uint64(max(l.Width, 1)) }
-	l.BlockSignatures, l.BlockWork, l.Floor = s.Floor.Signatures, narrowed(max(s.Work, s.Floor.Work)), s.Floor
+	l.BlockSignatures, l.BlockWork, l.Floor = max(s.High.Signatures, s.Floor.Signatures), narrowed(max(s.High.Work, s.Floor.Work)), s.Floor
 	l.Floor.Work = narrowed(s.Floor.Work)
 	l.fitInbox()
-	l.ChunkBytes, l.DataLane.Bytes = max(l.ChunkBytes, DefaultLimits().ChunkBytes), s.Floor.Bytes
+	l.ChunkBytes, l.DataLane.Bytes = max(l.ChunkBytes, DefaultLimits().ChunkBytes), max(s.High.Bytes, s.Floor.Bytes)
 	l.BlockBytes = l.GameLane.Bytes + l.DataLane.Bytes + l.OrdinaryLane.Bytes
 }
 
@@ -85,9 +113,8 @@ func (l *Limits) fitInbox() {
 
 // Size returns the smallest that has l's floor of signatures and work, or else the largest.
 func (l Limits) Size() (size Size) {
-	floor := l.AtFloor()
 	for _, size = range Sizes() {
-		if floor.Signatures <= size.Floor.Signatures && l.AllWork() <= size.Floor.Work {
+		if size.Holds(l) {
 			break
 		}
 	}
@@ -104,12 +131,15 @@ func (g *Genesis) MemoryNeeded(t Terms) uint64 {
 	return max(g.MemoryUnder(t), worst) + uint64(t.Limits.Size().MemoryGB-Sizes()[0].MemoryGB)
 }
 
-// CoresNeeded estimates the Zen 5 cores that a verifier needs for l's floor, from the sizes on either side of it.
-func (l Limits) CoresNeeded(blockTime time.Duration) float64 {
+// CoresNeeded estimates the cores that a verifier needs for l's floor, from the drilled sizes on either side of it.
+func (l Limits) CoresNeeded(edition uint32, blockTime time.Duration) float64 {
 	const statedBlockTime = 2 * time.Second
-	floor, above, below := l.AtFloor(), l.Size(), Size{}
-	if i := slices.Index(Sizes(), above); i > 0 {
-		below = Sizes()[i-1]
+	floor := l.AtFloor()
+	var above, below Size
+	for _, size := range DrilledSizes(edition) {
+		if below, above = above, size; size.Holds(l) {
+			break
+		}
 	}
 	share := max(
 		float64(floor.Signatures-below.Floor.Signatures)/float64(above.Floor.Signatures-below.Floor.Signatures),

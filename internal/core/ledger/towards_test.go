@@ -8,11 +8,17 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 )
 
-func TestTheCaps1mOfEarlierReleasesComeDownTo400kInThreeAmendments(t *testing.T) {
+func TestTheCaps1mOfEarlierReleasesComeDownTo400kInFourAmendments(t *testing.T) {
 	g := genesis.Default()
 	g.Limits.UseSize(genesis.Size{Floor: genesis.Floor{Frames: 11_520, Signatures: 2_100_000, Work: 4_100_000, Bytes: 96 << 20}})
 	g.Limits.Width = 4
-	requireSteps(t, g, genesis.LargestDrilledSize(), 3)
+	requireSteps(t, g, genesis.LargestDrilledSize(3), 4)
+}
+
+func TestTheDefaultCapsOfEarlierReleasesComeDownToTodaysInOne(t *testing.T) {
+	g := genesis.Default()
+	g.Limits.Floor.Work = g.Limits.BlockWork
+	requireSteps(t, g, genesis.DefaultLimits().Size(), 1)
 }
 
 func TestTheDefaultCapsComeDownToTheSmallestInTwo(t *testing.T) {

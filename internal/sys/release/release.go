@@ -4,6 +4,7 @@ package release
 import (
 	"runtime/debug"
 
+	"github.com/tidewell/quayside/internal/core/exchange"
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/machine"
 	"github.com/tidewell/quayside/internal/core/merkle"
@@ -27,7 +28,7 @@ type Info struct {
 
 // This describes the running build.
 func This() Info {
-	info := Info{Release: Version, Image: machine.ImageHash(), Defends: genesis.LargestDrilledSize().Name}
+	info := Info{Release: Version, Image: machine.ImageHash(), Defends: genesis.LargestDrilledSize(exchange.Edition).Name}
 	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "(devel)" {
 		info.Source = build.Main.Version
 	}

@@ -70,19 +70,26 @@ func quickest(sample func()) time.Duration {
 	return least
 }
 
+// CoveredSize returns the largest named caps that ask no challenger to grow, or else the smallest.
+func (d Duty) CoveredSize() genesis.Size {
+	if d.Terms.Game.IsLong() {
+		return d.Terms.Limits.LargestWithin(genesis.LongSizes(d.Edition))
+	}
+	return d.Terms.Limits.LargestWithin(genesis.DrilledSizes(d.Edition))
+}
+
 // Shortfall says why a machine could not defend a chain, or nothing if it may. Only the drill shows that it can.
 func (s Speed) Shortfall(d Duty) string {
 	t := d.Terms
-	worth, need := float64(s.Cores)*s.Each, t.Limits.CoresNeeded(d.Genesis.BlockTime())
-	largest := genesis.LargestDrilledSize()
+	worth, need := float64(s.Cores)*s.Each, t.Limits.CoresNeeded(d.Edition, d.Genesis.BlockTime())
 	if t.Game.IsLong() {
 		m, _ := d.LongMachine()
-		need, largest = max(need, float64(m.Cores)), genesis.LargestLongSize(d.Edition)
+		need = max(need, float64(m.Cores))
 	}
 	switch {
-	case !t.Limits.Size().Drilled:
+	case !genesis.LargestDrilledSize(d.Edition).Holds(t.Limits):
 		return fmt.Sprintf("%s: no machine has passed the drill at their safe limit, so a hostile operator may outrun any challenger. "+
-			"Lower them with `quayside decree caps caps.json --caps %s`", TooSlow, largest.Name)
+			"Lower them with `quayside decree caps caps.json --caps %s`", TooSlow, d.CoveredSize().Name)
 	case worth < need*slowMargin:
 		return fmt.Sprintf("%s: its %d cores do the work of %.1f Zen 5 cores, and it needs %.1f. A hostile operator could outrun it, so give it more, or lower the caps",
 			TooSlow, s.Cores, worth, need)

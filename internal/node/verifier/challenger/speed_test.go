@@ -18,7 +18,7 @@ func shortDuty(l genesis.Limits, blockTime time.Duration) Duty {
 
 func TestAMachineIsTooSlowByItsCoresTheirSpeedTheCapsAndTheBlockTime(t *testing.T) {
 	const usual = 2 * time.Second
-	for _, size := range genesis.DrilledSizes() {
+	for _, size := range genesis.DrilledSizes(exchange.Edition) {
 		l := genesis.DefaultLimits()
 		l.UseSize(size)
 		require.Empty(t, Speed{size.Cores, 1}.Shortfall(shortDuty(l, usual)))
@@ -31,10 +31,18 @@ func TestAMachineIsTooSlowByItsCoresTheirSpeedTheCapsAndTheBlockTime(t *testing.
 }
 
 func TestNoMachineIsEnoughForCapsThatHaveNotPassedTheDrill(t *testing.T) {
-	l, largest := genesis.DefaultLimits(), genesis.LargestDrilledSize()
+	l, largest := genesis.DefaultLimits(), genesis.LargestDrilledSize(exchange.Edition)
 	l.UseSize(largest)
 	l.Floor.Work++
 	require.Contains(t, Speed{1000, 1}.Shortfall(shortDuty(l, 2*time.Second)), "decree caps caps.json --caps "+largest.Name)
+}
+
+func TestAChainOfEdition3NeedsTheCoresThatPassedUnderIt(t *testing.T) {
+	d := shortDuty(genesis.DefaultLimits(), 2*time.Second)
+	require.Empty(t, Speed{8, 1}.Shortfall(d))
+	d.Edition = 3
+	require.Contains(t, Speed{8, 1}.Shortfall(d), TooSlow)
+	require.Empty(t, Speed{12, 1}.Shortfall(d))
 }
 
 func TestAMachineCanTimeItself(t *testing.T) {
@@ -53,7 +61,7 @@ func TestALongWindowNeedsTheCoresForItsSweeps(t *testing.T) {
 func TestAWidthRaisesTheAlertOnlyWhereTurnsPassTheDrilledGas(t *testing.T) {
 	l := genesis.DefaultLimits()
 	l.Width = 4
-	l.UseSize(genesis.LargestDrilledSize())
+	l.UseSize(genesis.LargestDrilledSize(exchange.Edition))
 	require.Empty(t, Speed{1000, 1}.Shortfall(shortDuty(l, 2*time.Second)))
 	l.Floor.Work++
 	require.Contains(t, Speed{1000, 1}.Shortfall(shortDuty(l, 2*time.Second)), TooSlow)
