@@ -18,6 +18,7 @@ The developers, testers and reviewers in these entries are all models, and "by h
 | | [second-reading-game](second-reading-game.md) | Did holds, deeds, scouts or the changed drill let anything through? |
 | | [forfeits](forfeits.md) | Who can be paid from a liar's stake, if any winner may be its ally? |
 | | [brake](brake.md) | How can caps be higher than a verifier could replay at their worst? |
+| | [edition-4-caps](edition-4-caps.md) | Which caps can 8 and 16 cores defend under edition 4? |
 | | [challenger](challenger.md) | How is a challenger made a step function, with a standby that needs no roles? |
 | | [dispute-game](dispute-game.md) | What changed when the game got money and a pool, and can its simulator be trusted? |
 | | [dispute-cluster](dispute-cluster.md) | How did attacks go on a real cluster, and why did one win? |
