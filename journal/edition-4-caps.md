@@ -37,7 +37,7 @@ All had 3 million accounts and a swollen state, on cores of their own in a Zen 4
 | `400k` with 2,400,000; 8; `prongs` | the draft, before earmarks and the last prices | 33; 25; 44 | 53 | 0.1% | passed; seed 114908437 |
 | `1m`, with caps of 2,300,000 signatures and 5,800,000 gas; 12; `prongs` | the draft, before the last prices | **58** | 91 | 2.7% | **failed,** and stopped in the second wave; seed 2211960634 |
 | `110k`; 8, without AVX-512; `depths` | frozen | 34; 19; 28 | 45 | 0.8% | passed; seed 1194458922 |
-| `400k`; 8; `depths` | frozen | 32; 18; 34 | 49 | 0.9% | passed; seed 3983849727 |
+| `400k`; 8; `depths` | frozen | 32; 18; 34 | 49 | 0.7% | passed; seed 3983849727 |
 
 `prongs` has a signature for each operation, so at `400k` it cannot use the cap's gas. `depths` uses all of it.
 
