@@ -61,6 +61,7 @@ arbiter made the first.
 | A client's `release(reference, part)`, which reads and then signs | A program that runs twice reads the new remainder, and pays twice. The operations take the earmark as it was read. |
 | A form of its own for setting money aside | It would repeat all that the payment form knows of parts, retyped numbers and links. It is a choice on that form. |
 | "Funded" for any earmark under a request's number | Anybody can earmark a cent. The five largest must cover what is owed, and each shows its payer, arbiter and end. |
+| Adding all payments to what remains set aside | The two are read apart, so a release of half counted twice until the next reading. Only payments as old as that reading are added. |
 | Listing the newest first, as the verifier does | Cents would push a load off the screen. The app reads five pages, and lists its own and then the largest. Enough of them still hide an older one, which then reads as not funded. |
 
 ## Wrong guesses

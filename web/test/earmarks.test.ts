@@ -158,3 +158,15 @@ test("statements and the explorer tell an earmark's steps, and count only releas
   await explorer.card("Statement").getByRole("link", { name: /^#/ }).first().click();
   await explorer.see("release 40.00 USD of earmark", "return 30.00 USD of earmark");
 });
+
+test("a release is not counted beside an older reading of its earmark", async () => {
+  await request("80", "INV-9");
+  await setAside("40.00", "INV-9");
+  const seen = await remains("INV-9", "40");
+  await carrier.see(`${payer.number} has set 40.00 USD aside`, "Not paid yet");
+  await carrier.page.route("**/ListEarmarks", () => undefined); // no later reading comes
+  await (await programOf(payer)).execute(releaseEarmark(seen, usd("40")));
+  const status = carrier.page.getByRole("status").filter({ hasText: /^(Funded, not paid|Not paid in full)$/ });
+  assert.equal(await status.innerText(), "Not paid in full");
+  await carrier.page.unrouteAll({ behavior: "ignoreErrors" });
+});

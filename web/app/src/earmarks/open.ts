@@ -14,6 +14,7 @@ export interface OpenEarmarks {
   earmarks: verifier.Earmark[];
   /** Older ones were not read. */
   cut: boolean;
+  /** Of the first page, so none is from earlier. */
   height: bigint;
 }
 
@@ -22,7 +23,8 @@ export async function readOpen(client: Client, account: bigint, call?: CallOptio
   for (let pages = 0, from = 0n; found.cut && pages < MOST_PAGES; pages++) {
     const page = await client.earmarks(account, { ...call, open: true, limit: PER_PAGE, from });
     found.earmarks.push(...page.earmarks);
-    [from, found.cut, found.height] = [page.next, page.next !== 0n, page.position?.height ?? 0n];
+    [from, found.cut] = [page.next, page.next !== 0n];
+    found.height ||= page.position?.height ?? 0n;
   }
   found.earmarks.sort((a, b) => a.asset - b.asset || Number(b.remaining - a.remaining));
   return found;

@@ -111,7 +111,7 @@ interface Standing {
 function standingOf(
   request: PaymentRequest,
   requests: PaymentRequest[],
-  funds: verifier.Earmark[],
+  open?: OpenEarmarks,
   income?: Income,
 ): Standing {
   if (!income) {
@@ -132,7 +132,9 @@ function standingOf(
   if (request.madeMs < income.sinceMs) {
     return { ...found, label: "Too old to check", tone: "plain" };
   }
-  if (found.received + remainingOf(funds, request.asset) >= request.units) {
+  // A later payment may be a release of what still remains in that reading.
+  const before = sure.filter(({ height }) => open && height <= open.height);
+  if (sumOf(before, request.asset) + remainingOf(fundsOf(request, requests, open), request.asset) >= request.units) {
     return { ...found, label: "Funded, not paid", tone: "info" };
   }
   return sure.length > 0
@@ -165,9 +167,10 @@ function Shown({ request }: { request: PaymentRequest }) {
   const chain = useChain();
   const { data, error } = useIncome([request]);
   const requests = useRequests();
-  const open = useOpenEarmarks();
-  const funds = fundsOf(request, requests, open.error ? undefined : open.data);
-  const { label, tone, received = 0n, payments = [] } = standingOf(request, requests, funds, data);
+  const polled = useOpenEarmarks();
+  const open = polled.error ? undefined : polled.data;
+  const funds = fundsOf(request, requests, open);
+  const { label, tone, received = 0n, payments = [] } = standingOf(request, requests, open, data);
   const rest = chain.amount(request.asset, received < request.units ? request.units - received : 0n);
   const sum = chain.amount(request.asset, request.units);
   const account = formatAccount(request.account);
@@ -207,7 +210,7 @@ function Shown({ request }: { request: PaymentRequest }) {
           title={`${formatAccount(one.payer)} has set ${chain.amount(one.asset, one.remaining)} aside`}
           note={<a href={pageOf(one)}>Open</a>}
         >
-          <Terms of={one} height={open.data?.height ?? 0n} />
+          <Terms of={one} height={open?.height ?? 0n} />
         </Card>
       ))}
       {payments.map((line) => (
@@ -243,12 +246,7 @@ function Earlier({ requests }: { requests: PaymentRequest[] }) {
     <Card title="Your requests">
       <ul class="rows">
         {listed.map((request) => {
-          const { label, tone } = standingOf(
-            request,
-            requests,
-            fundsOf(request, requests, open.error ? undefined : open.data),
-            data,
-          );
+          const { label, tone } = standingOf(request, requests, open.error ? undefined : open.data, data);
           return (
             <li>
               <a href={href("request", request.reference)}>
