@@ -62,6 +62,32 @@ The five rows from 0cd8847 to 794b963 had six cores of their own, on a busy mach
 The runs on 8e6fe30, 9edb7da and fc5e910 had five cores of a crowded machine, and the full run on 8e6fe30 was packed as if for seven (`-cores 7`). A whole CI run shared those cores during the first two runs,
 and that full run's first nine minutes: all that it lists through `restarts`. The load average was between 80 and 520.
 
+## Edition 4, as the default
+
+The machine was shared throughout. *Starved* runs had eight cores with a load average of 100 to 200, and got about one.
+
+| build | seed and verdicts | scenarios | broken |
+| --- | --- | --- | --- |
+| 5d676e9 | [769970603](5d676e9-769970603.txt) | `faults`, starved, with no link cut | NODE-1 and so SPLIT-2; NODE-2 |
+| 5d676e9 | [510332421](5d676e9-510332421.txt) | `earmarks`, starved, with no link cut | READ-1 and the rows that rest on it, by the checker's mistake |
+| 5d676e9 | [693825242](5d676e9-693825242.txt) | `upgrade` from 324df42, starved for most of it | none |
+| 5d676e9 | [718891843](5d676e9-718891843.txt) | `halt`, `halt-3`; `expiring` did not finish | none |
+| 5d676e9 | [2551635](5d676e9-2551635.txt) | `earmarks` | none |
+| 5d676e9 | [335145678](5d676e9-335145678.txt) | `faults` | none |
+| 5d676e9 | [801860025](5d676e9-801860025.txt) | `expiring`, mended | none |
+| 5d676e9 | [483199826](5d676e9-483199826.txt) | `expiring`, patched to audit its old request's frame, with no faults after it | none |
+| 5d676e9 | [140008715](5d676e9-140008715.txt) | `turns`, `expiring-3`, `references`, `early-turn` | none |
+| a63728e | [762248323](a63728e-762248323.txt) | `faults` | none |
+| a63728e | [443480873](a63728e-443480873.txt) | `upgrade` from 324df42 | none |
+| a63728e | [986839771](a63728e-986839771.txt) | `dead-man`, `earmarks`, `lane`, `busy-leader`, `stale-quotes`, `relays`, `calm` | none |
+
+- **The starved `faults`** made 247 blocks in 218 s, where 1,090 were due. Two validators took over 45 s to catch up, and posting paused for 9.7 s. Nothing was lost or wrong. With cores, two other seeds held; that seed was not run again.
+- **The first `earmarks`** recorded a last step's hash as empty, and verifiers show it as zeros.
+- **`expiring` set up no shortage of gas.** With the prices of edition 4, the frame that held the expired cancel had enough for all 200 fills. The model agreed on the posted frame. The cancel now goes a block ahead of the order.
+- **POST-10 was too lenient.** Every connection to the provisional feed starts with a reset, so any later fault excused any change. The reset must now come before the feed shows anything from 10 s and 5 blocks after the posting. That still excuses a change that is close before a fault: on the starved record, the self-test missed both of its damages to POST-10. So `earmarks` now starts with twice that stretch of no faults.
+- **The self-test of `earmarks`** then missed GUARD-2, since its damage changed only first operations. With that mended, [all eleven are found](self-tests.txt).
+- **Changed outcomes** all had their resets. Each run's note counts them and gives the first, which was always an operation that expired. That an outage came first is not judged. A starved leader gave outcomes in only 15,355 of 89,807 receipts, and one with cores in 106,908 of 108,536.
+
 ## The fence, the marks and the staged leader
 
 [Their own page](185eb63.md) has the promises, the causes and the tests that were changed. The last row is the last run.
