@@ -42,3 +42,6 @@ All had 3 million accounts and a swollen state, on cores of their own in a Zen 4
 `prongs` has a signature for each operation, so at `400k` it cannot use the cap's gas. `depths` uses all of it.
 
 At `1m` one move of the mob's took 53 blocks, against 27 at `400k` on fewer cores. That grows with the batch, which the mob disputes at the caps and not at the safe limit.
+
+Such frames are too light for journals of their own, so the probe runs each disputed group again, and then hashes it frame by frame, one group after another. A trial of those steps on busy cores took 17 ms and 15 for
+a group of 9,000 transactions, which is 19 blocks for the mob's 1,215. The rest of the move was not profiled. A first guess, that the probe ran without the scout, was wrong.
