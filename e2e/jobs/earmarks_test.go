@@ -135,6 +135,13 @@ func (w *world) earmarkMistakes(t *testing.T) {
 	w.run(t, 0, "earmark show --account 24 --payer 3 1001", "NOT for account 24")
 	w.run(t, 2, "earmark release --key carrier.key --payer 3 1001", "only its payer or its arbiter")
 	require.Equal(t, "1000", w.json(t, "earmark show --payer 3 1001")["earmark"].(map[string]any)["remaining"])
+
+	w.run(t, 0, "earmark new --to 28 10 USD --reference 2002"+shipperKey)
+	w.run(t, 0, "earmark release 2002"+shipperKey)
+	w.shell(t, 0, "quayside earmark new --to 29 12 USD --reference '2002 @29'"+shipperKey)
+	w.run(t, 2, "earmark release 2002"+shipperKey, `as "2002 @29"`) // which is not released already
+	w.run(t, 0, "earmark release 2002 --to 28"+shipperKey, "Released already")
+	w.shell(t, 0, "quayside earmark release '2002 @29'"+shipperKey)
 }
 
 func (w *world) forcedEarmarks(t *testing.T) {

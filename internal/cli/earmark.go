@@ -140,7 +140,7 @@ func (f settleFlags) settle(ctx context.Context, out *Output, done string, decid
 func (f settleFlags) checkPayeeOf(ctx context.Context, c *client.Client, account uint64, e *api.Earmark) error {
 	if f.To != nil && *f.To != e.Payee {
 		return fmt.Errorf("its payee is not account %s; `quayside earmark list` has the references of the others", client.FormatAccount(*f.To))
-	} else if f.To != nil || account == e.Payee || e.Remaining == 0 || client.InvoiceOf(e.Reference, e.Payee) != e.Reference {
+	} else if f.To != nil || account == e.Payee || client.InvoiceOf(e.Reference, e.Payee) != e.Reference {
 		return nil
 	}
 	alike, err := earmarksLike(ctx, c, account, &e.Payer, e.Reference)
