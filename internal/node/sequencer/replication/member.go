@@ -200,7 +200,7 @@ func (m *Member) Run(ctx context.Context, changed func()) error {
 	if others := m.Network.Others(); len(others) == 2 { // a larger group starts without one of its members as it is
 		helpers.Go(func() { m.keepPledge(ctx, others[0], others[1]) })
 		helpers.Go(func() { m.keepPledge(ctx, others[1], others[0]) })
-		helpers.Go(func() { m.succeed(ctx, link, others[0], others[1]) })
+		helpers.Go(func() { m.succeed(ctx, others[0], others[1]) })
 	}
 	var growth growth
 	for tick := time.Tick(nearTimeout); ctx.Err() == nil; changed() {

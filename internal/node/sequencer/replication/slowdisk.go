@@ -27,9 +27,10 @@ const (
 // silent, since Raft's own handover would wait for that disk and time out.
 func (m *Member) watchDisk(ctx context.Context) {
 	var commits commitWatch
-	for slow, pause := 0, diskCheck; clock.Sleep(ctx, pause); {
+	period := max(diskCheck, m.LeastTimeout/stuckChecks)
+	for slow, pause := 0, period; clock.Sleep(ctx, pause); {
 		own := m.store.slowness()
-		slow, pause = slow+1, diskCheck
+		slow, pause = slow+1, period
 		if own < slowSync || !m.store.leading() {
 			slow = 0
 		}

@@ -47,7 +47,7 @@ func (m *Member) silence() time.Duration {
 // at once. By then a leader that is alive would be standing down, so this starts no election
 // that would not have come. It is an ordinary election, and Raft's own follows if it fails.
 // If the leader's machine says that nothing listens there, they need not wait out the timeout.
-func (m *Member) succeed(ctx context.Context, link *transport, a, b string) {
+func (m *Member) succeed(ctx context.Context, a, b string) {
 	var stoodAfter *call
 	for clock.Sleep(ctx, m.timeout/looksPerTimeout) {
 		last, silence := m.called.Load(), m.silence()
@@ -72,10 +72,15 @@ func (m *Member) succeed(ctx context.Context, link *transport, a, b string) {
 		if r := m.raft.Load(); m.called.Load() == last && r.State() == raft.Follower && m.Leader() == last.leader {
 			stoodAfter = last
 			m.Log.Warn("neither follower hears the leader, so this one stands for election", "leader", last.leader)
-			stand := &raft.TimeoutNowRequest{ProtocolVersion: raft.ProtocolVersionMax}
-			link.forward(ctx, raft.RPC{Command: stand, RespChan: make(chan raft.RPCResponse, 1)})
+			m.Stand(ctx)
 		}
 	}
+}
+
+// Stand starts an election at once. Raft must be running.
+func (m *Member) Stand(ctx context.Context) {
+	stand := &raft.TimeoutNowRequest{ProtocolVersion: raft.ProtocolVersionMax}
+	m.link.forward(ctx, raft.RPC{Command: stand, RespChan: make(chan raft.RPCResponse, 1)})
 }
 
 // refuses reports whether a peer's port is found closed within limit. A large process takes a while to die, so ask again.
