@@ -323,7 +323,11 @@ func (r *run) serve(random *rand.Rand, rounds []round) error {
 	started := func() {
 		for account := range uint64(users) {
 			group.Go(func() error {
-				r.newSigner(account).trade(waiting, over)
+				user := r.newSigner(account)
+				if r.Crowded {
+					user.crowdOutbox()
+				}
+				user.trade(waiting, over)
 				return context.Cause(waiting)
 			})
 		}

@@ -168,6 +168,12 @@ func (s *signer) trade(ctx context.Context, stop <-chan struct{}) {
 	}
 }
 
+// crowdOutbox signs more withdrawals than the user's share of it. On a slow machine too few come by chance.
+func (s *signer) crowdOutbox() {
+	withdrawal := frame.Op{Kind: frame.Withdraw, Amount: 1, PublicKey: keyfile.Public(s.private)}
+	s.sign(slices.Repeat([]frame.Op{withdrawal}, int(s.cluster.Genesis.Room.Outbox)/users+2)...)
+}
+
 // edge returns usual most of the time, and otherwise a value at some limit (fault X2).
 func (s *signer) edge(usual uint64) uint64 {
 	if s.random.IntN(12) > 0 {
