@@ -45,6 +45,8 @@ type ClusterConfig struct {
 	Genesis            *genesis.Genesis // from [load.Genesis]
 	Binary             string           // the quayside command; by default, this process's own
 	Keep               string           // a folder for the cluster, kept afterwards; by default, a temporary one
+	// fullPriority is for a test that needs the verifiers' metrics, though other programs fill the machine.
+	fullPriority bool
 
 	Record   func(load.Event)
 	Progress func(format string, args ...any)
@@ -94,9 +96,11 @@ func Cluster(ctx context.Context, c ClusterConfig) (*ClusterResult, error) {
 	}
 
 	options := devnet.Options{Dir: dir, Binary: c.Binary, Ledgers: c.Ledgers, Verifiers: c.Verifiers, Gateways: c.Gateways, Provider: c.FastRate > 0}
-	options.Genesis, options.Command = c.Genesis, lowerVerifiers
+	options.Genesis = c.Genesis
 	if c.Rate >= idleFromRate && exec.CommandContext(ctx, "chrt", "-i", "0", "true").Run() == nil {
 		options.Command = idleVerifiers
+	} else if !c.fullPriority {
+		options.Command = lowerVerifiers
 	}
 	attack, err := c.planAttack(&options)
 	if err != nil {

@@ -13,7 +13,7 @@ func TestAClusterUnderFaultsAccountsForEveryRequest(t *testing.T) {
 	recorded, lastNode := map[[2]uint64]bool{}, map[uint64]int{}
 	var sendersMoved, feedMoved bool
 	r, err := Cluster(t.Context(), ClusterConfig{
-		Accounts: 5000, Rate: 1000, Duration: 12 * time.Second, OpsPerTx: 2, Mix: workload.Exchange, Seed: 1, Faults: true,
+		Accounts: 5000, Rate: 1000, Duration: 12 * time.Second, OpsPerTx: 2, Mix: workload.Exchange, Seed: 1, Faults: true, fullPriority: true,
 		Ledgers: 5, Verifiers: 2, Genesis: load.Genesis(2 * devnettest.BlockTime), Binary: devnettest.Binary(t), Progress: t.Logf,
 		Record: func(e load.Event) {
 			switch e := e.(type) {
