@@ -27,7 +27,7 @@ func (w *world) limit(t *testing.T, code int, line string) {
 
 func TestALimitOrARevocationOutlastsAChangeThatStillWaits(t *testing.T) { // RU100, RU101, RU102
 	t.Parallel()
-	for _, edition := range []int{2, exchange.Edition} {
+	for edition := 2; edition <= exchange.Edition; edition++ {
 		t.Run(fmt.Sprint("edition ", edition), func(t *testing.T) {
 			t.Parallel()
 			owner := keyOf(house)
@@ -65,7 +65,7 @@ func TestALimitOrARevocationOutlastsAChangeThatStillWaits(t *testing.T) { // RU1
 
 func TestARevocationOutlastsAnAdditionThatNoNodeReports(t *testing.T) { // RU106
 	t.Parallel()
-	for _, edition := range []int{2, exchange.Edition} {
+	for edition := 2; edition <= exchange.Edition; edition++ {
 		t.Run(fmt.Sprint("edition ", edition), func(t *testing.T) {
 			t.Parallel()
 			w, owner := chainWith(t, edition, 10, func(*devnet.Options) {}), keyOf(house)
