@@ -101,17 +101,21 @@ func (w *world) takeAndSeeProvisionally(t *testing.T, times int) (fills []string
 		t.Error("the provisional feed did not start with a reset")
 	}
 	var waits []time.Duration
-	for i := range times {
-		began := time.Now()
-		must(buyer.Send(w.ctx, lift(1, 10)))(t)
-		for len(fills) == i {
-			for _, tx := range next().Transactions {
+	for len(waits) < times {
+		began, had := time.Now(), len(fills)
+		sent := must(buyer.Send(w.ctx, lift(1, 10)))(t)
+		for len(fills) == had {
+			update := next()
+			for _, tx := range update.Transactions {
 				if tx.Account == taker && tx.Sequence == buyer.Next()-1 {
-					fills = append(fills, fmt.Sprint(tx.Fills[0].Lots, "@", tx.Fills[0].Price))
+					fills, waits = append(fills, fmt.Sprint(tx.Fills[0].Lots, "@", tx.Fills[0].Price)), append(waits, time.Since(began))
 				}
 			}
+			if update.Reset_ != nil && len(fills) == had { // as after a late chunk; the feed then leaves out what is posted
+				trade := must(sent.Outcome(w.ctx))(t).Operations[0].Trades[0]
+				fills = append(fills, fmt.Sprint(trade.Lots, "@", trade.Price))
+			}
 		}
-		waits = append(waits, time.Since(began))
 	}
 	slices.Sort(waits)
 	t.Logf("TIME from the taker's Send to a provisional fill: median %v, worst %v", waits[times/2], waits[times-1])

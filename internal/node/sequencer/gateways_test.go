@@ -57,7 +57,7 @@ func (c *cluster) refusalOf(node int, tx []byte) api.Refusal_Code {
 
 func TestAGatewayAnswersAsASequencerDoes(t *testing.T) {
 	t.Parallel()
-	c := startClusterWith(t, steadilyGated)
+	c := startClusterWith(t, steadilyGated, neverLate)
 	g := c.startGateway("gateway")
 	c.awaitReady(g)
 	feed := c.openFeed(g, &api.WatchProvisionalRequest{Accounts: []uint64{1}})

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell/quayside/internal/core/genesis"
 	"github.com/tidewell/quayside/internal/core/ledger"
 	"github.com/tidewell/quayside/internal/core/machine"
+	"github.com/tidewell/quayside/internal/node/sequencer/backlog"
 	"github.com/tidewell/quayside/internal/node/validator/validatortest"
 )
 
@@ -20,6 +21,11 @@ func onEdition3(g *genesis.Genesis) { g.Image = machine.OfEdition(3).Hash() }
 
 // withLongBlocks makes them so long that a busy machine seldom makes a chunk late.
 func withLongBlocks(g *genesis.Genesis) { g.BlockMillis = 400 }
+
+// neverLate is for a test that needs a feed with no reset. Only a pause that would depose a steady leader makes a chunk late.
+func neverLate(g *genesis.Genesis) {
+	g.BlockMillis = int(steadily.leastTimeout.Milliseconds()) / backlog.UsualLead
+}
 
 // stampsOf returns how many chunks had a stamp, and how many of those were posted above the clock that it asked for.
 func stampsOf(e *ledger.Effects) (stamped, late int) {

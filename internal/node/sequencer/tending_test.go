@@ -317,7 +317,7 @@ func TestTheProvisionalFeedTellsOfARemovalAndOpensAfterOne(t *testing.T) {
 
 func TestTheProvisionalFeedTellsOfTheOrdersThatACloseCancels(t *testing.T) { // TR1
 	t.Parallel()
-	c := startSteadyCluster(t, func(g *genesis.Genesis) { g.Admin = keyfile.Public(validatortest.Key("rich")) })
+	c := startSteadyCluster(t, neverLate, func(g *genesis.Genesis) { g.Admin = keyfile.Public(validatortest.Key("rich")) })
 	c.post(0, c.sign(maker, 0, ask(1, 100)))
 	f := c.openFeed(0, &api.WatchProvisionalRequest{Accounts: []uint64{maker}})
 	c.sendToLedger("rich", &ledger.List{Changes: []genesis.Listing{{Action: frame.CloseMarket}}})
