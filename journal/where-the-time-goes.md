@@ -326,3 +326,8 @@ The last of each role was most often the one whose host withheld the most. At 75
 | 20 minutes of it | At a million a validator writes 44 MB a second, the challenger 70, and a verifier over 100. These disks have 32 GiB, so the window must be shorter or the disks larger. |
 | an outcome in 20 ms | The median is 15, with round trips of 2 ms: through a gateway, to a follower for the voucher, to the leader, and for Raft, which has one append in flight. |
 | 0.5 s for a paused leader | Raft's timeout is 350 ms of the 0.70 s. |
+
+## On edition 4, at the caps that a challenger defends
+
+**The question.** Edition 4 is frozen, its prices are 5% higher, the log keeps outcomes, and the safe limits are lower, which shortens the backlog that a leader admits. Does a default chain still serve
+400,000 from a cold start through gateways, and do the new `1m` caps serve a million with no outcome changed? One machine cannot hold a million, or show a cold start on separate hosts. The same 21 machines as before can, without the liars'.
