@@ -331,3 +331,29 @@ The last of each role was most often the one whose host withheld the most. At 75
 
 **The question.** Edition 4 is frozen, its prices are 5% higher, the log keeps outcomes, and the safe limits are lower, which shortens the backlog that a leader admits. Does a default chain still serve
 400,000 from a cold start through gateways, and do the new `1m` caps serve a million with no outcome changed? One machine cannot hold a million, or show a cold start on separate hosts. The same 21 machines as before can, without the liars'.
+
+The build was d7cd951 with no change of code, and each column is one run, on a new chain. The machines were Zen 5 with AVX-512 IFMA, and a round trip of 3 ms. No answer was wrong, no checked outcome changed, and no sequencer counted a miss.
+
+| | 400,000 with `--skew hot`, for 60 s, by default | a million for 90 s | a million for 150 s, with three kills |
+| --- | --- | --- | --- |
+| served a second | all | **all, 90 million** | 933,000, and 6.7% given up |
+| the least time for that work, and what sets it | 16 s: a verifier's processor time | 62 s: the same | 99 s: the serial thread |
+| the outcome, in ms: typical; slowest 1% | 16 to 18; 55 to 72 | 32 to 35; 862 | 81 to 94; never served |
+| `posted` | 1,156; 2,136 | 1,297; 2,697 | 1,932; never served |
+| half of the validators had stored the median block, and the last, in ms | 1; 4 | 2; 7 | 2; 16 |
+| half of the sequencers had run it, and the last | 490; 558 | 1,306; 1,400 | 1,708; 10,415 |
+| half of the verifiers had recorded it, and the last | 947; 1,089 | 3,220; 3,821 | 3,221; 8,456 |
+| the challenger had run it | 838 | 1,836 | 2,119 |
+| the leader's cores: computing; kernel; withheld; idle | 1.4; 1.0; 0; 5.2 | 3.4; 1.5; 0.1; 2.6 | the second: 3.3; 1.4; 0.1; 3.0 |
+| a follower's | 1.5; 1.0; 0.6; 4.8 | 3.1; 1.4; 0.4; 2.9 | the killed leader's: 2.0; 1.2; **1.6**; 3.1 |
+| a gateway's | 0.8; 1.1; 0.5 to 2.0; 4.6 | 1.1; 1.2; 0.2 to 1.4; 4.5 | 1.0; 1.2; 0.8 to 1.8; 4.3 |
+| a verifier's | 1.7; 0.5; 0.2; 5.5 | 4.5; 1.2; 0.3; 1.9 | 4.3; 1.0; 0.5; 2.2 |
+| the challenger's | 1.4; 0.3; 0.2; 6.1 | 3.8; 0.6; 0.1; 3.5 | 3.9; 0.6; 0.1; 3.3 |
+
+- **A cold start refused nothing** in the first two. But the million's p99 stayed near 0.9 s from its 6th second to its 23rd, and again for 7 s later on. Most other seconds had 35 to 130 ms. The cause was not found.
+- **The million's thread took 0.64 µs,** and the run 1.5 times its least time. Verifiers ended at most 3 blocks behind.
+- **The third run began with the sequencer whose host withheld the most as its leader.** That refused 9.4 million in the 30 s before it was killed. The next leader refused 0.3 million as it took over, and 0.4 million once more,
+  about 20 s after the validator's kill and before the challenger's. A slow leader does not make way for a faster follower, and that cost more than all three kills.
+- **The third run failed its check.** Each verifier writes 210 MB a second at a million, so their disks filled in the last seconds, and they stopped recording history. The load could then not read the outcomes of 5,841,767 requests, and called
+  them unaccounted. It had 139,884,270 receipts, and a verifier counted just as many transactions in the ledger. Only that count was compared.
+- At 400,000 the outcome's p99 was twice the draft's 29 ms. Hosts withheld up to 2.0 cores from a gateway, against 0.6 then. Whether the code is slower too is not known.
