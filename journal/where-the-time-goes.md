@@ -332,7 +332,7 @@ The last of each role was most often the one whose host withheld the most. At 75
 **The question.** Edition 4 is frozen, its prices are 5% higher, the log keeps outcomes, and the safe limits are lower, which shortens the backlog that a leader admits. Does a default chain still serve
 400,000 from a cold start through gateways, and do the new `1m` caps serve a million with no outcome changed? One machine cannot hold a million, or show a cold start on separate hosts. The same 21 machines as before can, without the liars'.
 
-The build was d7cd951 with no change of code, and each column is one run, on a new chain. The machines were Zen 5 with AVX-512 IFMA, and a round trip of 3 ms. No answer was wrong, no checked outcome changed, and no sequencer counted a miss.
+The build had the code of fe48b4d, and each column is one run, on a new chain. The machines were Zen 5 with AVX-512 IFMA, and a round trip of 3 ms. No answer was wrong, no checked outcome changed, and no sequencer counted a miss.
 
 | | 400,000 with `--skew hot`, for 60 s, by default | a million for 90 s | a million for 150 s, with three kills |
 | --- | --- | --- | --- |
