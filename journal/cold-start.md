@@ -80,3 +80,14 @@ At 400,000, three fifths of the slowest requests come 0.2 to 0.9 s after a block
 
 **A paused leader** cost 667 ms, in one run at 450,000 a second through four gateways. A follower stood after 387 ms, and took jobs at 418. The gateways had linked again by 462.
 The rest was their queues, which the leader takes as they come, so the last to link waits behind the others. Taking the oldest first could save up to 150 ms. The aim needs a shorter timeout as well.
+
+## All of it, on a quiet machine
+
+90ed3bc and ddd92e4 then ran in turn on one such machine, with `--duration 20s --verifiers 1 --connections 24`. The host withheld at most 3 s of a run's 1,200. The benchmark's own changes are part of the gain.
+
+| the outcome, in ms: typical; slowest 1% | the machine's first runs | then | then | then |
+| --- | --- | --- | --- | --- |
+| before | 14.5; never served, since 2% were given up | 11.0; 72 | 11.2; 51 | 11.9; 105 |
+| after | 9.4; 24.6 | 9.0; 24.7 | 10.3; 25.8 | 10.1; 26.9 |
+
+The new build took 4% more processor time in all.
