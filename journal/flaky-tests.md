@@ -220,3 +220,17 @@ They shared six cores, of which the host withheld about 38%, and for a while two
 `TestTradeGoesOnWhileOnlyNewConnectionsToTheLeaderFail` failed once while the host withheld about 45% of the processor time. Its logs show an election, which ended the follower's link. The test lets no new one open, so nothing could be posted.
 Stopping the process for 4 s failed it in the same way, 3 times of 3. Its sequencers now wait 10 s before an election, where they waited 3, and it passed 4 of 4 such stops. Its fault, its wait and its assertion are unchanged.
 A second reader took out the code that it guards, and it failed 2 times of 2.
+
+## When edition 4 became the default
+
+These showed at a load average of 60 to 340.
+
+| test | cause | outcome |
+| --- | --- | --- |
+| the leader's rig, which panicked | It had a lease of 3 s and a watch of 4 s on commits, and took a first leader that a rival could depose. Which of them fired was not found. | One node stands once all can vote, and both times are a minute. One of two whole runs had panicked, and then none of nine. |
+| `TestAFollowerThatLacksABlockForesees…` | A follower that had a block before its chunk checked signatures that the rig does not aggregate. | It waits for the chunk. 276 starved runs passed. |
+| `TestACrowdedChainIsJudged` | A slow machine never filled the outbox. | Its users fill that on purpose. |
+| `TestAClusterUnderFaultsAccountsForEveryRequest` | A slow rejoin put a kill after the load, and a nice verifier probably had no time for its metrics. | Faults keep their schedule, and the test's verifiers their priority. |
+
+On edition 4 a late chunk resets the feed, so five tests that forbid any reset on a running ledger stay on edition 3. The sequencer's `requireForeseen` compares nothing if a chunk was late.
+The leader's, whose ledger is stepped by hand, always compares.
